@@ -1,0 +1,46 @@
+package io.stowage.model.expr;
+
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** A value computed from one row. */
+public sealed interface Expr permits Operand, Call {
+  DataType type();
+
+  /** The columns that this expression reads, with repeats. */
+  default Stream<Column> columns() {
+    return switch (this) {
+      case Column column -> Stream.of(column);
+      case Literal _ -> Stream.empty();
+      case Call call -> call.arguments().stream().flatMap(Expr::columns);
+    };
+  }
+
+  /** This expression with each column replaced by an expression of the same type. */
+  default Expr substitute(Function<Column, ? extends Expr> replacement) {
+    return switch (this) {
+      case Column column -> replacement.apply(column);
+      case Literal literal -> literal;
+      case Call(ScalarFunction function, List<Expr> arguments, DataType type) ->
+          new Call(function, arguments.stream().map(a -> a.substitute(replacement)).toList(), type);
+    };
+  }
+
+  /** The conditions that must all hold for this one to hold; none for TRUE. */
+  default List<Expr> conjuncts() {
+    if (this instanceof Call call && call.function() == ScalarFunction.AND) {
+      return call.arguments().stream().flatMap(a -> a.conjuncts().stream()).toList();
+    }
+    return equals(Literal.TRUE) ? List.of() : List.of(this);
+  }
+
+  static Expr and(List<Expr> conjuncts) {
+    return switch (conjuncts.size()) {
+      case 0 -> Literal.TRUE;
+      case 1 -> conjuncts.getFirst();
+      default -> new Call(ScalarFunction.AND, conjuncts, DataType.BOOLEAN);
+    };
+  }
+}

@@ -1,0 +1,167 @@
+package io.stowage.model.expr;
+
+import java.util.EnumSet;
+import java.util.Set;
+
+/**
+ * Everything that SQL can compute from one row, with PostgreSQL's meaning. Where a signature says
+ * "integer", any of the three integer types will do; the call's type sets the range of the result.
+ */
+public enum ScalarFunction {
+  /** Two or more BOOLEANs. A later one is not evaluated for rows that an earlier one decided. */
+  AND,
+  /** As {@link #AND}. */
+  OR,
+  NOT,
+  IS_NULL,
+  IS_NOT_NULL,
+
+  /** The seven comparisons take two values of one key type, or two DECIMALs of any scales. */
+  EQUAL,
+  NOT_EQUAL,
+  LESS,
+  LESS_OR_EQUAL,
+  GREATER,
+  GREATER_OR_EQUAL,
+  NOT_DISTINCT,
+  /** A value, then one or more literals of its key type. */
+  IN,
+
+  /** Condition, result, ..., fallback. Only the chosen result is evaluated for a row. */
+  CASE,
+  /** Values of the call's type, evaluated until one is not NULL. */
+  COALESCE,
+  /** Values of the call's type; NULLs are ignored. */
+  GREATEST,
+  /** As {@link #GREATEST}. */
+  LEAST,
+  /** One value, converted to the call's type. */
+  CAST,
+
+  /**
+   * The five arithmetic functions take two integers, two DOUBLEs, or two DECIMALs of any scales. A
+   * DECIMAL result is rounded, half away from zero, to the call's scale.
+   */
+  ADD,
+  SUBTRACT,
+  MULTIPLY,
+  DIVIDE,
+  MODULO,
+  /** These five take an integer, a DOUBLE or a DECIMAL, and return the same kind. */
+  NEGATE,
+  ABS,
+  SIGN,
+  CEIL,
+  FLOOR,
+  /** A DOUBLE or a DECIMAL, and optionally an integer number of places. */
+  ROUND,
+  /** As {@link #ROUND}. */
+  TRUNC,
+  /** From here to {@link #ATAN2}: DOUBLEs in, DOUBLE out. */
+  POWER,
+  SQRT,
+  CBRT,
+  EXP,
+  LN,
+  LOG10,
+  SIN,
+  COS,
+  TAN,
+  ASIN,
+  ACOS,
+  ATAN,
+  ATAN2,
+  /** From here to {@link #SHIFT_RIGHT}: two integers. */
+  BIT_AND,
+  BIT_OR,
+  BIT_XOR,
+  SHIFT_LEFT,
+  SHIFT_RIGHT,
+
+  /** Two or more TEXTs, as by {@code ||}. */
+  CONCAT,
+  /** In characters. */
+  LENGTH,
+  OCTET_LENGTH,
+  /** Changes ASCII letters only, as the C collation does; so do the next two. */
+  LOWER,
+  UPPER,
+  INITCAP,
+  /** Text, start from 1, and optionally a length. */
+  SUBSTRING,
+  LEFT,
+  RIGHT,
+  /** Text and the characters to remove; likewise the next two. */
+  LTRIM,
+  RTRIM,
+  BTRIM,
+  /** Text, length and fill; likewise the next. */
+  LPAD,
+  RPAD,
+  /** Text, and what to find in it. */
+  STRPOS,
+  STARTS_WITH,
+  REPLACE,
+  TRANSLATE,
+  REPEAT,
+  REVERSE,
+  SPLIT_PART,
+  ASCII,
+  CHR,
+  MD5,
+  /** Text, pattern and escape character, which may be empty. */
+  LIKE,
+  /** Text, pattern and flags: whether the pattern matches anywhere. */
+  REGEXP_LIKE,
+  /** Text, pattern, replacement and flags. */
+  REGEXP_REPLACE,
+  /** Text, pattern, flags and group number: that group of the first match, or NULL. */
+  REGEXP_SUBSTR,
+
+  /** A DATE and an integer. */
+  ADD_DAYS,
+  /** A TIMESTAMP and an integer. The day is clamped to the end of the month. */
+  ADD_MONTHS,
+  /** A TIMESTAMP and an integer. */
+  ADD_MICROS,
+  /** Two DATEs, giving an INTEGER of days, or two TIMESTAMPs, giving a BIGINT of microseconds. */
+  DIFFERENCE,
+  /**
+   * A literal field name in lower case, and a DATE or TIMESTAMP. Gives a DECIMAL of scale 6 for
+   * {@code second} and {@code epoch}, and a BIGINT for the other fields.
+   */
+  EXTRACT,
+  /** A literal field name in lower case, and a TIMESTAMP. */
+  DATE_TRUNC,
+  /** Year, month and day. */
+  MAKE_DATE,
+  /** A TIMESTAMP and a literal pattern. */
+  TO_CHAR,
+
+  /**
+   * A count of rows, and a value: that value, or an error if a scalar subquery gave more than one.
+   */
+  ONLY_ROW,
+  /** The position of its arguments in the hash space, as a BIGINT. */
+  KEY_HASH;
+
+  /** Whether a NULL in any argument makes the result NULL. */
+  public boolean isStrict() {
+    return !TOLERATE_NULL.contains(this);
+  }
+
+  private static final Set<ScalarFunction> TOLERATE_NULL =
+      EnumSet.of(
+          AND,
+          OR,
+          IS_NULL,
+          IS_NOT_NULL,
+          NOT_DISTINCT,
+          IN,
+          CASE,
+          COALESCE,
+          GREATEST,
+          LEAST,
+          ONLY_ROW,
+          KEY_HASH);
+}

@@ -1,0 +1,65 @@
+package io.stowage.model.layout;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/**
+ * A function from a row's keys to a {@link Point}, and the order of those points. Two schemes align
+ * exactly when their routings are equal.
+ */
+public sealed interface Routing {
+  /** Each a {@link DataType#keyType()}. */
+  List<DataType> keyTypes();
+
+  Point pointOf(List<Value> keys);
+
+  int compare(Point a, Point b);
+
+  static Hash hash(List<DataType> types) {
+    return new Hash(KeyHash.VERSION, types);
+  }
+
+  /** By {@link KeyHash}, into one space of signed 64-bit numbers. */
+  record Hash(int version, List<DataType> keyTypes) implements Routing {
+    public Hash {
+      keyTypes = keyTypes.stream().map(DataType::keyType).toList();
+    }
+
+    @Override
+    public Point pointOf(List<Value> keys) {
+      return Point.ofHash(KeyHash.of(keys));
+    }
+
+    @Override
+    public int compare(Point a, Point b) {
+      return Long.compare(a.hash(), b.hash());
+    }
+  }
+
+  /** By the keys themselves, in the given directions. */
+  record Range(List<DataType> keyTypes, List<Direction> directions) implements Routing {
+    public Range {
+      keyTypes = keyTypes.stream().map(DataType::keyType).toList();
+      directions = List.copyOf(directions);
+    }
+
+    @Override
+    public Point pointOf(List<Value> keys) {
+      return new Point(keys);
+    }
+
+    @Override
+    public int compare(Point a, Point b) {
+      int shared = Math.min(a.values().size(), b.values().size());
+      for (int i = 0; i < shared; i++) {
+        int order = directions.get(i).compare(a.values().get(i), b.values().get(i));
+        if (order != 0) {
+          return order;
+        }
+      }
+      return Integer.compare(a.values().size(), b.values().size());
+    }
+  }
+}

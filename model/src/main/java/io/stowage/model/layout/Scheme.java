@@ -1,0 +1,154 @@
+package io.stowage.model.layout;
+
+import io.stowage.model.type.DataType;
+import java.math.BigInteger;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Says which partition a row belongs to: a routing, and the bounds that cut its space into
+ * intervals. Each bound starts a partition.
+ *
+ * <p>A range scheme may be <em>open</em>: it knows how many partitions it wants, and its bounds are
+ * chosen from a sample when its rows have been produced. No row is ever routed by an open scheme.
+ *
+ * <p>Not a record, because schemes of many bounds are hashed all through the search.
+ */
+public final class Scheme {
+  private final Routing routing;
+  private final List<Point> bounds;
+  private final int partitions;
+  private final int hashCode;
+
+  private Scheme(Routing routing, List<Point> bounds, int partitions) {
+    this.routing = routing;
+    this.bounds = List.copyOf(bounds);
+    this.partitions = partitions;
+    int middle = bounds.isEmpty() ? 0 : bounds.get(bounds.size() / 2).hashCode();
+    this.hashCode = Objects.hash(routing, partitions, middle);
+  }
+
+  /** A scheme with these bounds, which must ascend strictly. */
+  public static Scheme of(Routing routing, List<Point> bounds) {
+    for (int i = 1; i < bounds.size(); i++) {
+      if (routing.compare(bounds.get(i - 1), bounds.get(i)) >= 0) {
+        throw new IllegalArgumentException("bounds must ascend, but bound " + i + " does not");
+      }
+    }
+    return new Scheme(routing, bounds, bounds.size() + 1);
+  }
+
+  /** Hash partitions of equal size. If one count divides another, so do their partitions. */
+  public static Scheme hash(List<DataType> keyTypes, int partitions) {
+    return of(Routing.hash(keyTypes), evenHashBounds(partitions));
+  }
+
+  /** A range scheme whose bounds are still to be chosen; one partition needs none. */
+  public static Scheme open(Routing.Range routing, int partitions) {
+    return new Scheme(routing, List.of(), partitions);
+  }
+
+  public static List<Point> evenHashBounds(int partitions) {
+    BigInteger count = BigInteger.valueOf(partitions);
+    return IntStream.range(1, partitions)
+        .mapToObj(i -> BigInteger.valueOf(i).shiftLeft(Long.SIZE).divide(count))
+        .map(offset -> Point.ofHash(Long.MIN_VALUE + offset.longValue()))
+        .toList();
+  }
+
+  public Routing routing() {
+    return routing;
+  }
+
+  public List<Point> bounds() {
+    return bounds;
+  }
+
+  public int partitions() {
+    return partitions;
+  }
+
+  public boolean isOpen() {
+    return partitions > bounds.size() + 1;
+  }
+
+  public Interval interval(int partition) {
+    requireClosed();
+    return new Interval(
+        partition == 0 ? Optional.empty() : Optional.of(bounds.get(partition - 1)),
+        partition == bounds.size() ? Optional.empty() : Optional.of(bounds.get(partition)));
+  }
+
+  public int partitionOf(Point point) {
+    requireClosed();
+    int found = Collections.binarySearch(bounds, point, routing::compare);
+    return found >= 0 ? found + 1 : -found - 1;
+  }
+
+  /** The partitions that overlap an interval of this scheme's space. */
+  public IntStream partitionsOf(Interval interval) {
+    int first = interval.from().map(this::partitionOf).orElse(0);
+    int last = interval.to().map(this::boundsBefore).orElse(bounds.size());
+    return IntStream.rangeClosed(first, last);
+  }
+
+  /** Whether each of this scheme's partitions lies within one of the other's. */
+  public boolean refines(Scheme other) {
+    if (equals(other)) {
+      return true;
+    }
+    return routing.equals(other.routing)
+        && !isOpen()
+        && !other.isOpen()
+        && partitions >= other.partitions
+        && other.bounds.stream().allMatch(this::hasBound);
+  }
+
+  /** This scheme, cut at more points. */
+  public Scheme cutAt(Collection<Point> points) {
+    requireClosed();
+    TreeSet<Point> all = new TreeSet<>(routing::compare);
+    all.addAll(bounds);
+    return all.addAll(points) ? new Scheme(routing, List.copyOf(all), all.size() + 1) : this;
+  }
+
+  private boolean hasBound(Point point) {
+    return Collections.binarySearch(bounds, point, routing::compare) >= 0;
+  }
+
+  private int boundsBefore(Point point) {
+    int found = Collections.binarySearch(bounds, point, routing::compare);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  private void requireClosed() {
+    if (isOpen()) {
+      throw new IllegalStateException("the bounds of " + this + " have not been chosen yet");
+    }
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Scheme that
+        && hashCode == that.hashCode
+        && partitions == that.partitions
+        && routing.equals(that.routing)
+        && bounds.equals(that.bounds);
+  }
+
+  @Override
+  public int hashCode() {
+    return hashCode;
+  }
+
+  @Override
+  public String toString() {
+    return (routing instanceof Routing.Hash ? "hash/" : "range/") + partitions;
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.model.plan;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Operand;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Repeats each row once per variant, in no particular order; grouping sets are made of this.
+ *
+ * @param kept input columns that every variant passes on
+ * @param varied new columns
+ * @param variants for each variant, a value for each of {@code varied}
+ */
+public record Expand(List<Column> kept, List<Column> varied, List<List<Operand>> variants)
+    implements LogicalOperator, PhysicalOperator {
+  public Expand {
+    kept = List.copyOf(kept);
+    varied = List.copyOf(varied);
+    variants = List.copyOf(variants);
+  }
+
+  @Override
+  public List<Column> columns(List<List<Column>> inputs) {
+    return Stream.concat(kept.stream(), varied.stream()).toList();
+  }
+}

@@ -1,0 +1,38 @@
+package io.stowage.model.plan;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import java.util.List;
+
+/**
+ * Matches pairs of rows that agree in all {@code keys} and for which {@code residual} is true.
+ *
+ * @param output those columns of the inputs that are returned
+ */
+public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> output)
+    implements LogicalOperator {
+  public Join {
+    keys = List.copyOf(keys);
+    output = List.copyOf(output);
+  }
+
+  /**
+   * An equality between two columns of one key type.
+   *
+   * @param nullSafe whether NULL matches NULL
+   */
+  public record Key(Column left, Column right, boolean nullSafe) {
+    public Column on(Side side) {
+      return side == Side.LEFT ? left : right;
+    }
+  }
+
+  public List<Column> keysOn(Side side) {
+    return keys.stream().map(key -> key.on(side)).toList();
+  }
+
+  @Override
+  public List<Column> columns(List<List<Column>> inputs) {
+    return output;
+  }
+}

@@ -1,0 +1,36 @@
+package io.stowage.model.plan;
+
+/** Which rows a join returns. */
+public enum JoinKind {
+  INNER,
+  LEFT,
+  RIGHT,
+  FULL,
+  /** Each left row that has a match, once. */
+  SEMI,
+  /** Each left row that has no match. */
+  ANTI;
+
+  /** Whether a side's columns are NULL in rows that the other side could not match. */
+  public boolean pads(Side side) {
+    return this == FULL || this == (side == Side.LEFT ? RIGHT : LEFT);
+  }
+
+  /** Whether rows of a side that have no match are returned. */
+  public boolean keepsUnmatched(Side side) {
+    return pads(side.other()) || (this == ANTI && side == Side.LEFT);
+  }
+
+  /** Whether the join only filters its left input. */
+  public boolean isFilter() {
+    return this == SEMI || this == ANTI;
+  }
+
+  /**
+   * Whether what becomes of a side's row depends on all the other side's rows together. Such a side
+   * cannot be broadcast, and as the build side of a hash join it is returned last.
+   */
+  public boolean tracksMatchesOf(Side side) {
+    return keepsUnmatched(side) || (this == SEMI && side == Side.LEFT);
+  }
+}

@@ -1,0 +1,30 @@
+package io.stowage.model.plan;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.type.Direction;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Joins inputs that are both sorted by the first keys of the join, one key for each of {@code
+ * directions}; any further keys are compared pair by pair. Its rows come in the order of the left
+ * input, or for a RIGHT join the right. A FULL join's come in no order.
+ */
+public record MergeJoin(Join join, List<Direction> directions) implements PhysicalOperator {
+  public MergeJoin {
+    directions = List.copyOf(directions);
+  }
+
+  /** The order that one input must have. */
+  public List<SortKey> orderOf(Side side) {
+    return IntStream.range(0, directions.size())
+        .mapToObj(i -> new SortKey(join.keys().get(i).on(side), directions.get(i)))
+        .toList();
+  }
+
+  @Override
+  public List<Column> columns(List<List<Column>> inputs) {
+    return join.output();
+  }
+}

@@ -1,0 +1,41 @@
+package io.stowage.model.plan;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.type.Measure;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A tree of physical operators, each with what the search claims that it delivers. An operator that
+ * may or may not keep an order, such as a scan of several runs, keeps it exactly when it claims it.
+ */
+public record PhysicalPlan(
+    PhysicalOperator operator, List<PhysicalPlan> inputs, Delivered delivered, Measure estimate) {
+  public PhysicalPlan {
+    inputs = List.copyOf(inputs);
+  }
+
+  /** The first input. */
+  public PhysicalPlan input() {
+    return inputs.getFirst();
+  }
+
+  public List<Column> columns() {
+    return operator.columns(Lazily.map(inputs, PhysicalPlan::columns));
+  }
+
+  public Distribution distribution() {
+    return delivered.distribution();
+  }
+
+  public PhysicalPlan withInputs(List<PhysicalPlan> replacements) {
+    return new PhysicalPlan(operator, replacements, delivered, estimate);
+  }
+
+  /** This node and all below it, parents first. A stage numbers its nodes in this order, from 0. */
+  public Stream<PhysicalPlan> nodes() {
+    return Stream.concat(Stream.of(this), inputs.stream().flatMap(PhysicalPlan::nodes));
+  }
+}

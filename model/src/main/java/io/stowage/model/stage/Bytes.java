@@ -1,0 +1,42 @@
+package io.stowage.model.stage;
+
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** An immutable run of bytes that only its author understands. */
+public final class Bytes {
+  public static final Bytes EMPTY = new Bytes(new byte[0]);
+
+  private final byte[] bytes;
+
+  private Bytes(byte[] bytes) {
+    this.bytes = bytes;
+  }
+
+  public static Bytes copyOf(byte[] bytes) {
+    return new Bytes(bytes.clone());
+  }
+
+  public byte[] toArray() {
+    return bytes.clone();
+  }
+
+  public int size() {
+    return bytes.length;
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Bytes that && Arrays.equals(bytes, that.bytes);
+  }
+
+  @Override
+  public int hashCode() {
+    return Arrays.hashCode(bytes);
+  }
+
+  @Override
+  public String toString() {
+    return bytes.length + " bytes";
+  }
+}

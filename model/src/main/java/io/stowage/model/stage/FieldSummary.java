@@ -1,0 +1,11 @@
+package io.stowage.model.stage;
+
+import io.stowage.model.table.FieldStatistics;
+
+/**
+ * The statistics of one field over the rows that one task wrote.
+ *
+ * @param distinctValues a small DataSketches HLL image, so that tasks' distinct counts can be
+ *     merged
+ */
+public record FieldSummary(FieldStatistics statistics, Bytes distinctValues) {}

@@ -1,0 +1,31 @@
+package io.stowage.model.stage;
+
+import io.stowage.model.table.DataFile;
+import java.util.List;
+
+/** What one leaf of a stage reads in one task. */
+public sealed interface Source {
+  /** For a table scan: files that the task's worker holds, perhaps none. */
+  record Files(List<DataFile> files) implements Source {
+    public Files {
+      files = List.copyOf(files);
+    }
+  }
+
+  /**
+   * For a held scan: pieces on the task's worker. For an aligning exchange: pieces on any worker.
+   * Of a piece that reaches beyond the task's interval, only the rows inside are read; the held
+   * scan's distribution gives the keys.
+   */
+  record Pieces(List<Piece> pieces) implements Source {
+    public Pieces {
+      pieces = List.copyOf(pieces);
+    }
+  }
+
+  /** For a series or for values: the {@code index}-th of {@code count} equal stretches. */
+  record Stretch(int index, int count) implements Source {}
+
+  /** For any other exchange: what the stage's senders have for this task. */
+  record Senders() implements Source {}
+}

@@ -1,0 +1,38 @@
+package io.stowage.model.stage;
+
+import io.stowage.model.table.DataFile;
+import io.stowage.model.type.Measure;
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/**
+ * What a task did.
+ *
+ * @param nodes the output of each node of the stage, as far as it was read. Rows are always
+ *     counted; bytes are counted wherever {@link Metering} says, and are zero elsewhere.
+ * @param fingerprint a checksum of the held output that ignores the order of rows, to tell whether
+ *     a second run gave the same rows
+ * @param sample the keys that the stage asked for
+ * @param files the files written, with the holders that have synced them
+ * @param summaries of each field written
+ */
+public record TaskReport(
+    int task,
+    List<Measure> nodes,
+    Counters counters,
+    long fingerprint,
+    List<List<Value>> sample,
+    List<DataFile> files,
+    List<FieldSummary> summaries) {
+  public TaskReport {
+    nodes = List.copyOf(nodes);
+    sample = List.copyOf(sample);
+    files = List.copyOf(files);
+    summaries = List.copyOf(summaries);
+  }
+
+  /** All that the task produced. */
+  public Measure output() {
+    return nodes.getFirst();
+  }
+}

@@ -1,0 +1,14 @@
+package io.stowage.model.table;
+
+/** A worker's lasting name. */
+public record WorkerId(String name) implements Comparable<WorkerId> {
+  @Override
+  public int compareTo(WorkerId other) {
+    return name.compareTo(other.name);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+}

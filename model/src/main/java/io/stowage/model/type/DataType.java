@@ -1,0 +1,86 @@
+package io.stowage.model.type;
+
+/** A SQL type. Precision and scale are zero for every kind but DECIMAL. */
+public record DataType(Kind kind, int precision, int scale) {
+  public static final int MAX_PRECISION = 38;
+
+  public static final DataType BOOLEAN = of(Kind.BOOLEAN);
+  public static final DataType SMALLINT = of(Kind.SMALLINT);
+  public static final DataType INTEGER = of(Kind.INTEGER);
+  public static final DataType BIGINT = of(Kind.BIGINT);
+  public static final DataType DOUBLE = of(Kind.DOUBLE);
+  public static final DataType TEXT = of(Kind.TEXT);
+  public static final DataType DATE = of(Kind.DATE);
+  public static final DataType TIMESTAMP = of(Kind.TIMESTAMP);
+  public static final DataType BYTES = of(Kind.BYTES);
+
+  /** The families of types. */
+  public enum Kind {
+    BOOLEAN,
+    SMALLINT,
+    INTEGER,
+    BIGINT,
+    DOUBLE,
+    DECIMAL,
+    TEXT,
+    /** Days since 1970-01-01. */
+    DATE,
+    /** Microseconds since 1970-01-01 00:00. */
+    TIMESTAMP,
+    /** The opaque state of a partial aggregate. No table or query result has this type. */
+    BYTES
+  }
+
+  public DataType {
+    boolean valid =
+        kind == Kind.DECIMAL
+            ? 1 <= precision && precision <= MAX_PRECISION && 0 <= scale && scale <= precision
+            : precision == 0 && scale == 0;
+    if (!valid) {
+      throw new IllegalArgumentException("no type %s(%d,%d)".formatted(kind, precision, scale));
+    }
+  }
+
+  public static DataType of(Kind kind) {
+    return new DataType(kind, 0, 0);
+  }
+
+  public static DataType decimal(int precision, int scale) {
+    return new DataType(Kind.DECIMAL, precision, scale);
+  }
+
+  public boolean isInteger() {
+    return kind == Kind.SMALLINT || kind == Kind.INTEGER || kind == Kind.BIGINT;
+  }
+
+  /**
+   * The widest type whose values hash and sort exactly as this type's do. Columns of one key type
+   * join, and share a scheme, without a cast.
+   */
+  public DataType keyType() {
+    return switch (kind) {
+      case SMALLINT, INTEGER, BIGINT -> BIGINT;
+      case DECIMAL -> decimal(MAX_PRECISION, scale);
+      case BOOLEAN, DOUBLE, TEXT, DATE, TIMESTAMP, BYTES -> this;
+    };
+  }
+
+  /**
+   * What one value weighs in the fixed measure of shuffled bytes. TEXT and BYTES weigh their length
+   * on top of this, a NULL weighs nothing, and each row weighs {@link Measure#ROW_BYTES}.
+   */
+  public int width() {
+    return switch (kind) {
+      case BOOLEAN -> 1;
+      case SMALLINT -> 2;
+      case INTEGER, DATE, TEXT, BYTES -> 4;
+      case BIGINT, DOUBLE, TIMESTAMP -> 8;
+      case DECIMAL -> precision <= 18 ? 8 : 16;
+    };
+  }
+
+  @Override
+  public String toString() {
+    return kind == Kind.DECIMAL ? "DECIMAL(%d,%d)".formatted(precision, scale) : kind.name();
+  }
+}

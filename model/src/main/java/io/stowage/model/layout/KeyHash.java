@@ -52,7 +52,7 @@ public final class KeyHash {
 
   /** Text as UTF-8. */
   public static long word(byte[] bytes, int from, int to) {
-    long hash = to - from;
+    long hash = (long) to - from;
     int at = from;
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       hash = combine(hash, (long) WORDS.get(bytes, at));

@@ -1,0 +1,177 @@
+package io.stowage.model.type;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The text of dates and timestamps, in PostgreSQL's ISO style. */
+final class TimeText {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+  private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+
+  /** A zone is read and ignored, as for PostgreSQL's TIMESTAMP WITHOUT TIME ZONE. */
+  private static final Pattern MOMENT =
+      Pattern.compile(
+          """
+          (?<year>\\d{4,9}) (?<mark>[-/]?) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
+          (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
+              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) )? )?
+          (?: \\s* (?<early>BC|AD) )?
+          (?: \\s* (?: Z | UTC | GMT | [A-Z]{1,3}[SDE]T | [A-Z]+ / [A-Z_/]+
+                     | [+-] \\d\\d? (?: :? \\d\\d ){0,2} ) )?
+          (?: \\s+ (?<late>BC|AD) )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)(?![\\d/-])");
+
+  private TimeText() {}
+
+  private record Moment(long day, long microOfDay) {}
+
+  static long parseDate(String text) {
+    return parse("date", text).day();
+  }
+
+  static long parseTimestamp(String text) {
+    Moment moment = parse("timestamp", text);
+    try {
+      return Math.addExact(Math.multiplyExact(moment.day(), MICROS_PER_DAY), moment.microOfDay());
+    } catch (ArithmeticException _) {
+      throw overflow(text);
+    }
+  }
+
+  private static Moment parse(String type, String text) {
+    String moment = text.trim();
+    if (moment.length() == 10 && moment.charAt(4) == '-' && moment.charAt(7) == '-') {
+      int year = digits(moment, 0, 4);
+      int month = digits(moment, 5, 7);
+      int day = digits(moment, 8, 10);
+      if (year > 0 && month >= 0 && day >= 0) {
+        return new Moment(epochDay(year, month, day, text), 0);
+      }
+    }
+    if (moment.equalsIgnoreCase("epoch")) {
+      return new Moment(0, 0);
+    }
+    Matcher parts = MOMENT.matcher(COMPACT_DATE.matcher(moment).replaceFirst("$1-$2-$3"));
+    if (!parts.matches()) {
+      throw new StowageException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "invalid input syntax for type %s: \"%s\"".formatted(type, text));
+    }
+    int year = number(parts, "year");
+    if (year == 0) {
+      throw overflow(text);
+    }
+    if ("BC".equalsIgnoreCase(parts.group("early")) || "BC".equalsIgnoreCase(parts.group("late"))) {
+      year = 1 - year;
+    }
+    long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
+    return new Moment(day, microOfDay(parts, text));
+  }
+
+  private static long epochDay(int year, int month, int dayOfMonth, String text) {
+    long day;
+    try {
+      day = LocalDate.of(year, month, dayOfMonth).toEpochDay();
+    } catch (DateTimeException _) {
+      throw overflow(text);
+    }
+    if (day < FIRST_DAY || day > LAST_DAY) {
+      throw overflow(text);
+    }
+    return day;
+  }
+
+  /** Accepts a leap second and 24:00:00, which both carry into what follows. */
+  private static long microOfDay(Matcher parts, String text) {
+    int hour = number(parts, "hour");
+    int minute = number(parts, "minute");
+    int second = number(parts, "second");
+    String half = parts.group("half");
+    if (minute > 59 || second > 60 || (half != null && hour > 12)) {
+      throw overflow(text);
+    }
+    if (half != null) {
+      hour = hour % 12 + (half.equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    long micros = ((hour * 60L + minute) * 60 + second) * MICROS_PER_SECOND;
+    String fraction = parts.group("fraction");
+    if (fraction != null) {
+      micros += (long) Math.rint(Double.parseDouble("0" + fraction) * MICROS_PER_SECOND);
+    }
+    if (micros > MICROS_PER_DAY) {
+      throw overflow(text);
+    }
+    return micros;
+  }
+
+  static String formatDate(long day) {
+    return format(day, "");
+  }
+
+  static String formatTimestamp(long micros) {
+    long seconds = Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND;
+    String time =
+        " "
+            + padded(seconds / 3600, 2)
+            + ":"
+            + padded(seconds / 60 % 60, 2)
+            + ":"
+            + padded(seconds % 60, 2);
+    long fraction = Math.floorMod(micros, MICROS_PER_SECOND);
+    if (fraction != 0) {
+      int places = 6;
+      for (; fraction % 10 == 0; fraction /= 10) {
+        places--;
+      }
+      time += "." + padded(fraction, places);
+    }
+    return format(Math.floorDiv(micros, MICROS_PER_DAY), time);
+  }
+
+  private static String format(long day, String time) {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    boolean commonEra = date.getYear() > 0;
+    String year = padded(commonEra ? date.getYear() : 1 - date.getYear(), 4);
+    String rest = "-" + padded(date.getMonthValue(), 2) + "-" + padded(date.getDayOfMonth(), 2);
+    return year + rest + time + (commonEra ? "" : " BC");
+  }
+
+  private static String padded(long number, int width) {
+    String digits = Long.toString(number);
+    return "0".repeat(Math.max(0, width - digits.length())) + digits;
+  }
+
+  private static int number(Matcher parts, String name) {
+    String digits = parts.group(name);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  /** The number in {@code text[from, to)}, or -1 if there is anything but digits. */
+  private static int digits(String text, int from, int to) {
+    int number = 0;
+    for (int i = from; i < to; i++) {
+      int digit = text.charAt(i) - '0';
+      if (digit < 0 || digit > 9) {
+        return -1;
+      }
+      number = number * 10 + digit;
+    }
+    return number;
+  }
+
+  private static StowageException overflow(String text) {
+    return new StowageException(
+        SqlState.DATETIME_FIELD_OVERFLOW,
+        "date/time field value out of range: \"%s\"".formatted(text));
+  }
+}

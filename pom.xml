@@ -22,6 +22,7 @@
     <!-- Data -->
 
     <!-- The cluster -->
+    <module>protocol</module>
 
     <!-- Ways in -->
 

@@ -1,0 +1,44 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.net.InetSocketAddress;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Where a node listens, written {@code host:port}. */
+public record Address(String host, int port) implements Comparable<Address> {
+  private static final String LOOPBACK = "127.0.0.1";
+  private static final Pattern FORM = Pattern.compile("(?:(.+):)?(\\d{1,5})");
+
+  public static Address loopback(int port) {
+    return new Address(LOOPBACK, port);
+  }
+
+  /** Reads {@code host:port}, or a bare port, which means loopback. */
+  public static Address parse(String text) {
+    Matcher form = FORM.matcher(text);
+    if (!form.matches() || Integer.parseInt(form.group(2)) > 0xFFFF) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "\"%s\" is not an address; write host:port".formatted(text));
+    }
+    return new Address(
+        Objects.requireNonNullElse(form.group(1), LOOPBACK), Integer.parseInt(form.group(2)));
+  }
+
+  public InetSocketAddress resolve() {
+    return new InetSocketAddress(host, port);
+  }
+
+  @Override
+  public int compareTo(Address other) {
+    return host.equals(other.host) ? Integer.compare(port, other.port) : host.compareTo(other.host);
+  }
+
+  @Override
+  public String toString() {
+    return host + ":" + port;
+  }
+}

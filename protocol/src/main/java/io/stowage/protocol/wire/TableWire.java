@@ -1,0 +1,147 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueWire.each;
+
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+
+/** Tables, their statistics and their files, to and from messages. */
+public final class TableWire {
+  private TableWire() {}
+
+  public static ModelProto.Field encode(Field field) {
+    return ModelProto.Field.newBuilder()
+        .setName(field.name())
+        .setType(ValueWire.encode(field.type()))
+        .build();
+  }
+
+  public static Field decode(ModelProto.Field message) {
+    return new Field(message.getName(), ValueWire.decode(message.getType()));
+  }
+
+  public static ModelProto.FieldStatistics encode(FieldStatistics statistics) {
+    var message =
+        ModelProto.FieldStatistics.newBuilder()
+            .setNulls(statistics.nulls())
+            .setBytes(statistics.bytes())
+            .setDistinct(statistics.distinct())
+            .setMin(ValueWire.encode(statistics.min()))
+            .setMax(ValueWire.encode(statistics.max()));
+    for (FieldStatistics.HeavyValue heavy : statistics.heavy()) {
+      message.addHeavyBuilder().setValue(ValueWire.encode(heavy.value())).setRows(heavy.rows());
+    }
+    return message.build();
+  }
+
+  public static FieldStatistics decode(ModelProto.FieldStatistics message) {
+    return new FieldStatistics(
+        message.getNulls(),
+        message.getBytes(),
+        message.getDistinct(),
+        ValueWire.decode(message.getMin()),
+        ValueWire.decode(message.getMax()),
+        each(
+            message.getHeavyList(),
+            heavy ->
+                new FieldStatistics.HeavyValue(
+                    ValueWire.decode(heavy.getValue()), heavy.getRows())));
+  }
+
+  public static ModelProto.TableStatistics encode(TableStatistics statistics) {
+    return ModelProto.TableStatistics.newBuilder()
+        .setRows(statistics.rows())
+        .setLargestSliceRows(statistics.largestSliceRows())
+        .setFiles(statistics.files())
+        .addAllFields(each(statistics.fields(), TableWire::encode))
+        .build();
+  }
+
+  public static TableStatistics decode(ModelProto.TableStatistics message) {
+    return new TableStatistics(
+        message.getRows(),
+        message.getLargestSliceRows(),
+        message.getFiles(),
+        each(message.getFieldsList(), TableWire::decode));
+  }
+
+  public static ModelProto.Table encode(Table table) {
+    return ModelProto.Table.newBuilder()
+        .setName(table.name())
+        .addAllFields(each(table.fields(), TableWire::encode))
+        .setLayout(LayoutWire.encode(table.layout()))
+        .setLayoutVersion(table.layoutVersion())
+        .setDataVersion(table.dataVersion())
+        .addAllUniqueKeys(
+            each(
+                table.uniqueKeys(),
+                key -> ModelProto.UniqueKey.newBuilder().addAllFields(key).build()))
+        .setStatistics(encode(table.statistics()))
+        .build();
+  }
+
+  public static Table decode(ModelProto.Table message) {
+    return new Table(
+        message.getName(),
+        each(message.getFieldsList(), TableWire::decode),
+        LayoutWire.decode(message.getLayout()),
+        message.getLayoutVersion(),
+        message.getDataVersion(),
+        each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())),
+        decode(message.getStatistics()));
+  }
+
+  public static ModelProto.FileId encode(FileId id) {
+    return ModelProto.FileId.newBuilder()
+        .setAttempt(id.attempt())
+        .setTask(id.task())
+        .setSequence(id.sequence())
+        .build();
+  }
+
+  public static FileId decode(ModelProto.FileId message) {
+    return new FileId(message.getAttempt(), message.getTask(), message.getSequence());
+  }
+
+  public static ModelProto.DataFile encode(DataFile file) {
+    return ModelProto.DataFile.newBuilder()
+        .setId(encode(file.id()))
+        .setInterval(LayoutWire.encode(file.interval()))
+        .setPartition(file.partition())
+        .setRows(file.rows())
+        .setSize(file.size())
+        .setChecksum(file.checksum())
+        .addAllHolders(each(file.holders(), WorkerId::name))
+        .build();
+  }
+
+  public static DataFile decode(ModelProto.DataFile message) {
+    return new DataFile(
+        decode(message.getId()),
+        LayoutWire.decode(message.getInterval()),
+        message.getPartition(),
+        message.getRows(),
+        message.getSize(),
+        message.getChecksum(),
+        each(message.getHoldersList(), WorkerId::new));
+  }
+
+  public static ModelProto.Manifest encode(Manifest manifest) {
+    return ModelProto.Manifest.newBuilder()
+        .setTable(encode(manifest.table()))
+        .addAllFiles(each(manifest.files(), TableWire::encode))
+        .build();
+  }
+
+  public static Manifest decode(ModelProto.Manifest message) {
+    return new Manifest(
+        decode(message.getTable()), each(message.getFilesList(), TableWire::decode));
+  }
+}

@@ -20,6 +20,7 @@
     <!-- Planning -->
 
     <!-- Data -->
+    <module>columns</module>
 
     <!-- The cluster -->
     <module>protocol</module>

@@ -1,0 +1,20 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.stowage</groupId>
+    <artifactId>stowage</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>stowage-columns</artifactId>
+  <description>Batches of column vectors, and the kernels that compute, hash, route, compare and encode them.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-model</artifactId>
+    </dependency>
+  </dependencies>
+</project>

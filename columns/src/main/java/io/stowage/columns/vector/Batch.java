@@ -1,0 +1,165 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Measure;
+import io.stowage.model.type.Value;
+import java.util.Arrays;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * Some rows, as one vector for each column; there may be no columns. Immutable, and safe to share
+ * between threads.
+ *
+ * <p>Selecting rows is lazy: a column is gathered when first read, so one that nobody reads costs
+ * nothing. Such a batch keeps its source alive: {@link #compact} it before keeping it.
+ */
+public final class Batch {
+  /** What producers aim for. Consumers must take batches of any size. */
+  public static final int TARGET_ROWS = 4096;
+
+  private final int rows;
+  private final LazyColumn[] columns;
+
+  private Batch(int rows, LazyColumn[] columns) {
+    this.rows = rows;
+    this.columns = columns;
+  }
+
+  public static Batch of(int rows, Vector... vectors) {
+    return of(rows, Arrays.asList(vectors));
+  }
+
+  public static Batch of(int rows, List<? extends Vector> vectors) {
+    LazyColumn[] columns = new LazyColumn[vectors.size()];
+    for (int c = 0; c < columns.length; c++) {
+      Vector vector = vectors.get(c);
+      if (vector.size() != rows) {
+        throw new IllegalArgumentException(
+            "column %d has %d rows in a batch of %d".formatted(c, vector.size(), rows));
+      }
+      columns[c] = new LazyColumn(vector);
+    }
+    return new Batch(rows, columns);
+  }
+
+  /** For edges and tests: boxed values are slow. */
+  public static Batch ofRows(List<DataType> types, List<List<Value>> rows) {
+    BatchBuilder builder = new BatchBuilder(types, rows.size());
+    rows.forEach(builder::append);
+    return builder.build();
+  }
+
+  public static Batch allNull(List<DataType> types, int rows) {
+    return of(rows, types.stream().map(type -> Vector.allNull(type, rows)).toList());
+  }
+
+  /** The rows of one or more batches of the same types, in order. */
+  public static Batch concat(List<Batch> parts) {
+    return of(
+        parts.stream().map(Batch::rows).reduce(0, Math::addExact),
+        IntStream.range(0, parts.getFirst().width())
+            .mapToObj(c -> Vector.concat(parts.stream().map(part -> part.column(c)).toList()))
+            .toList());
+  }
+
+  public int rows() {
+    return rows;
+  }
+
+  /** The number of columns. */
+  public int width() {
+    return columns.length;
+  }
+
+  public Vector column(int position) {
+    return columns[position].vector();
+  }
+
+  /** Every column, gathered. */
+  public List<Vector> columns() {
+    return Arrays.stream(columns).map(LazyColumn::vector).toList();
+  }
+
+  /** The columns at these positions, still lazy. */
+  public Batch project(int... positions) {
+    LazyColumn[] projected = new LazyColumn[positions.length];
+    Arrays.setAll(projected, c -> columns[positions[c]]);
+    return new Batch(rows, projected);
+  }
+
+  /** This batch's columns and then the other's, still lazy. */
+  public Batch beside(Batch other) {
+    if (other.rows != rows) {
+      throw new IllegalArgumentException("%d rows beside %d".formatted(other.rows, rows));
+    }
+    LazyColumn[] both = Arrays.copyOf(columns, width() + other.width());
+    System.arraycopy(other.columns, 0, both, width(), other.width());
+    return new Batch(rows, both);
+  }
+
+  /** The first {@code count} of {@code chosen}, in any order. The caller may reuse the array. */
+  public Batch select(int[] chosen, int count) {
+    return selectOwned(Arrays.copyOf(chosen, count), false);
+  }
+
+  /** As {@link #select}, with a row of NULLs for each negative number. */
+  public Batch selectOrNull(int[] chosen, int count) {
+    return selectOwned(Arrays.copyOf(chosen, count), true);
+  }
+
+  /** The rows from {@code from} up to {@code to}. */
+  public Batch slice(int from, int to) {
+    Objects.checkFromToIndex(from, to, rows);
+    return to - from == rows ? this : map(to - from, vector -> vector.slice(from, to));
+  }
+
+  /** The same rows, all gathered, and holding on to little more memory than they need. */
+  public Batch compact() {
+    return map(rows, Vector::compact);
+  }
+
+  /** The heap that this batch keeps alive, whether or not others share it. */
+  public long retainedBytes() {
+    long bytes = 32;
+    for (LazyColumn column : columns) {
+      bytes += column.retainedBytes();
+    }
+    return bytes;
+  }
+
+  /** What the rows weigh in the fixed measure behind the byte bound. */
+  public Measure measure(List<DataType> types) {
+    long bytes = (long) rows * Measure.ROW_BYTES;
+    for (int c = 0; c < columns.length; c++) {
+      bytes += column(c).weight(types.get(c));
+    }
+    return new Measure(rows, bytes);
+  }
+
+  /** For edges and tests: boxed values are slow. */
+  public List<Value> row(int row, List<DataType> types) {
+    return IntStream.range(0, width()).mapToObj(c -> column(c).value(row, types.get(c))).toList();
+  }
+
+  /** For edges and tests: boxed values are slow. */
+  public List<List<Value>> toRows(List<DataType> types) {
+    return IntStream.range(0, rows).mapToObj(row -> row(row, types)).toList();
+  }
+
+  private Batch selectOwned(int[] chosen, boolean pads) {
+    IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
+    LazyColumn[] selected = new LazyColumn[columns.length];
+    Arrays.setAll(selected, c -> columns[c].select(chosen, pads, composed));
+    return new Batch(chosen.length, selected);
+  }
+
+  private Batch map(int newRows, UnaryOperator<Vector> change) {
+    LazyColumn[] changed = new LazyColumn[columns.length];
+    Arrays.setAll(changed, c -> new LazyColumn(change.apply(column(c))));
+    return new Batch(newRows, changed);
+  }
+}

@@ -1,0 +1,73 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** DOUBLEs. */
+public final class DoubleVector extends Vector {
+  private final double[] values;
+
+  public DoubleVector(double[] values, boolean @Nullable [] nulls, int size) {
+    super(size, nulls);
+    Objects.checkFromToIndex(0, size, values.length);
+    this.values = values;
+  }
+
+  public static DoubleVector of(double... values) {
+    return new DoubleVector(values, null, values.length);
+  }
+
+  public double[] values() {
+    return values;
+  }
+
+  @Override
+  public DoubleVector withNulls(boolean @Nullable [] replacement) {
+    return new DoubleVector(values, replacement, size());
+  }
+
+  @Override
+  public DoubleVector gather(int[] rows, int count) {
+    double[] gathered = new double[count];
+    for (int i = 0; i < count; i++) {
+      gathered[i] = values[rows[i]];
+    }
+    return new DoubleVector(gathered, Nulls.gather(nulls(), rows, count), count);
+  }
+
+  @Override
+  public DoubleVector slice(int from, int to) {
+    return new DoubleVector(
+        Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+  }
+
+  @Override
+  public DoubleVector repeat(int row, int count) {
+    double[] repeated = new double[count];
+    Arrays.fill(repeated, values[row]);
+    return new DoubleVector(repeated, Nulls.repeat(isNull(row), count), count);
+  }
+
+  @Override
+  public DoubleVector compact() {
+    return isLoose(values.length) ? slice(0, size()) : this;
+  }
+
+  @Override
+  public long retainedBytes() {
+    return overheadBytes() + (long) Double.BYTES * values.length;
+  }
+
+  @Override
+  Value presentValue(int row, DataType type) {
+    return new Value.Real(values[row]);
+  }
+
+  @Override
+  Vector blank(int count) {
+    return of(new double[count]);
+  }
+}

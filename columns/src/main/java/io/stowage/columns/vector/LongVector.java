@@ -1,0 +1,84 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** BOOLEANs (0 or 1), integers, DATEs, TIMESTAMPs, and unscaled DECIMALs that fit 64 bits. */
+public final class LongVector extends Vector {
+  private final long[] values;
+
+  public LongVector(long[] values, boolean @Nullable [] nulls, int size) {
+    super(size, nulls);
+    Objects.checkFromToIndex(0, size, values.length);
+    this.values = values;
+  }
+
+  public static LongVector of(long... values) {
+    return new LongVector(values, null, values.length);
+  }
+
+  public long[] values() {
+    return values;
+  }
+
+  @Override
+  public LongVector withNulls(boolean @Nullable [] replacement) {
+    return new LongVector(values, replacement, size());
+  }
+
+  @Override
+  public LongVector gather(int[] rows, int count) {
+    return new LongVector(gather(values, rows, count), Nulls.gather(nulls(), rows, count), count);
+  }
+
+  @Override
+  public LongVector slice(int from, int to) {
+    return new LongVector(
+        Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+  }
+
+  @Override
+  public LongVector repeat(int row, int count) {
+    return new LongVector(filled(values[row], count), Nulls.repeat(isNull(row), count), count);
+  }
+
+  @Override
+  public LongVector compact() {
+    return isLoose(values.length) ? slice(0, size()) : this;
+  }
+
+  @Override
+  public long retainedBytes() {
+    return overheadBytes() + (long) Long.BYTES * values.length;
+  }
+
+  @Override
+  Value presentValue(int row, DataType type) {
+    return type.kind() == DataType.Kind.DECIMAL
+        ? new Value.Exact(BigDecimal.valueOf(values[row], type.scale()))
+        : new Value.Whole(values[row]);
+  }
+
+  @Override
+  Vector blank(int count) {
+    return of(new long[count]);
+  }
+
+  static long[] gather(long[] values, int[] rows, int count) {
+    long[] gathered = new long[count];
+    for (int i = 0; i < count; i++) {
+      gathered[i] = values[rows[i]];
+    }
+    return gathered;
+  }
+
+  static long[] filled(long value, int count) {
+    long[] filled = new long[count];
+    Arrays.fill(filled, value);
+    return filled;
+  }
+}

@@ -1,0 +1,55 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.layout.KeyHash;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Byte strings laid end to end: entry {@code e} runs from {@code offsets[e]} to {@code offsets[e +
+ * 1]}. Entries may repeat. Vectors that share a dictionary share this very object, so what has been
+ * computed for each entry can be remembered by its identity.
+ */
+public final class TextEntries {
+  static final TextEntries ONE_EMPTY = new TextEntries(new byte[0], new int[2], 1);
+
+  private final byte[] bytes;
+  private final int[] offsets;
+  private final int count;
+  private volatile long @Nullable [] words;
+
+  public TextEntries(byte[] bytes, int[] offsets, int count) {
+    Objects.checkIndex(count, offsets.length);
+    this.bytes = bytes;
+    this.offsets = offsets;
+    this.count = count;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int[] offsets() {
+    return offsets;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Each entry's {@link KeyHash} word, computed on first use. */
+  public long[] words() {
+    long[] known = words;
+    if (known == null) {
+      known = new long[count];
+      for (int e = 0; e < count; e++) {
+        known[e] = KeyHash.word(bytes, offsets[e], offsets[e + 1]);
+      }
+      words = known;
+    }
+    return known;
+  }
+
+  long retainedBytes() {
+    return 64L + bytes.length + (long) Integer.BYTES * offsets.length;
+  }
+}

@@ -1,0 +1,146 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * TEXT as UTF-8, or BYTES. Each row, a NULL one too, names an entry: by its code, or without codes
+ * the entry of its own number. So dictionary pages and gathers copy no bytes.
+ */
+public final class TextVector extends Vector {
+  private final TextEntries entries;
+  private final int @Nullable [] codes;
+
+  public TextVector(
+      TextEntries entries, int @Nullable [] codes, boolean @Nullable [] nulls, int size) {
+    super(size, nulls);
+    Objects.checkFromToIndex(0, size, codes == null ? entries.count() : codes.length);
+    this.entries = entries;
+    this.codes = codes;
+  }
+
+  /** One entry for each row. */
+  public static TextVector flat(byte[] bytes, int[] offsets, boolean @Nullable [] nulls, int size) {
+    return new TextVector(new TextEntries(bytes, offsets, size), null, nulls, size);
+  }
+
+  public TextEntries entries() {
+    return entries;
+  }
+
+  public int @Nullable [] codes() {
+    return codes;
+  }
+
+  public int entry(int row) {
+    return codes == null ? row : codes[row];
+  }
+
+  /** The buffer that {@link #start} and {@link #end} point into. */
+  public byte[] bytes() {
+    return entries.bytes();
+  }
+
+  public int start(int row) {
+    return entries.offsets()[entry(row)];
+  }
+
+  public int end(int row) {
+    return entries.offsets()[entry(row) + 1];
+  }
+
+  public int length(int row) {
+    return end(row) - start(row);
+  }
+
+  public String string(int row) {
+    return new String(bytes(), start(row), length(row), StandardCharsets.UTF_8);
+  }
+
+  /** The length of all rows that are not NULL. */
+  public long totalLength() {
+    if (codes == null && nulls() == null) {
+      return (long) entries.offsets()[size()] - entries.offsets()[0];
+    }
+    long total = 0;
+    for (int row = 0; row < size(); row++) {
+      total += isNull(row) ? 0 : length(row);
+    }
+    return total;
+  }
+
+  @Override
+  public TextVector withNulls(boolean @Nullable [] replacement) {
+    return new TextVector(entries, codes, replacement, size());
+  }
+
+  @Override
+  public TextVector gather(int[] rows, int count) {
+    int[] gathered = Arrays.copyOf(rows, count);
+    if (codes != null) {
+      for (int i = 0; i < count; i++) {
+        gathered[i] = codes[gathered[i]];
+      }
+    }
+    return new TextVector(entries, gathered, Nulls.gather(nulls(), rows, count), count);
+  }
+
+  @Override
+  public TextVector slice(int from, int to) {
+    boolean[] nulls = Nulls.slice(nulls(), from, to);
+    return codes == null
+        ? flat(bytes(), Arrays.copyOfRange(entries.offsets(), from, to + 1), nulls, to - from)
+        : new TextVector(entries, Arrays.copyOfRange(codes, from, to), nulls, to - from);
+  }
+
+  @Override
+  public TextVector repeat(int row, int count) {
+    int[] offsets = {start(row), end(row)};
+    TextEntries one = new TextEntries(bytes(), offsets, 1);
+    return new TextVector(one, new int[count], Nulls.repeat(isNull(row), count), count);
+  }
+
+  /** Copies the rows' bytes out, unless the entries are hardly larger than that copy would be. */
+  @Override
+  public TextVector compact() {
+    long flatBytes = totalLength() + (long) Integer.BYTES * size();
+    if (entries.retainedBytes() > flatBytes + flatBytes / 8 + 128) {
+      return flatten();
+    }
+    return codes != null && isLoose(codes.length) ? slice(0, size()) : this;
+  }
+
+  /** A copy with one entry for each row, and empty entries for NULLs. */
+  public TextVector flatten() {
+    TextBuilder builder = new TextBuilder(size(), totalLength());
+    for (int row = 0; row < size(); row++) {
+      builder.appendRow(this, row);
+    }
+    return builder.build();
+  }
+
+  @Override
+  public long retainedBytes() {
+    long codeBytes = codes == null ? 0 : (long) Integer.BYTES * codes.length;
+    return overheadBytes() + entries.retainedBytes() + codeBytes;
+  }
+
+  @Override
+  public long weight(DataType type) {
+    return super.weight(type) + totalLength();
+  }
+
+  @Override
+  Value presentValue(int row, DataType type) {
+    return new Value.Text(string(row));
+  }
+
+  @Override
+  Vector blank(int count) {
+    return new TextVector(TextEntries.ONE_EMPTY, new int[count], null, count);
+  }
+}

@@ -1,0 +1,130 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One column of a batch. A vector knows its physical form only; its {@link DataType} is known from
+ * where it stands.
+ *
+ * <p>Vectors are immutable by agreement: they take and show their arrays without copying, and
+ * nobody writes to those. An array may be longer than the vector. What it holds at a NULL row is
+ * arbitrary, but safe to read.
+ */
+public abstract sealed class Vector permits LongVector, DoubleVector, WideVector, TextVector {
+  private final int size;
+  private final boolean @Nullable [] nulls;
+
+  Vector(int size, boolean @Nullable [] nulls) {
+    this.size = size;
+    this.nulls = nulls;
+  }
+
+  public static Vector allNull(DataType type, int size) {
+    return constant(type, Value.NULL, size);
+  }
+
+  public static Vector constant(DataType type, Value value, int size) {
+    return of(type, List.of(value)).repeat(0, size);
+  }
+
+  /** For edges and tests: boxed values are slow. */
+  public static Vector of(DataType type, List<Value> values) {
+    VectorBuilder builder = VectorBuilder.of(type, values.size());
+    values.forEach(builder::append);
+    return builder.build();
+  }
+
+  /** The rows of one or more vectors of one type, in order. */
+  public static Vector concat(List<Vector> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
+    int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
+    VectorBuilder builder =
+        switch (parts.getFirst()) {
+          case LongVector _, WideVector _ ->
+              parts.stream().anyMatch(WideVector.class::isInstance)
+                  ? new WideBuilder(size)
+                  : new LongBuilder(size);
+          case DoubleVector _ -> new DoubleBuilder(size);
+          case TextVector _ -> new TextBuilder(size);
+        };
+    parts.forEach(part -> builder.appendRange(part, 0, part.size()));
+    return builder.build();
+  }
+
+  public final int size() {
+    return size;
+  }
+
+  /** True at each NULL row. Absent if there are none; if present, there may still be none. */
+  public final boolean @Nullable [] nulls() {
+    return nulls;
+  }
+
+  public final boolean isNull(int row) {
+    return nulls != null && nulls[row];
+  }
+
+  public final int nullCount() {
+    return Nulls.count(nulls, size);
+  }
+
+  /** The same values under other NULLs. */
+  public abstract Vector withNulls(boolean @Nullable [] replacement);
+
+  /** The first {@code count} of {@code rows}, which may repeat and come in any order. */
+  public abstract Vector gather(int[] rows, int count);
+
+  /** As {@link #gather}, with a NULL for each negative row: the padding of an outer join. */
+  public final Vector gatherOrNull(int[] rows, int count) {
+    int[] present = new int[count];
+    boolean[] padded = new boolean[count];
+    for (int i = 0; i < count; i++) {
+      present[i] = Math.max(rows[i], 0);
+      padded[i] = rows[i] < 0;
+    }
+    Vector gathered = size == 0 ? blank(count) : gather(present, count);
+    return gathered.withNulls(Nulls.either(gathered.nulls, Nulls.ifAny(padded, count), count));
+  }
+
+  /** The rows from {@code from} up to {@code to}. */
+  public abstract Vector slice(int from, int to);
+
+  /** One row, {@code count} times. */
+  public abstract Vector repeat(int row, int count);
+
+  /** The same rows, holding on to little more memory than they need. */
+  public abstract Vector compact();
+
+  /** The heap that this vector keeps alive, whether or not others share it. */
+  public abstract long retainedBytes();
+
+  /** For edges and tests: boxed values are slow. */
+  public final Value value(int row, DataType type) {
+    return isNull(row) ? Value.NULL : presentValue(row, type);
+  }
+
+  /** What the values weigh in the fixed measure of {@link DataType#width()}. */
+  public long weight(DataType type) {
+    return (long) (size - nullCount()) * type.width();
+  }
+
+  abstract Value presentValue(int row, DataType type);
+
+  /** A vector of this form with arbitrary values. */
+  abstract Vector blank(int count);
+
+  /** Object headers and the NULLs. */
+  final long overheadBytes() {
+    return 64L + (nulls == null ? 0 : nulls.length);
+  }
+
+  /** Whether an array of this length wastes enough to be worth copying. */
+  final boolean isLoose(int capacity) {
+    return capacity > size + size / 8;
+  }
+}

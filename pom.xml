@@ -21,6 +21,7 @@
 
     <!-- Data -->
     <module>columns</module>
+    <module>execution</module>
 
     <!-- The cluster -->
     <module>protocol</module>

@@ -1,0 +1,70 @@
+package io.stowage.execution.memory;
+
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * The memory that all operators of a worker share.
+ *
+ * <p>One rule divides it: a reservation may grow to twice what it leaves free. Alone it gets two
+ * thirds; eight that grow together get two seventeenths each; and whoever comes late, in another
+ * task or higher up in the same one, still finds something. Nobody ever waits for memory, so
+ * nothing deadlocks: an operator that is refused spills.
+ */
+public final class MemoryPool {
+  private static final int TIMES_FREE = 2;
+  private static final int MINIMUMS_PER_POOL = 64;
+  private static final long LARGEST_MINIMUM = 4 << 20;
+
+  private final long capacity;
+  private final AtomicLong used = new AtomicLong();
+  private final AtomicLong peak = new AtomicLong();
+
+  public MemoryPool(long capacity) {
+    this.capacity = capacity;
+  }
+
+  public long capacity() {
+    return capacity;
+  }
+
+  /** What every reservation is granted, even by a full pool, so that it can make progress. */
+  public long minimum() {
+    return Math.min(capacity / MINIMUMS_PER_POOL, LARGEST_MINIMUM);
+  }
+
+  public long used() {
+    return used.get();
+  }
+
+  /** The most that was ever in use. */
+  public long peak() {
+    return peak.get();
+  }
+
+  /** The size to which a reservation that holds {@code held} bytes could grow now. */
+  long allowance(long held) {
+    return allowance(held, used.get());
+  }
+
+  boolean tryGrow(long held, long more) {
+    while (true) {
+      long before = used.get();
+      if (held + more > allowance(held, before)) {
+        return false;
+      }
+      if (used.compareAndSet(before, before + more)) {
+        peak.accumulateAndGet(before + more, Math::max);
+        return true;
+      }
+    }
+  }
+
+  void add(long bytes) {
+    peak.accumulateAndGet(used.addAndGet(bytes), Math::max);
+  }
+
+  private long allowance(long held, long inUse) {
+    long available = capacity - inUse + held;
+    return Math.max(minimum(), available / (TIMES_FREE + 1) * TIMES_FREE);
+  }
+}

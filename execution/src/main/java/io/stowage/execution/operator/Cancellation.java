@@ -1,0 +1,24 @@
+package io.stowage.execution.operator;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/** Lets any thread stop the tasks that were given this. They notice between two batches. */
+public final class Cancellation {
+  private volatile boolean cancelled;
+
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Throws if the work is no longer wanted. */
+  public void check() {
+    if (cancelled) {
+      throw new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
+    }
+  }
+}

@@ -1,0 +1,26 @@
+package io.stowage.execution.operator;
+
+/** Something to release, which may be closed any number of times. */
+public interface Resource extends AutoCloseable {
+  @Override
+  void close();
+
+  /** Closes every one, even if some fail, and then throws the first failure. */
+  static void closeAll(Iterable<? extends Resource> resources) {
+    RuntimeException first = null;
+    for (Resource resource : resources) {
+      try {
+        resource.close();
+      } catch (RuntimeException failure) {
+        if (first == null) {
+          first = failure;
+        } else {
+          first.addSuppressed(failure);
+        }
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+}

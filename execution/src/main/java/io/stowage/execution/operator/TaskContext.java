@@ -1,0 +1,94 @@
+package io.stowage.execution.operator;
+
+import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.model.stage.Counters;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The surroundings of one task's operators, used by the task's thread only. Closing it releases
+ * whatever they have not released themselves, so an error at any point leaks nothing.
+ */
+public final class TaskContext implements AutoCloseable {
+  private final MemoryPool pool;
+  private final Path spillFolder;
+  private final Cancellation cancellation;
+  private final List<Reservation> reservations = new ArrayList<>();
+  private final Set<Resource> resources = Collections.newSetFromMap(new IdentityHashMap<>());
+  private long scannedRows;
+  private long sortedRows;
+  private long spilledBytes;
+
+  public TaskContext(MemoryPool pool, Path spillFolder, Cancellation cancellation) {
+    this.pool = pool;
+    this.spillFolder = spillFolder;
+    this.cancellation = cancellation;
+  }
+
+  /** A context that nobody cancels. */
+  public TaskContext(MemoryPool pool, Path spillFolder) {
+    this(pool, spillFolder, new Cancellation());
+  }
+
+  /** A new, empty reservation. It is remembered until the task ends: reuse it across groups. */
+  public Reservation reserve() {
+    Reservation reservation = new Reservation(pool);
+    reservations.add(reservation);
+    return reservation;
+  }
+
+  public MemoryPool pool() {
+    return pool;
+  }
+
+  public Path spillFolder() {
+    return spillFolder;
+  }
+
+  /** Closes a resource when the task ends, unless it has been {@linkplain #disown disowned}. */
+  public <R extends Resource> R own(R resource) {
+    resources.add(resource);
+    return resource;
+  }
+
+  public void disown(Resource resource) {
+    resources.remove(resource);
+  }
+
+  /** To be called in every loop that can run long without pulling from an input. */
+  public void checkCancelled() {
+    cancellation.check();
+  }
+
+  public void countScanned(long rows) {
+    scannedRows += rows;
+  }
+
+  public void countSorted(long rows) {
+    sortedRows += rows;
+  }
+
+  public void countSpilled(long bytes) {
+    spilledBytes += bytes;
+  }
+
+  /** The work done so far. What crosses the network is counted by whoever moves it. */
+  public Counters counters() {
+    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0);
+  }
+
+  @Override
+  public void close() {
+    try {
+      Resource.closeAll(List.copyOf(resources));
+    } finally {
+      resources.clear();
+      reservations.forEach(Reservation::close);
+    }
+  }
+}

@@ -29,6 +29,7 @@
     <!-- Ways in -->
 
     <!-- Measurement. Acceptance comes last: it inspects the classes of all the others. -->
+    <module>bench</module>
   </modules>
 
   <properties>

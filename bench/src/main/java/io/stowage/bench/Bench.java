@@ -1,0 +1,69 @@
+package io.stowage.bench;
+
+import io.stowage.bench.freight.Freight;
+import io.stowage.bench.tpch.Tpch;
+import java.io.IOException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code ./stowage bench}. It exits with 0 only if every job published the right answer. */
+@Command(
+    name = "stowage bench",
+    description = "Times a workload and checks every answer against DuckDB.")
+public final class Bench {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new Bench())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              if (!(failure instanceof SQLException || failure instanceof IOException)) {
+                throw failure;
+              }
+              command.getErr().println("The benchmark could not go on: " + failure.getMessage());
+              return CommandLine.ExitCode.SOFTWARE;
+            });
+  }
+
+  @Command(
+      description = "A freight company's night of jobs, in rounds of 40.",
+      showDefaultValues = true)
+  int night(
+      @Option(
+              names = "--jobs",
+              defaultValue = "200",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin Run run)
+      throws SQLException, IOException, InterruptedException {
+    return run.measure("night", new Freight(run.scale, run.seed), jobs);
+  }
+
+  @Command(description = "TPC-H, in rounds of its 22 queries.", showDefaultValues = true)
+  int tpch(
+      @Option(
+              names = "--jobs",
+              defaultValue = "110",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin Run run)
+      throws SQLException, IOException, InterruptedException {
+    return run.measure("tpch", new Tpch(run.scale), jobs);
+  }
+}

@@ -1,0 +1,60 @@
+package io.stowage.bench.freight;
+
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Table;
+import io.stowage.bench.workload.Workload;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * The freight workload. A night is dealt in rounds, each of which holds every template once, so the
+ * mix of jobs does not depend on the seed. Parameters, sizes and order do.
+ *
+ * @param scale 1 makes about 20 million rows
+ * @param dataSeed decides the tables' rows
+ */
+public record Freight(double scale, long dataSeed) implements Workload {
+  /** Stepping by this spreads a template's sizes evenly, so that nights are of like weight. */
+  private static final double GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
+
+  @Override
+  public List<Table> tables() {
+    return new FreightTables(scale, dataSeed).all();
+  }
+
+  @Override
+  public List<Job> jobs(String prefix, int count, long seed) {
+    Random random = new Random(seed);
+    List<JobTemplate> templates = JobTemplate.all();
+    double[] firstRarity = random.doubles(templates.size()).toArray();
+    List<Job> jobs = new ArrayList<>();
+    for (int round = 0; jobs.size() < count; round++) {
+      for (JobTemplate template : deal(templates, random)) {
+        double rarity = (firstRarity[templates.indexOf(template)] + round * GOLDEN_RATIO) % 1;
+        jobs.add(template.instantiate(prefix + round + "_", rarity, random));
+      }
+    }
+    return List.copyOf(jobs.subList(0, count));
+  }
+
+  /** A random order in which each template follows those it reads. */
+  private static List<JobTemplate> deal(List<JobTemplate> templates, Random random) {
+    List<JobTemplate> dealt = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    while (dealt.size() < templates.size()) {
+      List<JobTemplate> ready =
+          templates.stream()
+              .filter(
+                  template ->
+                      !names.contains(template.name()) && names.containsAll(template.inputs()))
+              .toList();
+      JobTemplate next = ready.get(random.nextInt(ready.size()));
+      dealt.add(next);
+      names.add(next.name());
+    }
+    return dealt;
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.bench.night;
+
+import io.stowage.bench.systems.Costs;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What became of one job.
+ *
+ * @param startMs when it was submitted, from the start of the night
+ * @param problem why it is not right
+ * @param costs absent if the system does not report them
+ */
+public record Outcome(
+    String job,
+    String template,
+    String group,
+    double startMs,
+    double elapsedMs,
+    Verdict verdict,
+    @Nullable String problem,
+    @Nullable Costs costs) {
+  public enum Verdict {
+    RIGHT,
+    WRONG,
+    FAILED
+  }
+}

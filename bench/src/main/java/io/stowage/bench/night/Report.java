@@ -1,0 +1,139 @@
+package io.stowage.bench.night;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.stowage.bench.systems.Costs;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
+
+/**
+ * A night's results.
+ *
+ * @param wallMs from the first submission until the last job ended
+ * @param jobsPerHour counts only the jobs whose answers were right
+ */
+public record Report(
+    Setup setup,
+    double wallMs,
+    long jobsPerHour,
+    Figures total,
+    Map<String, Figures> groups,
+    Map<String, Figures> templates,
+    List<Outcome> jobs) {
+  private static final String ROW = "%-22s %5s %6s %6s %9s %9s %11s %12s %9s %9s";
+  private static final String UNKNOWN = "-";
+
+  /** What was run, in the words of the command's options. */
+  public record Setup(
+      String workload, String system, String planner, double scale, long seed, int concurrency) {}
+
+  public static Report of(Setup setup, List<Outcome> jobs) {
+    double wallMs =
+        jobs.stream().mapToDouble(job -> job.startMs() + job.elapsedMs()).max().orElse(0);
+    Figures total = Figures.of(jobs);
+    long jobsPerHour = Math.round(total.right() * 3_600_000 / wallMs);
+    return new Report(
+        setup,
+        wallMs,
+        jobsPerHour,
+        total,
+        figuresBy(Outcome::group, jobs),
+        figuresBy(Outcome::template, jobs),
+        jobs);
+  }
+
+  public void writeJson(Path file) throws IOException {
+    new ObjectMapper()
+        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .writerWithDefaultPrettyPrinter()
+        .writeValue(file.toFile(), this);
+  }
+
+  /** The problems, a table, and last the {@link #summary}. */
+  public List<String> lines() {
+    List<String> lines = new ArrayList<>();
+    jobs.stream()
+        .filter(job -> job.problem() != null)
+        .forEach(job -> lines.add(job.verdict() + " " + job.job() + ": " + job.problem()));
+    lines.add(
+        ROW.formatted(
+            "",
+            "jobs",
+            "wrong",
+            "failed",
+            "p50 ms",
+            "p99 ms",
+            "max plan ms",
+            "shuffled MB",
+            "naive MB",
+            "wire MB"));
+    templates.forEach((name, figures) -> lines.add(row(name, figures)));
+    lines.add("");
+    groups.forEach((name, figures) -> lines.add(row(name, figures)));
+    lines.add(row("total", total));
+    lines.add("");
+    lines.add(summary());
+    return lines;
+  }
+
+  /** Scripts compare versions by this line, so its form must not change. */
+  public String summary() {
+    return String.format(
+        Locale.ROOT,
+        "%s system=%s planner=%s scale=%s jobs=%d wrong=%d failed=%d p50_ms=%.1f p99_ms=%.1f max_planning_ms=%s shuffled_bytes=%s wire_bytes=%s jobs_per_hour=%d",
+        setup.workload(),
+        setup.system(),
+        setup.planner(),
+        setup.scale(),
+        total.jobs(),
+        total.wrong(),
+        total.failed(),
+        total.elapsedMs().p50(),
+        total.elapsedMs().p99(),
+        maxPlanningMs(total),
+        total.costs() == null ? UNKNOWN : total.costs().shuffledBytes(),
+        total.costs() == null ? UNKNOWN : total.costs().wireBytes(),
+        jobsPerHour);
+  }
+
+  private static Map<String, Figures> figuresBy(Function<Outcome, String> key, List<Outcome> jobs) {
+    return jobs.stream()
+        .collect(
+            Collectors.groupingBy(
+                key, TreeMap::new, Collectors.collectingAndThen(Collectors.toList(), Figures::of)));
+  }
+
+  private static String row(String name, Figures figures) {
+    return ROW.formatted(
+        name,
+        figures.jobs(),
+        figures.wrong(),
+        figures.failed(),
+        tenths(figures.elapsedMs().p50()),
+        tenths(figures.elapsedMs().p99()),
+        maxPlanningMs(figures),
+        megabytes(figures, Costs::shuffledBytes),
+        megabytes(figures, Costs::naiveBytes),
+        megabytes(figures, Costs::wireBytes));
+  }
+
+  private static String maxPlanningMs(Figures figures) {
+    return figures.planningMs() == null ? UNKNOWN : tenths(figures.planningMs().max());
+  }
+
+  private static String megabytes(Figures figures, ToLongFunction<Costs> bytes) {
+    return figures.costs() == null ? UNKNOWN : tenths(bytes.applyAsLong(figures.costs()) / 1e6);
+  }
+
+  private static String tenths(double value) {
+    return String.format(Locale.ROOT, "%.1f", value);
+  }
+}

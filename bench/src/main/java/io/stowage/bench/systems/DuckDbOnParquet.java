@@ -1,0 +1,75 @@
+package io.stowage.bench.systems;
+
+import io.stowage.bench.reference.DuckDb;
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Table;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+
+/**
+ * One process that reads and writes Parquet: what the jobs cost with no network, and one unsynced
+ * copy of each output. Its tables are sorted as their layouts say, so that scans can skip.
+ */
+public final class DuckDbOnParquet implements SystemUnderTest {
+  private final DuckDb database;
+
+  public DuckDbOnParquet(Path folder, int threads) throws SQLException {
+    database = new DuckDb(folder, threads);
+    database.execute("SET GLOBAL parquet_metadata_cache = true");
+  }
+
+  @Override
+  public void load(Table table) throws SQLException {
+    database.load(table);
+    write(
+        table.name(),
+        "FROM " + table.name() + table.sortKeys().map(" ORDER BY "::concat).orElse(""));
+    database.execute("DROP TABLE " + table.name());
+    publish(table.name());
+  }
+
+  @Override
+  public void run(Job job) throws SQLException {
+    write(job.name(), job.query());
+    publish(job.name());
+  }
+
+  @Override
+  public Map<String, Costs> costs() {
+    return Map.of();
+  }
+
+  @Override
+  public void export(String table, Path csv) throws SQLException {
+    database.execute(
+        "COPY %s TO %s (FORMAT csv, HEADER false)".formatted(table, DuckDb.literal(csv)));
+  }
+
+  @Override
+  public void drop(String table) throws SQLException, IOException {
+    database.execute("DROP VIEW IF EXISTS " + table);
+    Files.deleteIfExists(file(table));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    database.close();
+  }
+
+  private void write(String table, String query) throws SQLException {
+    database.execute(
+        "COPY (%s) TO %s (FORMAT parquet)".formatted(query, DuckDb.literal(file(table))));
+  }
+
+  private void publish(String table) throws SQLException {
+    database.execute(
+        "CREATE VIEW %s AS FROM read_parquet(%s)".formatted(table, DuckDb.literal(file(table))));
+  }
+
+  private Path file(String table) {
+    return database.folder().resolve(table + ".parquet");
+  }
+}

@@ -1,0 +1,14 @@
+package io.stowage.bench.workload;
+
+import java.util.List;
+
+/** Tables of a fixed size and content, and any number of jobs over them. */
+public interface Workload {
+  List<Table> tables();
+
+  /**
+   * The same jobs for the same seed, each listed after those whose output it reads. Their names
+   * start with {@code prefix}.
+   */
+  List<Job> jobs(String prefix, int count, long seed);
+}

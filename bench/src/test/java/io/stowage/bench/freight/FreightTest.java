@@ -1,0 +1,142 @@
+package io.stowage.bench.freight;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
+
+import com.google.common.hash.Hashing;
+import io.stowage.bench.reference.DuckDb;
+import io.stowage.bench.reference.RowComparison;
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Table;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.io.TempDir;
+
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+final class FreightTest {
+  private static final Freight FREIGHT = new Freight(0.02, 1);
+
+  private DuckDb database;
+
+  @BeforeAll
+  void load(@TempDir Path folder) throws SQLException {
+    database = new DuckDb(folder, 2);
+    for (Table table : FREIGHT.tables()) {
+      database.load(table);
+    }
+  }
+
+  @AfterAll
+  void close() throws SQLException {
+    database.close();
+  }
+
+  @Test
+  void theMixIsAsPromised() {
+    List<Job> jobs = FREIGHT.jobs("j", 200, 5);
+    assertThat(jobs.stream().collect(groupingBy(Job::group, counting())))
+        .isEqualTo(Map.of("reuses all", 80L, "reuses some", 70L, "reuses none", 50L));
+    assertThat(jobs).filteredOn(job -> !job.inputs().isEmpty()).hasSize(100);
+    assertThat(jobs.stream().map(Job::template).distinct()).hasSize(40);
+  }
+
+  /** Versions of Stowage are compared on this workload, so it must stay as it is. */
+  @Test
+  void theWorkloadIsFrozen() {
+    Freight freight = new Freight(1, 1);
+    String text = freight.tables() + " " + freight.jobs("j", 80, 1);
+    assertThat(Hashing.sha256().hashString(text, UTF_8).toString()).startsWith("8680a9180d70e451");
+  }
+
+  @Test
+  void scaleOneHasAboutTwentyMillionRows() throws SQLException {
+    double rows = 0;
+    for (Table table : FREIGHT.tables()) {
+      if (!table.layout().startsWith("REPLICATED")) {
+        rows += number("SELECT count(*) FROM " + table.name());
+      }
+    }
+    assertThat(rows / FREIGHT.scale()).isBetween(19e6, 22e6);
+  }
+
+  @Test
+  void tablesThatNeverReadEachOtherAgree() throws SQLException {
+    assertThat(
+            number(
+                "SELECT count(*) FROM legs ANTI JOIN trips USING (vehicle_id, trip_id) WHERE trip_id IS NOT NULL"))
+        .isZero();
+    assertThat(
+            number(
+                "SELECT count(*) FROM invoices ANTI JOIN shipments USING (shipment_id, customer_id)"))
+        .isZero();
+    assertThat(
+            number(
+                "SELECT count(*) FROM payments ANTI JOIN invoices USING (invoice_id, customer_id) WHERE invoice_id IS NOT NULL"))
+        .isZero();
+    assertThat(
+            number(
+                "SELECT count(*) FROM legs JOIN shipments USING (shipment_id) WHERE leg_no = 1 AND from_depot_id <> origin_id"))
+        .isZero();
+  }
+
+  @Test
+  void zipfFrequenciesFallAsTheRankRises() throws SQLException {
+    database.execute(
+        "CREATE TABLE drawn AS SELECT %s AS key, count(*) AS n FROM range(1000000) AS t(i) GROUP BY ALL"
+            .formatted(new Draws(3).zipf("key", "i", 50_000)));
+    String atRank = "SELECT n FROM drawn ORDER BY n DESC LIMIT 1 OFFSET ";
+    assertThat(number(atRank + 12) / number(atRank + 192)).isCloseTo(16, within(2.0));
+  }
+
+  @Test
+  void drawsAreIndependentUpToTheLargestKey() throws SQLException {
+    Draws draws = new Draws(3);
+    String chiSquared =
+        "SELECT sum((n - 400) * (n - 400)) / 400e0 FROM (SELECT count(*) AS n FROM range(%s, %s) AS t(i) GROUP BY %s, %s, %s)"
+            .formatted(
+                Draws.KEY_LIMIT - 400_000,
+                Draws.KEY_LIMIT,
+                draws.uniform("a", "i", 10),
+                draws.uniform("b", "i", 10),
+                draws.uniform("a", "i - 1", 10));
+    assertThat(number(chiSquared)).as("with 999 degrees of freedom").isBetween(850.0, 1150.0);
+  }
+
+  /** A tie that could change an answer shows when the same rows are stored in another order. */
+  @Test
+  void everyJobHasOneAnswerAndItIsNotEmpty(@TempDir Path folder) throws SQLException {
+    try (DuckDb shuffled = new DuckDb(folder, 1)) {
+      for (Table table : FREIGHT.tables()) {
+        shuffled.execute(
+            "CREATE TABLE %s AS FROM (%s) AS t ORDER BY hash(t)"
+                .formatted(table.name(), ((Table.Computed) table).query()));
+      }
+      for (Job job : FREIGHT.jobs("j", 40, 2)) {
+        database.execute("CREATE TABLE " + job.name() + " AS " + job.query());
+        shuffled.execute("CREATE TABLE " + job.name() + " AS " + job.query());
+        var expected = database.query("FROM " + job.name());
+        var actual = shuffled.query("FROM " + job.name());
+        assertThat(expected.values()).as(job.name()).isNotEmpty();
+        assertThat(
+                job.ordered()
+                    ? RowComparison.inOrder(expected, actual)
+                    : RowComparison.asMultisets(expected, actual))
+            .as(job.name())
+            .isEmpty();
+      }
+    }
+  }
+
+  private double number(String query) throws SQLException {
+    return Double.parseDouble(String.valueOf(database.query(query).values().getFirst().getFirst()));
+  }
+}

@@ -30,6 +30,7 @@
 
     <!-- Measurement. Acceptance comes last: it inspects the classes of all the others. -->
     <module>bench</module>
+    <module>acceptance</module>
   </modules>
 
   <properties>

@@ -1,0 +1,137 @@
+package io.stowage.acceptance.architecture;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.base.DescribedPredicate.not;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.belongToAnyOf;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.conditions.ArchConditions.be;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.classes;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.GeneralCodingRules.ACCESS_STANDARD_STREAMS;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.Map.entry;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.junit.AnalyzeClasses;
+import com.tngtech.archunit.junit.ArchTest;
+import com.tngtech.archunit.lang.ArchRule;
+import java.io.Serializable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.NullMarked;
+
+@AnalyzeClasses(locations = BuiltModules.class)
+final class ArchitectureTest {
+  /** A module may use these, and whatever they may use. */
+  private static final Map<String, List<String>> MAY_USE =
+      Map.ofEntries(
+          entry("model", List.of()),
+          entry("sql", List.of("model")),
+          entry("optimizer", List.of("model")),
+          entry("columns", List.of("model")),
+          entry("storage", List.of("columns")),
+          entry("execution", List.of("storage")),
+          entry("protocol", List.of("model")),
+          entry("catalog", List.of("protocol")),
+          entry("worker", List.of("execution", "protocol")),
+          entry("coordinator", List.of("sql", "optimizer", "catalog")),
+          entry("gateway", List.of("coordinator")),
+          entry("spark", List.of("execution", "protocol")),
+          entry("cli", List.of("gateway", "worker", "spark")),
+          entry("bench", List.of("cli")));
+
+  private static final DescribedPredicate<JavaClass> HANDWRITTEN =
+      describe("are handwritten", ArchitectureTest::isHandwritten);
+
+  @ArchTest
+  static final ArchRule EVERY_CLASS_IS_IN_A_KNOWN_MODULE =
+      classes().should().resideInAnyPackage(packages(MAY_USE.keySet().stream()));
+
+  @ArchTest
+  static final ArchRule PACKAGES_HAVE_NO_CYCLES =
+      slices().matching("io.stowage.(**)").should().beFreeOfCycles();
+
+  @ArchTest static final ArchRule CALCITE_STAYS_IN_SQL = confined("org.apache.calcite..", "sql");
+
+  @ArchTest
+  static final ArchRule RATIS_STAYS_IN_THE_CATALOG = confined("org.apache.ratis..", "catalog");
+
+  @ArchTest static final ArchRule DUCKDB_IS_ONLY_A_REFERENCE = confined("org.duckdb..", "bench");
+
+  @ArchTest
+  static final ArchRule MODEL_AND_OPTIMIZER_DO_NO_IO =
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(Stream.of("model", "optimizer")))
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage(
+                      "java.io..",
+                      "java.net..",
+                      "java.nio.file..",
+                      "java.nio.channels..",
+                      "java.sql..")
+                  .and(not(belongToAnyOf(Serializable.class))))
+          .orShould(ACCESS_STANDARD_STREAMS);
+
+  @ArchTest
+  static final ArchRule NAMES_SAY_WHAT_A_CLASS_IS =
+      noClasses().that(HANDWRITTEN).should().haveNameMatching(".*(Manager|Util|Helper|Impl)s?");
+
+  @ArchTest
+  static final ArchRule NULLNESS_IS_CHECKED_EVERYWHERE =
+      classes()
+          .that(HANDWRITTEN)
+          .should(
+              be(
+                  describe(
+                      "in a @NullMarked package",
+                      (JavaClass type) -> type.getPackage().isAnnotatedWith(NullMarked.class))));
+
+  @ArchTest
+  static void modulesUseOnlyWhatTheDesignAllows(JavaClasses classes) {
+    for (String module : MAY_USE.keySet()) {
+      noClasses()
+          .that()
+          .resideInAnyPackage(packages(Stream.of(module)))
+          .should()
+          .dependOnClassesThat(
+              resideInAnyPackage("io.stowage..")
+                  .and(not(resideInAnyPackage(packages(reachableFrom(module))))))
+          .allowEmptyShould(true)
+          .check(classes);
+    }
+  }
+
+  private static ArchRule confined(String library, String... modules) {
+    return noClasses()
+        .that()
+        .resideOutsideOfPackages(packages(Arrays.stream(modules)))
+        .should()
+        .dependOnClassesThat()
+        .resideInAPackage(library);
+  }
+
+  private static Stream<String> reachableFrom(String module) {
+    return Stream.concat(
+        Stream.of(module),
+        MAY_USE.getOrDefault(module, List.of()).stream().flatMap(ArchitectureTest::reachableFrom));
+  }
+
+  private static String[] packages(Stream<String> modules) {
+    return modules.distinct().map(module -> "io.stowage." + module + "..").toArray(String[]::new);
+  }
+
+  private static boolean isHandwritten(JavaClass type) {
+    String module = type.getName().split("\\.", -1)[2];
+    String outermost = type.getName().replaceFirst("\\$.*", "");
+    return Files.exists(
+        Path.of("..", module, "src/main/java", outermost.replace('.', '/') + ".java"));
+  }
+}

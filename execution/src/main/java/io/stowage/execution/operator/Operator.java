@@ -1,5 +1,6 @@
 package io.stowage.execution.operator;
 
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
 import java.util.Iterator;

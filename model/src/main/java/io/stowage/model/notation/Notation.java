@@ -1,0 +1,124 @@
+package io.stowage.model.notation;
+
+import static java.util.stream.Collectors.joining;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Operator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Query;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.table.Field;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** Writes the parts of one plan as text, calling each column the same wherever it appears. */
+public final class Notation {
+  private static final String INDENT = "  ";
+
+  private final ExprText exprs;
+  private final PropertyText properties;
+  private final OperatorText operators;
+
+  private Notation(Stream<? extends Operator> operators) {
+    this.exprs = new ExprText(new ColumnNames(operators));
+    this.properties = new PropertyText(exprs);
+    this.operators = new OperatorText(exprs, properties);
+  }
+
+  public static Notation of(Query query) {
+    return new Notation(query.nodes().map(LogicalPlan::operator));
+  }
+
+  public static Notation of(JobPlan plan) {
+    return new Notation(plan.nodes().map(PhysicalPlan::operator));
+  }
+
+  /** For a part seen without its plan: every column goes by its bare name. */
+  public static Notation bare() {
+    return new Notation(Stream.empty());
+  }
+
+  /** The shared subplans, each under its {@code $id}, and then the root, as indented trees. */
+  public static String tree(Query query) {
+    Notation notation = of(query);
+    return forest(
+        query.shared(),
+        query.root(),
+        LogicalPlan::inputs,
+        node -> notation.operator(node.operator()));
+  }
+
+  /** Likewise, with what each operator delivers. */
+  public static String tree(JobPlan plan) {
+    Notation notation = of(plan);
+    return tree(
+        plan,
+        node ->
+            notation.operator(node.operator())
+                + "  {"
+                + notation.delivered(node.delivered())
+                + "}");
+  }
+
+  /** Likewise, with lines of the caller's choice. */
+  public static String tree(JobPlan plan, Function<PhysicalPlan, String> line) {
+    return forest(plan.held(), plan.root(), PhysicalPlan::inputs, line);
+  }
+
+  /** As in {@code hash(id)/600 sorted(id)}. */
+  public static String layout(Layout layout, List<Field> fields) {
+    return PropertyText.layout(layout, fields);
+  }
+
+  public String expr(Expr expr) {
+    return exprs.of(expr);
+  }
+
+  /** Separated by commas. */
+  public String exprs(List<? extends Expr> list) {
+    return exprs.list(list);
+  }
+
+  /** As after ORDER BY. */
+  public String order(List<SortKey> order) {
+    return exprs.order(order);
+  }
+
+  public String operator(Operator operator) {
+    return operators.of(operator);
+  }
+
+  public String distribution(Distribution distribution) {
+    return properties.distribution(distribution);
+  }
+
+  public String delivered(Delivered delivered) {
+    return properties.delivered(delivered);
+  }
+
+  private static <N> String forest(
+      Map<Integer, N> held, N root, Function<N, List<N>> inputs, Function<N, String> line) {
+    Stream<String> shared =
+        held.entrySet().stream()
+            .flatMap(
+                entry ->
+                    Stream.concat(
+                        Stream.of("$" + entry.getKey()),
+                        lines(entry.getValue(), INDENT, inputs, line)));
+    return Stream.concat(shared, lines(root, "", inputs, line)).collect(joining("\n", "", "\n"));
+  }
+
+  private static <N> Stream<String> lines(
+      N node, String indent, Function<N, List<N>> inputs, Function<N, String> line) {
+    return Stream.concat(
+        Stream.of(indent + line.apply(node)),
+        inputs.apply(node).stream().flatMap(input -> lines(input, indent + INDENT, inputs, line)));
+  }
+}

@@ -1,0 +1,194 @@
+package io.stowage.model.notation;
+
+import static java.util.stream.Collectors.joining;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.Operator;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import java.util.List;
+import java.util.function.Function;
+
+/** One line for each operator: its name, its keys or columns in brackets, then the rest. */
+final class OperatorText {
+  private final ExprText exprs;
+  private final CallText calls;
+  private final PropertyText properties;
+
+  OperatorText(ExprText exprs, PropertyText properties) {
+    this.exprs = exprs;
+    this.calls = new CallText(exprs);
+    this.properties = properties;
+  }
+
+  String of(Operator operator) {
+    return switch (operator) {
+      case Scan scan -> scan(scan);
+      case TableScan(Scan scan, List<Interval> wanted) ->
+          scan(scan) + (wanted.equals(List.of(Interval.ALL)) ? "" : " pruned");
+      case HeldScan scan -> "HeldScan $" + scan.held() + columns(scan.columns());
+      case Values values -> "Values" + columns(values.columns()) + " rows " + values.rows().size();
+      case Series(Column column, long first, long step, long count) ->
+          "Series [%s] from %d step %d rows %d".formatted(exprs.of(column), first, step, count);
+      case Filter filter -> "Filter " + exprs.of(filter.condition());
+      case Project project -> "Project" + brackets(project.assignments(), this::assignment);
+      case Expand expand -> expand(expand);
+      case Join join -> "Join" + join(join) + " ->" + columns(join.output());
+      case HashJoin(Join join, Side build) ->
+          "HashJoin" + join(join) + " build " + ExprText.lowerCase(build);
+      case MergeJoin merge -> "MergeJoin" + join(merge.join());
+      case Aggregate aggregate -> "Aggregate" + aggregate(aggregate);
+      case HashAggregate(Aggregate aggregate) -> "HashAggregate" + aggregate(aggregate);
+      case StreamAggregate stream -> streamAggregate(stream);
+      case PartialAggregate(Aggregate aggregate) -> "PartialAggregate" + columns(aggregate.keys());
+      case Window window -> window(window);
+      case TopNPerGroup top ->
+          "TopNPerGroup" + columns(top.keys()) + orderBy(top.order()) + rankLimit(top.limit());
+      case Limit limit -> limit(limit);
+      case TopN top -> "TopN " + top.count() + orderBy(top.order());
+      case PartialLimit limit -> "PartialLimit " + limit.count();
+      case Sort sort -> sort(sort);
+      case UnionAll union -> "UnionAll" + columns(union.columns()) + " :=" + rows(union.sources());
+      case Exchange exchange -> exchange(exchange.movement());
+      case Result result -> "Result" + columns(result.columns()) + orderBy(result.order());
+      case Write write -> write(write) + orderBy(write.order());
+      case TableWrite(Write write, Layout layout, _) ->
+          write(write) + " as " + PropertyText.layout(layout, write.fields());
+    };
+  }
+
+  private String scan(Scan scan) {
+    return "Scan " + scan.table() + columns(scan.columns()) + where(scan.filter());
+  }
+
+  private String assignment(Assignment assignment) {
+    String column = exprs.of(assignment.column());
+    return assignment.isKept() ? column : column + " := " + exprs.of(assignment.value());
+  }
+
+  private String expand(Expand expand) {
+    return "Expand"
+        + columns(expand.kept())
+        + columns(expand.varied())
+        + " :="
+        + rows(expand.variants());
+  }
+
+  private String join(Join join) {
+    String kind = join.kind() == JoinKind.INNER ? "" : " " + ExprText.lowerCase(join.kind());
+    return kind + brackets(join.keys(), this::key) + where(join.residual());
+  }
+
+  private String key(Join.Key key) {
+    return exprs.of(key.left()) + (key.nullSafe() ? " <=> " : " = ") + exprs.of(key.right());
+  }
+
+  private String aggregate(Aggregate aggregate) {
+    return columns(aggregate.keys()) + following(aggregate.calls(), calls::aggregate);
+  }
+
+  private String streamAggregate(StreamAggregate stream) {
+    boolean hashes = !stream.segment().containsAll(stream.aggregate().keys());
+    String segment = hashes ? " within" + columns(stream.segment()) : "";
+    return "StreamAggregate" + aggregate(stream.aggregate()) + segment;
+  }
+
+  private String window(Window window) {
+    return "Window"
+        + columns(window.keys())
+        + orderBy(window.order())
+        + following(window.calls(), calls::window)
+        + window.rankLimit().map(OperatorText::rankLimit).orElse("");
+  }
+
+  private static String rankLimit(Window.RankLimit limit) {
+    return " while " + ExprText.lowerCase(limit.kind()) + " <= " + limit.limit();
+  }
+
+  private String limit(Limit limit) {
+    String count = limit.count() == Limit.ALL ? "all" : Long.toString(limit.count());
+    String offset = limit.offset() == 0 ? "" : " offset " + limit.offset();
+    return "Limit " + count + offset + orderBy(limit.order());
+  }
+
+  private String sort(Sort sort) {
+    String known = exprs.order(sort.order().subList(0, sort.presorted()));
+    return "Sort ["
+        + exprs.order(sort.order())
+        + "]"
+        + (known.isEmpty() ? "" : " within [" + known + "]");
+  }
+
+  private String exchange(Movement movement) {
+    return switch (movement) {
+      case Movement.Repartition(Scheme scheme, List<Operand> keys) ->
+          "Repartition " + properties.routed(scheme, keys);
+      case Movement.Gather _ -> "Gather";
+      case Movement.Broadcast _ -> "Broadcast";
+      case Movement.Align _ -> "Align";
+    };
+  }
+
+  private String write(Write write) {
+    return "Write " + write.table() + columns(write.columns());
+  }
+
+  private String where(Expr condition) {
+    return condition.equals(Literal.TRUE) ? "" : " where " + exprs.of(condition);
+  }
+
+  private String orderBy(List<SortKey> order) {
+    return order.isEmpty() ? "" : " by [" + exprs.order(order) + "]";
+  }
+
+  private String columns(List<Column> columns) {
+    return brackets(columns, exprs::of);
+  }
+
+  private String rows(List<? extends List<? extends Operand>> rows) {
+    return following(rows, row -> "(" + exprs.list(row) + ")");
+  }
+
+  private static <T> String brackets(List<T> items, Function<T, String> text) {
+    return items.stream().map(text).collect(joining(", ", " [", "]"));
+  }
+
+  private static <T> String following(List<T> items, Function<T, String> text) {
+    return items.isEmpty() ? "" : items.stream().map(text).collect(joining(", ", " ", ""));
+  }
+}

@@ -18,6 +18,7 @@
     <module>model</module>
 
     <!-- Planning -->
+    <module>sql</module>
 
     <!-- Data -->
     <module>columns</module>

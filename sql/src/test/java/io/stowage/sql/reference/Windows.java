@@ -1,0 +1,119 @@
+package io.stowage.sql.reference;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Window functions over the sorted rows of one window partition. */
+final class Windows {
+  private final Window window;
+  private final Comparator<Row> order;
+  private final List<Row> rows;
+
+  private Windows(Window window, List<Row> group) {
+    this.window = window;
+    this.order = Row.order(window.order());
+    this.rows = group.stream().sorted(order).toList();
+  }
+
+  /** Drops the rows past a rank limit, as an operator may, so that a wrong limit shows. */
+  static Stream<Row> over(Window window, List<Row> group) {
+    Windows windows = new Windows(window, group);
+    return IntStream.range(0, group.size()).filter(windows::isWanted).mapToObj(windows::extend);
+  }
+
+  private boolean isWanted(int at) {
+    return window.rankLimit().stream()
+        .allMatch(limit -> Numbers.whole(rank(limit.kind(), at)) <= limit.limit());
+  }
+
+  private Row extend(int at) {
+    List<Column> outputs = window.calls().stream().map(WindowCall::output).toList();
+    List<Value> values = window.calls().stream().map(call -> evaluate(call, at)).toList();
+    return rows.get(at).plus(Row.of(outputs, values));
+  }
+
+  private Value evaluate(WindowCall call, int at) {
+    return switch (call) {
+      case WindowCall.Ranking ranking -> rank(ranking.kind(), at);
+      case WindowCall.Tile tile -> new Value.Whole(tile(tile.tiles(), at));
+      case WindowCall.Shift shift -> {
+        long from = at + shift.offset();
+        yield from >= 0 && from < rows.size()
+            ? rows.get((int) from).get(shift.argument())
+            : Scalars.evaluate(shift.fallback(), rows.get(at));
+      }
+      case WindowCall.Nth nth -> {
+        List<Row> frame = frame(nth.frame(), at);
+        long index = nth.position() < 0 ? frame.size() - 1 : nth.position() - 1;
+        yield index >= 0 && index < frame.size()
+            ? frame.get((int) index).get(nth.argument())
+            : Value.NULL;
+      }
+      case WindowCall.Framed framed ->
+          Aggregates.over(framed.aggregate(), frame(framed.frame(), at));
+    };
+  }
+
+  private Value rank(WindowCall.Ranking.Kind kind, int at) {
+    List<Row> before = rows.stream().filter(row -> order.compare(row, rows.get(at)) < 0).toList();
+    long after = rows.stream().filter(row -> order.compare(row, rows.get(at)) > 0).count();
+    List<Column> sortedBy = window.order().stream().map(SortKey::column).toList();
+    return switch (kind) {
+      case ROW_NUMBER -> new Value.Whole(at + 1L);
+      case RANK -> new Value.Whole(before.size() + 1L);
+      case DENSE_RANK -> new Value.Whole(Row.groups(before, sortedBy).size() + 1L);
+      case PERCENT_RANK -> new Value.Real(before.size() / Math.max(1.0, rows.size() - 1));
+      case CUME_DIST -> new Value.Real((rows.size() - after) / (double) rows.size());
+    };
+  }
+
+  private long tile(long tiles, int at) {
+    long tile = 0;
+    for (long dealt = 0; dealt <= at; tile++) {
+      dealt += rows.size() / tiles + (tile < rows.size() % tiles ? 1 : 0);
+    }
+    return tile;
+  }
+
+  private List<Row> frame(Frame frame, int at) {
+    return IntStream.range(0, rows.size())
+        .filter(i -> frame.start().stream().allMatch(edge -> compare(frame, i, at, edge) >= 0))
+        .filter(i -> frame.end().stream().allMatch(edge -> compare(frame, i, at, edge) <= 0))
+        .mapToObj(rows::get)
+        .toList();
+  }
+
+  /** Whether a row comes before, at or after the edge of the current row's frame. */
+  private int compare(Frame frame, int row, int current, Literal edge) {
+    if (frame.unit() == Frame.Unit.ROWS) {
+      return Long.compare(row - current, Numbers.whole(edge.value()));
+    }
+    if (Numbers.real(edge.value()) == 0) {
+      return order.compare(rows.get(row), rows.get(current));
+    }
+    SortKey key = window.order().getFirst();
+    int sign = key.direction().descending() ? -1 : 1;
+    Value bound =
+        switch (rows.get(current).get(key.column())) {
+          case Value.Whole(long value) ->
+              new Value.Whole(value + sign * Numbers.whole(edge.value()));
+          case Value.Real(double value) ->
+              new Value.Real(value + sign * Numbers.real(edge.value()));
+          case Value.Exact(BigDecimal value) ->
+              new Value.Exact(
+                  value.add(Numbers.exact(edge.value()).multiply(BigDecimal.valueOf(sign))));
+          case Value.Null _, Value.Text _ -> Value.NULL;
+        };
+    return key.direction().compare(rows.get(row).get(key.column()), bound);
+  }
+}

@@ -1,0 +1,77 @@
+package io.stowage.columns.compare;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+
+/**
+ * Signed 64-bit numbers that order as one key does, but may tie where keys differ. They mean the
+ * same in every batch, so sorting and merging need the keys themselves only on a tie.
+ */
+public record KeyPrefixes(DataType type, Direction direction) {
+  /** Text keeps seven bytes. The eighth is one more than its length, up to this. */
+  private static final int TRUNCATED = Long.BYTES + 1;
+
+  public long[] of(Vector key) {
+    long[] prefixes = new long[key.size()];
+    fill(key, prefixes, 0);
+    return prefixes;
+  }
+
+  /** Writes each row's prefix, starting at {@code prefixes[at]}. */
+  public void fill(Vector key, long[] prefixes, int at) {
+    int size = key.size();
+    switch (key) {
+      case LongVector longs -> System.arraycopy(longs.values(), 0, prefixes, at, size);
+      case DoubleVector doubles -> {
+        for (int i = 0; i < size; i++) {
+          prefixes[at + i] = ValueOrder.rank(doubles.values()[i]);
+        }
+      }
+      case WideVector wide -> {
+        for (int i = 0; i < size; i++) {
+          prefixes[at + i] = saturate(wide.high()[i], wide.low()[i]);
+        }
+      }
+      case TextVector text -> {
+        for (int i = 0; i < size; i++) {
+          prefixes[at + i] = abbreviate(text.bytes(), text.start(i), text.end(i));
+        }
+      }
+    }
+    if (direction.descending()) {
+      for (int i = 0; i < size; i++) {
+        prefixes[at + i] = ~prefixes[at + i];
+      }
+    }
+    boolean[] nulls = key.nulls();
+    if (nulls != null) {
+      long end = direction.nullsFirst() ? Long.MIN_VALUE : Long.MAX_VALUE;
+      for (int i = 0; i < size; i++) {
+        prefixes[at + i] = nulls[i] ? end : prefixes[at + i];
+      }
+    }
+  }
+
+  /** Whether all keys with this prefix are equal. */
+  public boolean decides(long prefix) {
+    return switch (type.kind()) {
+      case TEXT, BYTES -> ((direction.descending() ? ~prefix : prefix) & 0xFF) != TRUNCATED;
+      case BOOLEAN, SMALLINT, INTEGER, DATE, DOUBLE -> true;
+      case BIGINT, TIMESTAMP, DECIMAL -> prefix != Long.MIN_VALUE && prefix != Long.MAX_VALUE;
+    };
+  }
+
+  private static long saturate(long high, long low) {
+    return high == low >> 63 ? low : Long.MAX_VALUE ^ (high >> 63);
+  }
+
+  private static long abbreviate(byte[] bytes, int from, int to) {
+    long sevenBytes = ValueOrder.head(bytes, from, to) & ~0xFFL;
+    return (sevenBytes | Math.min(to - from + 1, TRUNCATED)) ^ Long.MIN_VALUE;
+  }
+}

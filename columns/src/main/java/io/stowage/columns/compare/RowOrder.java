@@ -1,0 +1,54 @@
+package io.stowage.columns.compare;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.Direction;
+import java.util.Arrays;
+import java.util.List;
+
+/** An order of rows: one direction for each key column. */
+public record RowOrder(List<Direction> directions) {
+  public RowOrder {
+    directions = List.copyOf(directions);
+  }
+
+  /**
+   * Compares rows of two batches that start with the key columns. Costs nothing per row to make.
+   */
+  public RowComparator between(Batch left, Batch right) {
+    RowComparator[] keys = new RowComparator[directions.size()];
+    Arrays.setAll(keys, c -> between(left.column(c), right.column(c), directions.get(c)));
+    if (keys.length == 1) {
+      return keys[0];
+    }
+    return (i, j) -> {
+      for (RowComparator key : keys) {
+        int order = key.compare(i, j);
+        if (order != 0) {
+          return order;
+        }
+      }
+      return 0;
+    };
+  }
+
+  /** Compares rows by one key. */
+  public static RowComparator between(Vector left, Vector right, Direction direction) {
+    RowComparator values =
+        direction.descending()
+            ? ValueOrder.between(right, left).swapped()
+            : ValueOrder.between(left, right);
+    if (left.nulls() == null && right.nulls() == null) {
+      return values;
+    }
+    int nullSide = direction.nullsFirst() ? -1 : 1;
+    return (i, j) -> {
+      boolean leftNull = left.isNull(i);
+      boolean rightNull = right.isNull(j);
+      if (leftNull != rightNull) {
+        return leftNull ? nullSide : -nullSide;
+      }
+      return leftNull ? 0 : values.compare(i, j);
+    };
+  }
+}

@@ -1,0 +1,87 @@
+package io.stowage.columns.hash;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.layout.KeyHash;
+import java.util.Arrays;
+
+/** {@link KeyHash} over vectors, bit for bit. */
+public final class RowHashes {
+  private RowHashes() {}
+
+  /** The hash of each row, with every column as a key. */
+  public static long[] of(Batch keys) {
+    long[] hashes = new long[keys.rows()];
+    fill(keys, hashes);
+    return hashes;
+  }
+
+  /** As {@link #of}, into the start of an array that the caller reuses. */
+  public static void fill(Batch keys, long[] hashes) {
+    Arrays.fill(hashes, 0, keys.rows(), KeyHash.SEED);
+    for (int c = 0; c < keys.width(); c++) {
+      combine(keys.column(c), hashes);
+    }
+  }
+
+  private static void combine(Vector key, long[] hashes) {
+    int size = key.size();
+    long[] words = words(key);
+    boolean[] nulls = key.nulls();
+    if (nulls == null) {
+      for (int i = 0; i < size; i++) {
+        hashes[i] = KeyHash.combine(hashes[i], words[i]);
+      }
+    } else {
+      for (int i = 0; i < size; i++) {
+        hashes[i] = KeyHash.combine(hashes[i], nulls[i] ? KeyHash.NULL_WORD : words[i]);
+      }
+    }
+  }
+
+  private static long[] words(Vector key) {
+    return switch (key) {
+      case LongVector longs -> longs.values();
+      case DoubleVector doubles -> words(doubles.values(), key.size());
+      case WideVector wide -> words(wide.high(), wide.low(), key.size());
+      case TextVector text -> textWords(text);
+    };
+  }
+
+  private static long[] words(double[] values, int size) {
+    long[] words = new long[size];
+    for (int i = 0; i < size; i++) {
+      words[i] = KeyHash.word(values[i]);
+    }
+    return words;
+  }
+
+  private static long[] words(long[] high, long[] low, int size) {
+    long[] words = new long[size];
+    for (int i = 0; i < size; i++) {
+      words[i] = KeyHash.word(high[i], low[i]);
+    }
+    return words;
+  }
+
+  private static long[] textWords(TextVector text) {
+    long[] words = new long[text.size()];
+    int[] codes = text.codes();
+    if (codes != null && text.entries().count() <= words.length) {
+      long[] ofEntry = text.entries().words();
+      for (int i = 0; i < words.length; i++) {
+        words[i] = ofEntry[codes[i]];
+      }
+    } else {
+      byte[] bytes = text.bytes();
+      for (int i = 0; i < words.length; i++) {
+        words[i] = KeyHash.word(bytes, text.start(i), text.end(i));
+      }
+    }
+    return words;
+  }
+}

@@ -1,0 +1,5 @@
+/** The routing hash of whole batches of keys. */
+@NullMarked
+package io.stowage.columns.hash;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,98 @@
+package io.stowage.columns.route;
+
+import io.stowage.columns.compare.KeyPrefixes;
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Searches the bounds by the first key's prefix, and compares whole keys only on a tie. */
+final class RangeRouter implements Router {
+  private final List<Direction> directions;
+  private final KeyPrefixes firstKey;
+
+  /** One row for each bound, padded with NULLs beyond its length. */
+  private final Batch bounds;
+
+  private final int[] lengths;
+  private final long[] prefixes;
+
+  RangeRouter(Routing.Range routing, List<Point> points) {
+    List<DataType> types = routing.keyTypes();
+    directions = routing.directions();
+    firstKey = new KeyPrefixes(types.getFirst(), directions.getFirst());
+    bounds = Batch.ofRows(types, points.stream().map(p -> padded(p, types.size())).toList());
+    lengths = points.stream().mapToInt(point -> point.values().size()).toArray();
+    prefixes = firstKey.of(bounds.column(0));
+    if (lengths.length > 0 && lengths[0] == 0) {
+      prefixes[0] = Long.MIN_VALUE;
+    }
+  }
+
+  @Override
+  public int[] partitions(Batch keys) {
+    int[] partitions = new int[keys.rows()];
+    if (prefixes.length == 0) {
+      return partitions;
+    }
+    long[] rowPrefixes = firstKey.of(keys.column(0));
+    RowComparator[] byKey = new RowComparator[directions.size()];
+    Arrays.setAll(
+        byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
+    for (int row = 0; row < partitions.length; row++) {
+      int atMost = prefixesUpTo(rowPrefixes[row]);
+      boolean tied = atMost > 0 && prefixes[atMost - 1] == rowPrefixes[row];
+      partitions[row] = tied ? boundsReached(byKey, row, atMost) : atMost;
+    }
+    return partitions;
+  }
+
+  /** A binary search whose steps are conditional moves, since they cannot be predicted. */
+  private int prefixesUpTo(long prefix) {
+    int base = 0;
+    for (int span = prefixes.length; span > 1; span -= span / 2) {
+      base += prefixes[base + span / 2] <= prefix ? span / 2 : 0;
+    }
+    return base + (prefixes[base] <= prefix ? 1 : 0);
+  }
+
+  private int boundsReached(RowComparator[] byKey, int row, int atMost) {
+    if (reaches(byKey, row, atMost - 1)) {
+      return atMost;
+    }
+    int low = 0;
+    int high = atMost - 1;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (reaches(byKey, row, middle)) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private boolean reaches(RowComparator[] byKey, int row, int bound) {
+    for (int c = 0; c < lengths[bound]; c++) {
+      int order = byKey[c].compare(row, bound);
+      if (order != 0) {
+        return order > 0;
+      }
+    }
+    return true;
+  }
+
+  private static List<Value> padded(Point point, int width) {
+    return Stream.concat(point.values().stream(), Stream.generate(() -> Value.NULL))
+        .limit(width)
+        .toList();
+  }
+}

@@ -1,0 +1,21 @@
+package io.stowage.columns.route;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+
+/** {@link Scheme#partitionOf} for whole batches. Immutable, and safe to share between threads. */
+public sealed interface Router permits HashRouter, RangeRouter {
+  static Router of(Scheme scheme) {
+    if (scheme.isOpen()) {
+      throw new IllegalArgumentException("the bounds of " + scheme + " have not been chosen yet");
+    }
+    return switch (scheme.routing()) {
+      case Routing.Hash hash -> new HashRouter(hash, scheme.bounds());
+      case Routing.Range range -> new RangeRouter(range, scheme.bounds());
+    };
+  }
+
+  /** The partition of each row. The batch's columns are the routing's keys, in order. */
+  int[] partitions(Batch keys);
+}

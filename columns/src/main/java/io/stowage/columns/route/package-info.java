@@ -1,0 +1,5 @@
+/** Which partition each row of a batch belongs to. */
+@NullMarked
+package io.stowage.columns.route;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,103 @@
+package io.stowage.columns.vector;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Measure;
+import io.stowage.model.type.Value;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class BatchTest {
+  @Property(tries = 300)
+  void selectionsComposeWhetherOrNotTheyWereRead(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<DataType> types = samples.types(4);
+    List<List<Value>> rows = samples.rows(types, samples.below(20));
+    Batch batch = samples.batch(types, rows);
+    for (int step = 0; step < 4; step++) {
+      List<List<Value>> before = rows;
+      int least = before.isEmpty() ? -1 : -samples.below(2);
+      int[] chosen = new int[samples.below(30)];
+      Arrays.setAll(chosen, _ -> least + samples.below(before.size() - least));
+      List<Value> padding = Collections.nCopies(types.size(), Value.NULL);
+      rows = Arrays.stream(chosen).mapToObj(row -> row < 0 ? padding : before.get(row)).toList();
+      batch =
+          least < 0
+              ? batch.selectOrNull(chosen, chosen.length)
+              : batch.select(chosen, chosen.length);
+      Arrays.fill(chosen, 99);
+      assertThat(batch.column(samples.below(types.size())).size()).isEqualTo(rows.size());
+    }
+    assertThat(batch.toRows(types)).isEqualTo(rows);
+    assertThat(batch.compact().toRows(types)).isEqualTo(rows);
+  }
+
+  @Property(tries = 300)
+  void buildersAndConcatenationKeepEveryRow(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<DataType> types = samples.types(4);
+    BatchBuilder builder = new BatchBuilder(types, samples.below(3));
+    List<List<Value>> expected = new ArrayList<>();
+    List<Batch> slices = new ArrayList<>();
+    for (int part = 0; part < 5; part++) {
+      List<List<Value>> rows = samples.rows(types, samples.below(20));
+      Batch batch = samples.batch(types, rows);
+      int from = samples.below(rows.size() + 1);
+      int to = rows.size();
+      Batch earlier = builder.build();
+      switch (samples.below(3)) {
+        case 0 -> builder.appendRange(batch, from, to);
+        case 1 -> builder.appendRows(batch, IntStream.range(0, to).toArray(), from, to);
+        default -> IntStream.range(from, to).forEach(row -> builder.appendRow(batch, row));
+      }
+      assertThat(earlier.toRows(types)).isEqualTo(expected);
+      expected.addAll(rows.subList(from, to));
+      slices.add(batch.slice(from, to));
+    }
+    Batch built = builder.take();
+    assertThat(built.toRows(types)).isEqualTo(expected);
+    assertThat(builder.rows()).isZero();
+    assertThat(Batch.concat(slices).toRows(types)).isEqualTo(expected);
+    assertThat(slices.stream().map(slice -> slice.measure(types)).reduce(Measure::plus))
+        .contains(built.measure(types));
+  }
+
+  @Test
+  void weighsRowsAndValuesButNotNulls() {
+    List<DataType> types = List.of(DataType.INTEGER, DataType.TEXT);
+    Batch batch =
+        Batch.ofRows(
+            types,
+            List.of(
+                List.of(new Value.Whole(1), new Value.Text("né")),
+                List.of(Value.NULL, Value.NULL)));
+    assertThat(batch.measure(types)).isEqualTo(new Measure(2, 2 + 4 + 4 + 3));
+    assertThat(Batch.of(7).measure(List.of())).isEqualTo(new Measure(7, 7));
+  }
+
+  @Test
+  void compactingLetsGoOfALargeSource() {
+    List<Value> values = Collections.nCopies(10_000, new Value.Text("a fairly long value"));
+    Batch one = Batch.of(10_000, Vector.of(DataType.TEXT, values)).select(new int[] {5}, 1);
+    assertThat(one.retainedBytes()).isGreaterThan(190_000);
+    assertThat(one.compact().retainedBytes()).isLessThan(300);
+  }
+
+  @Test
+  void wideDecimalsStayNarrowWhileTheyFit() {
+    WideBuilder builder = new WideBuilder(0);
+    builder.append(BigInteger.valueOf(Long.MIN_VALUE));
+    assertThat(builder.build()).isInstanceOf(LongVector.class);
+    builder.append(BigInteger.ONE.shiftLeft(63));
+    assertThat(builder.build()).isInstanceOf(WideVector.class);
+    assertThat(builder.build().slice(0, 1).compact()).isInstanceOf(LongVector.class);
+  }
+}

@@ -16,5 +16,9 @@
       <groupId>io.stowage</groupId>
       <artifactId>stowage-model</artifactId>
     </dependency>
+    <dependency>
+      <groupId>at.yawk.lz4</groupId>
+      <artifactId>lz4-java</artifactId>
+    </dependency>
   </dependencies>
 </project>

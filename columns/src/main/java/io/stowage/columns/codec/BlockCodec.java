@@ -1,0 +1,100 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.type.DataType;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.List;
+import java.util.zip.CRC32C;
+
+/**
+ * Turns batches of one list of types into blocks, and back. Safe to share between threads.
+ *
+ * <p>A block starts with three little-endian integers: the CRC-32C of all that follows it, its
+ * whole length, and its rows. Each column then has its NULLs, if any, and its other values.
+ */
+public final class BlockCodec {
+  public static final int HEADER_BYTES = 3 * Integer.BYTES;
+
+  /** A constant column takes no room per row, so only this bounds what a block may unfold to. */
+  public static final int MAX_ROWS = 1 << 20;
+
+  private static final int LENGTH_AT = Integer.BYTES;
+  private static final int ROWS_AT = 2 * Integer.BYTES;
+
+  private final List<DataType> types;
+
+  public BlockCodec(List<DataType> types) {
+    this.types = List.copyOf(types);
+  }
+
+  /** The whole length of the block whose header starts here. Only decoding proves it right. */
+  public static int length(byte[] header, int from) {
+    return BlockReader.within(header(header, from, LENGTH_AT), HEADER_BYTES, Integer.MAX_VALUE);
+  }
+
+  /** The rows of the block whose header starts here. Only decoding proves it right. */
+  public static int rows(byte[] header, int from) {
+    return BlockReader.within(header(header, from, ROWS_AT), 0, MAX_ROWS);
+  }
+
+  /** The checksum that the block whose header starts here claims. */
+  public static int checksum(byte[] header, int from) {
+    return header(header, from, 0);
+  }
+
+  /** One block, for a batch of at most {@link #MAX_ROWS}. */
+  public byte[] encode(Batch batch) {
+    if (batch.rows() > MAX_ROWS || batch.width() != types.size()) {
+      throw new IllegalArgumentException(
+          "%d rows of %d columns make no block of %s"
+              .formatted(batch.rows(), batch.width(), types));
+    }
+    BlockWriter out = new BlockWriter(HEADER_BYTES + 2L * (batch.rows() + 16) * batch.width());
+    out.advance(HEADER_BYTES);
+    batch.columns().forEach(column -> ColumnCodec.write(column, out));
+    byte[] block = out.toArray();
+    ByteBuffer.wrap(block)
+        .order(ByteOrder.LITTLE_ENDIAN)
+        .putInt(LENGTH_AT, block.length)
+        .putInt(ROWS_AT, batch.rows())
+        .putInt(0, computeChecksum(block, 0, block.length));
+    return block;
+  }
+
+  public Batch decode(byte[] block) {
+    return decode(block, 0, block.length);
+  }
+
+  /**
+   * The batch in exactly these bytes, of which it keeps none.
+   *
+   * @throws StowageException {@code DATA_CORRUPTED} if they are anything but a block of these types
+   */
+  public Batch decode(byte[] bytes, int from, int length) {
+    if (length(bytes, from) != length) {
+      throw BlockReader.corrupt("its length is wrong");
+    }
+    if (checksum(bytes, from) != computeChecksum(bytes, from, length)) {
+      throw BlockReader.corrupt("its checksum is wrong");
+    }
+    int rows = rows(bytes, from);
+    BlockReader in = new BlockReader(bytes, from + HEADER_BYTES, from + length);
+    Batch batch = Batch.of(rows, types.stream().map(t -> ColumnCodec.read(t, rows, in)).toList());
+    in.requireEnd();
+    return batch;
+  }
+
+  private static int header(byte[] bytes, int from, int field) {
+    if (bytes.length - from < HEADER_BYTES) {
+      throw BlockReader.corrupt("it ends within its header");
+    }
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(from + field);
+  }
+
+  private static int computeChecksum(byte[] bytes, int from, int length) {
+    CRC32C crc = new CRC32C();
+    crc.update(bytes, from + LENGTH_AT, length - LENGTH_AT);
+    return (int) crc.getValue();
+  }
+}

@@ -1,0 +1,76 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.model.layout.KeyHash;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The distinct values of some text, in order of appearance, and which of them each row has. */
+record Dictionary(TextVector values, LongVector codes) {
+  private static final int MAX_VALUES = 4096;
+
+  /** If nearly all of so many first rows differ, the rest are not looked at. */
+  private static final int TRIAL_ROWS = 256;
+
+  /** A dictionary, if each value of this text without NULLs occurs twice on average. */
+  static Optional<Dictionary> ifRepetitive(TextVector text) {
+    int size = text.size();
+    Numbering numbering = new Numbering(text, Math.min(size / 2, MAX_VALUES));
+    long[] codes = new long[size];
+    for (int row = 0; row < size; row++) {
+      codes[row] = numbering.codeOf(row);
+      boolean hopeless = row == TRIAL_ROWS && numbering.count > TRIAL_ROWS - TRIAL_ROWS / 16;
+      if (hopeless || numbering.count == numbering.firstRows.length) {
+        return Optional.empty();
+      }
+    }
+    return Optional.of(
+        new Dictionary(text.gather(numbering.firstRows, numbering.count), LongVector.of(codes)));
+  }
+
+  /** A hash table of values. Both it and the memo hold a code plus one, and zero where empty. */
+  private static final class Numbering {
+    private final TextVector text;
+    private final int[] slots;
+    private final int @Nullable [] memoByEntry;
+    final int[] firstRows;
+    int count;
+
+    Numbering(TextVector text, int limit) {
+      this.text = text;
+      slots = new int[Integer.highestOneBit(limit + 1) * 4];
+      memoByEntry = text.entries().count() < text.size() ? new int[text.entries().count()] : null;
+      firstRows = new int[limit + 1];
+    }
+
+    int codeOf(int row) {
+      if (memoByEntry == null) {
+        return lookUp(row) - 1;
+      }
+      int entry = text.entry(row);
+      if (memoByEntry[entry] == 0) {
+        memoByEntry[entry] = lookUp(row);
+      }
+      return memoByEntry[entry] - 1;
+    }
+
+    private int lookUp(int row) {
+      byte[] bytes = text.bytes();
+      int from = text.start(row);
+      int to = text.end(row);
+      int mask = slots.length - 1;
+      int slot = (int) KeyHash.word(bytes, from, to) & mask;
+      for (; slots[slot] != 0; slot = (slot + 1) & mask) {
+        int first = firstRows[slots[slot] - 1];
+        if (ValueOrder.equal(bytes, from, to, bytes, text.start(first), text.end(first))) {
+          return slots[slot];
+        }
+      }
+      firstRows[count++] = row;
+      slots[slot] = count;
+      return count;
+    }
+  }
+}

@@ -1,0 +1,103 @@
+package io.stowage.columns.codec;
+
+import io.stowage.columns.vector.TextEntries;
+import io.stowage.columns.vector.TextVector;
+import java.util.Arrays;
+import java.util.Optional;
+import net.jpountz.lz4.LZ4Compressor;
+import net.jpountz.lz4.LZ4Exception;
+import net.jpountz.lz4.LZ4Factory;
+
+/** Text without NULLs: codes if values repeat, then the entries' lengths, then their bytes. */
+final class TextCodec {
+  private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
+
+  private static final int LEAST_BYTES_TO_COMPRESS = 128;
+
+  /** LZ4 refuses input of nearly 2 GB. */
+  private static final int MOST_BYTES_TO_COMPRESS = 1 << 30;
+
+  /** No LZ4 block unfolds to more than this many times its length. */
+  private static final int MAX_EXPANSION = 255;
+
+  private TextCodec() {}
+
+  static void write(TextVector text, BlockWriter out) {
+    Optional<Dictionary> dictionary = Dictionary.ifRepetitive(text);
+    out.writeFlag(dictionary.isPresent());
+    if (dictionary.isPresent()) {
+      out.writeNumber(dictionary.get().values().size());
+      PackedLongs.write(dictionary.get().codes().values(), text.size(), out);
+    }
+    writeEntries(dictionary.map(Dictionary::values).orElse(text), out);
+  }
+
+  static TextVector read(int count, BlockReader in) {
+    if (!in.readFlag()) {
+      return new TextVector(readEntries(count, in), null, null, count);
+    }
+    int entries = in.readCount(count);
+    long[] packed = PackedLongs.read(count, in);
+    int[] codes = new int[count];
+    for (int i = 0; i < count; i++) {
+      codes[i] = BlockReader.within(packed[i], 0, entries - 1);
+    }
+    return new TextVector(readEntries(entries, in), codes, null, count);
+  }
+
+  private static void writeEntries(TextVector text, BlockWriter out) {
+    TextVector flat = text.codes() == null ? text : text.flatten();
+    int[] offsets = flat.entries().offsets();
+    long[] lengths = new long[flat.size()];
+    for (int i = 0; i < lengths.length; i++) {
+      lengths[i] = (long) offsets[i + 1] - offsets[i];
+    }
+    PackedLongs.write(lengths, lengths.length, out);
+    writeBytes(flat.bytes(), offsets[0], offsets[lengths.length] - offsets[0], out);
+  }
+
+  private static TextEntries readEntries(int count, BlockReader in) {
+    long[] lengths = PackedLongs.read(count, in);
+    int[] offsets = new int[count + 1];
+    for (int i = 0; i < count; i++) {
+      offsets[i + 1] =
+          offsets[i] + BlockReader.within(lengths[i], 0, Integer.MAX_VALUE - offsets[i]);
+    }
+    return new TextEntries(readBytes(offsets[count], in), offsets, count);
+  }
+
+  /** Stores the bytes compressed only if that saves an eighth; the stored length tells which. */
+  private static void writeBytes(byte[] bytes, int from, int length, BlockWriter out) {
+    if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
+      LZ4Compressor compressor = LZ4.fastCompressor();
+      byte[] compressed = new byte[compressor.maxCompressedLength(length)];
+      int stored = compressor.compress(bytes, from, length, compressed, 0);
+      if (stored <= length - length / 8) {
+        out.writeNumber(stored);
+        out.writeBytes(compressed, 0, stored);
+        return;
+      }
+    }
+    out.writeNumber(length);
+    out.writeBytes(bytes, from, length);
+  }
+
+  private static byte[] readBytes(int length, BlockReader in) {
+    int stored = in.readCount(length);
+    int at = in.take(stored);
+    if (stored == length) {
+      return Arrays.copyOfRange(in.bytes(), at, at + length);
+    }
+    if (length > Math.min((long) MAX_EXPANSION * stored, MOST_BYTES_TO_COMPRESS)) {
+      throw BlockReader.corrupt("%d bytes cannot unfold to %d".formatted(stored, length));
+    }
+    byte[] bytes = new byte[length];
+    try {
+      int unfolded = LZ4.safeDecompressor().decompress(in.bytes(), at, stored, bytes, 0);
+      BlockReader.within(unfolded, length, length);
+    } catch (LZ4Exception _) {
+      throw BlockReader.corrupt("its text does not decompress");
+    }
+    return bytes;
+  }
+}

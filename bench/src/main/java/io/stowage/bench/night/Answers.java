@@ -29,13 +29,11 @@ final class Answers {
   /** What is wrong, by job name. An answer that could not be checked counts as wrong. */
   static Map<String, String> check(
       SystemUnderTest system, List<Table> tables, List<Job> jobs, Path scratch)
-      throws SQLException, InterruptedException {
+      throws SQLException, IOException, InterruptedException {
     try (DuckDb reference = new DuckDb(scratch, Runtime.getRuntime().availableProcessors())) {
       // The system under test may be on this machine too.
       reference.execute("SET GLOBAL memory_limit = '30%'");
-      for (Table table : tables) {
-        reference.load(table);
-      }
+      Loading.loadAll(tables, reference::load);
       Set<String> readLater =
           jobs.stream().flatMap(job -> job.inputs().stream()).collect(Collectors.toSet());
       Map<String, String> wrong = new ConcurrentHashMap<>();

@@ -4,7 +4,6 @@ import io.stowage.bench.night.Outcome.Verdict;
 import io.stowage.bench.systems.Costs;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.Job;
-import io.stowage.bench.workload.Table;
 import io.stowage.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,11 +26,9 @@ public record Night(
     int concurrency,
     Path scratch,
     Consumer<String> progress) {
-  public void load() throws SQLException, IOException {
-    for (Table table : workload.tables()) {
-      progress.accept("Loading " + table.name());
-      system.load(table);
-    }
+  public void load() throws IOException, InterruptedException {
+    progress.accept("Loading the tables");
+    Loading.loadAll(workload.tables(), system::load);
   }
 
   /** Runs jobs that are neither timed nor checked, and are not those of a night with this seed. */

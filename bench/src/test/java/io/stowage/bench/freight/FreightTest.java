@@ -111,6 +111,17 @@ final class FreightTest {
     assertThat(number(chiSquared)).as("with 999 degrees of freedom").isBetween(850.0, 1150.0);
   }
 
+  @Test
+  void nothingOverflowsAtTwoTrillionRows() throws SQLException {
+    for (Table table : new Freight(90_000, 1).tables()) {
+      String lastRows =
+          ((Table.Computed) table)
+              .query()
+              .replaceAll("generate_series\\(0, (\\d{5,})\\)", "generate_series($1 - 4000, $1)");
+      assertThat(database.query(lastRows).values()).as(table.name()).hasSizeLessThan(5000);
+    }
+  }
+
   /** A tie that could change an answer shows when the same rows are stored in another order. */
   @Test
   void everyJobHasOneAnswerAndItIsNotEmpty(@TempDir Path folder) throws SQLException {

@@ -1,0 +1,47 @@
+package io.stowage.bench.night;
+
+import io.stowage.bench.workload.Table;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+
+/** Makes several tables at a time, because DuckDB gives a {@code generate_series} one thread. */
+final class Loading {
+  private static final int TABLES_AT_ONCE = 6;
+
+  interface Loader {
+    void load(Table table) throws SQLException, IOException;
+  }
+
+  private Loading() {}
+
+  static void loadAll(List<Table> tables, Loader loader) throws IOException, InterruptedException {
+    try (ExecutorService threads = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
+      List<Future<Table>> loads =
+          tables.stream().map(table -> threads.submit(() -> load(table, loader))).toList();
+      try {
+        for (Future<Table> load : loads) {
+          load.get();
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+    } catch (ExecutionException e) {
+      throw new IOException(Objects.requireNonNullElse(e.getCause(), e).getMessage(), e);
+    }
+  }
+
+  private static Table load(Table table, Loader loader) throws IOException {
+    try {
+      loader.load(table);
+      return table;
+    } catch (SQLException e) {
+      throw new IOException("could not load " + table.name() + ": " + e.getMessage(), e);
+    }
+  }
+}

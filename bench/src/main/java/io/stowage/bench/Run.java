@@ -80,8 +80,14 @@ final class Run {
   @Nullable List<URI> urls;
 
   @Option(
+      names = "--dir",
+      paramLabel = "FOLDER",
+      description = "A running local cluster, instead of --url.")
+  @Nullable Path dir;
+
+  @Option(
       names = "--no-load",
-      description = "The cluster at --url has the tables of this scale and seed already.")
+      description = "The running cluster has the tables of this scale and seed already.")
   boolean noLoad;
 
   @Option(names = "--workers", paramLabel = "N", description = "Workers of the local cluster.")
@@ -123,7 +129,9 @@ final class Run {
     validate(jobs);
     Report report;
     try (Scratch scratch = Scratch.in(scratchParent);
-        LocalCluster local = new LocalCluster(launcher, scratch.folder());
+        LocalCluster local =
+            new LocalCluster(
+                launcher, Objects.requireNonNullElse(dir, scratch.folder().resolve("cluster")));
         SystemUnderTest target = connect(local, scratch.folder())) {
       Night night =
           new Night(
@@ -160,19 +168,30 @@ final class Run {
           command.commandLine(),
           "The scale and all counts must be positive; only --warmup may be 0.");
     }
-    if (noLoad && (urls == null || system != Target.STOWAGE)) {
+    if (noLoad && ((urls == null && dir == null) || system != Target.STOWAGE)) {
       throw new ParameterException(
-          command.commandLine(), "--no-load needs a running Stowage cluster: name it with --url.");
+          command.commandLine(),
+          "--no-load needs a running Stowage cluster: name it with --url or --dir.");
     }
   }
 
   private SystemUnderTest connect(LocalCluster local, Path scratch)
       throws SQLException, IOException {
     return switch (system) {
-      case STOWAGE ->
-          new StowageOverJdbc(urls == null ? local.start(clusterOptions()) : urls, word(planner));
+      case STOWAGE -> new StowageOverJdbc(coordinators(local), word(planner));
       case DUCKDB -> new DuckDbOnParquet(scratch, workers * cores());
     };
+  }
+
+  private List<URI> coordinators(LocalCluster local) throws IOException {
+    if (dir != null) {
+      return local.urls();
+    }
+    if (urls != null) {
+      return urls;
+    }
+    local.start(clusterOptions());
+    return local.urls();
   }
 
   private List<String> clusterOptions() {

@@ -38,7 +38,7 @@ final class BenchTest {
   }
 
   @Test
-  void stopsItsClusterEvenIfItCannotBeReached() throws IOException {
+  void stopsOnlyItsOwnClusterEvenIfItCannotBeReached() throws IOException {
     Path launcher = folder.resolve("stowage");
     Files.writeString(
         launcher,
@@ -50,10 +50,11 @@ final class BenchTest {
     Files.setPosixFilePermissions(launcher, PosixFilePermissions.fromString("rwx------"));
 
     assertThat(bench("night --launcher " + launcher)).isOne();
+    assertThat(bench("night --dir theirs --launcher " + launcher)).isOne();
 
     assertThat(err.toString()).contains("could not go on", "127.0.0.1:1").doesNotContain("\tat ");
     assertThat(Files.readAllLines(folder.resolve("stowage.calls")))
-        .containsExactly("up", "status", "down");
+        .containsExactly("up", "status", "down", "status");
   }
 
   private int bench(String arguments) {

@@ -22,16 +22,20 @@ public final class LocalCluster implements AutoCloseable {
   private final Path folder;
   private final Thread stopOnExit = new Thread(this::stopQuietly);
 
-  /** Nothing runs until {@link #start}. The cluster's files all go under {@code folder}. */
+  /** The cluster whose files are, or will be, in {@code folder}. */
   public LocalCluster(Path launcher, Path folder) {
     this.launcher = launcher.toAbsolutePath();
     this.folder = folder;
   }
 
-  /** Starts the nodes with the options of {@code stowage up}, and returns a URL per coordinator. */
-  public List<URI> start(List<String> options) throws IOException {
+  /** Starts the nodes with the options of {@code stowage up}. Only then does closing stop them. */
+  public void start(List<String> options) throws IOException {
     Runtime.getRuntime().addShutdownHook(stopOnExit);
     stowage("up", options);
+  }
+
+  /** One for each coordinator. */
+  public List<URI> urls() throws IOException {
     return new ObjectMapper()
         .readTree(stowage("status", List.of("--json")))
         .path("urls")
@@ -51,18 +55,16 @@ public final class LocalCluster implements AutoCloseable {
     try {
       stowage("down", List.of());
     } catch (IOException e) {
-      System.err.println(
-          "The cluster under " + folder + " may still be running: " + e.getMessage());
+      System.err.println("The cluster in " + folder + " may still be running: " + e.getMessage());
     }
   }
 
   private String stowage(String verb, List<String> options) throws IOException {
     List<String> command =
-        new ArrayList<>(
-            List.of(launcher.toString(), verb, "--dir", folder.resolve("cluster").toString()));
+        new ArrayList<>(List.of(launcher.toString(), verb, "--dir", folder.toString()));
     command.addAll(options);
     // A file and not a pipe, which the nodes could inherit and hold open.
-    Path output = folder.resolve(verb + ".out");
+    Path output = Files.createTempFile("stowage-" + verb, ".out");
     Process process =
         new ProcessBuilder(command)
             .redirectOutput(output.toFile())
@@ -79,6 +81,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new InterruptedIOException("interrupted while waiting for stowage " + verb);
     } finally {
       process.destroy();
+      Files.delete(output);
     }
   }
 }

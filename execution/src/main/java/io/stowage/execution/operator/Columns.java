@@ -1,6 +1,10 @@
 package io.stowage.execution.operator;
 
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
 import io.stowage.model.type.DataType;
 import java.util.List;
 
@@ -23,5 +27,18 @@ public final class Columns {
       throw new IllegalArgumentException("the plan reads " + wanted + " from " + available);
     }
     return position;
+  }
+
+  /** An operand's value in each row of a batch of {@code available}. */
+  public static Vector vector(Operand operand, List<Column> available, Batch batch) {
+    return switch (operand) {
+      case Column column -> batch.column(position(column, available));
+      case Literal literal -> Vector.constant(literal.type(), literal.value(), batch.rows());
+    };
+  }
+
+  public static Batch vectors(List<Operand> operands, List<Column> available, Batch batch) {
+    return Batch.of(
+        batch.rows(), operands.stream().map(each -> vector(each, available, batch)).toList());
   }
 }

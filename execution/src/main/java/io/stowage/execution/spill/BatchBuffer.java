@@ -1,0 +1,78 @@
+package io.stowage.execution.spill;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Batches kept in order, to be read any number of times: the first in memory, and from the first
+ * refusal on, the rest on disk. After {@link #close} it is empty, and may be filled again.
+ */
+public final class BatchBuffer implements Resource {
+  private final List<Column> columns;
+  private final Reservation memory;
+  private final List<Batch> resident = new ArrayList<>();
+  private final SpillFile spilled;
+  private long rows;
+
+  public BatchBuffer(TaskContext context, List<Column> columns) {
+    this.columns = columns;
+    this.memory = context.reserve();
+    this.spilled = new SpillFile(context, columns);
+  }
+
+  public void append(Batch batch) {
+    if (batch.rows() == 0) {
+      return;
+    }
+    rows += batch.rows();
+    if (!hasSpilled()) {
+      Batch compact = batch.compact();
+      if (memory.tryGrow(compact.retainedBytes())) {
+        resident.add(compact);
+        return;
+      }
+    }
+    spilled.append(batch);
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  public int batches() {
+    return resident.size() + spilled.batches();
+  }
+
+  public boolean hasSpilled() {
+    return spilled.batches() > 0;
+  }
+
+  /** The batch that was appended {@code index}-th, not counting empty ones. */
+  public Batch batch(int index) {
+    return index < resident.size() ? resident.get(index) : spilled.batch(index - resident.size());
+  }
+
+  /** The batches so far, from the first. Closing the reader leaves the buffer as it is. */
+  public Operator read() {
+    return new Replay(columns, batches(), this::batch, () -> {});
+  }
+
+  /** As {@link #read}, for the last time: the buffer is closed with the reader, or at its end. */
+  public Operator drain() {
+    return new Replay(columns, batches(), this::batch, this);
+  }
+
+  @Override
+  public void close() {
+    resident.clear();
+    rows = 0;
+    memory.close();
+    spilled.close();
+  }
+}

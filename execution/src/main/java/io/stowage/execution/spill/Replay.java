@@ -1,0 +1,45 @@
+package io.stowage.execution.spill;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.model.expr.Column;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Reads numbered batches in order, and then releases where they came from. */
+final class Replay implements Operator {
+  private final List<Column> columns;
+  private final int count;
+  private final IntFunction<Batch> batches;
+  private final Resource source;
+  private int position;
+
+  Replay(List<Column> columns, int count, IntFunction<Batch> batches, Resource source) {
+    this.columns = columns;
+    this.count = count;
+    this.batches = batches;
+    this.source = source;
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (position < count) {
+      return batches.apply(position++);
+    }
+    close();
+    return null;
+  }
+
+  @Override
+  public void close() {
+    position = count;
+    source.close();
+  }
+}

@@ -1,0 +1,151 @@
+package io.stowage.execution.spill;
+
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Batches in a scratch file, one block each unless they exceed a block's rows. It can be read any
+ * number of times, also between appends and, once it is complete, by several threads. The file is
+ * made by the first append, and is gone when this is closed, its task ends or the process dies.
+ */
+public final class SpillFile implements Resource {
+  private final TaskContext context;
+  private final List<Column> columns;
+  private final BlockCodec codec;
+  private @Nullable FileChannel channel;
+  private long[] starts = new long[8];
+  private int batches;
+  private long rows;
+
+  public SpillFile(TaskContext context, List<Column> columns) {
+    this.context = context;
+    this.columns = columns;
+    this.codec = new BlockCodec(Columns.types(columns));
+  }
+
+  public void append(Batch batch) {
+    for (int from = 0; from < batch.rows(); from += BlockCodec.MAX_ROWS) {
+      appendBlock(batch.slice(from, Math.min(from + BlockCodec.MAX_ROWS, batch.rows())));
+    }
+  }
+
+  private void appendBlock(Batch batch) {
+    context.checkCancelled();
+    ByteBuffer block = ByteBuffer.wrap(codec.encode(batch));
+    try {
+      FileChannel file = channel == null ? create() : channel;
+      while (block.hasRemaining()) {
+        file.write(block, bytes() + block.position());
+      }
+    } catch (IOException e) {
+      throw failure("write", e);
+    }
+    if (batches + 1 == starts.length) {
+      starts = Arrays.copyOf(starts, 2 * starts.length);
+    }
+    starts[batches + 1] = starts[batches] + block.limit();
+    batches++;
+    rows += batch.rows();
+    context.countSpilled(block.limit());
+  }
+
+  public int batches() {
+    return batches;
+  }
+
+  public long rows() {
+    return rows;
+  }
+
+  /** The size on disk. */
+  public long bytes() {
+    return starts[batches];
+  }
+
+  /** The batch that was appended {@code index}-th, not counting empty ones. */
+  public Batch batch(int index) {
+    Objects.checkIndex(index, batches);
+    context.checkCancelled();
+    ByteBuffer block = ByteBuffer.allocate((int) (starts[index + 1] - starts[index]));
+    try {
+      FileChannel file = Objects.requireNonNull(channel);
+      while (block.hasRemaining()) {
+        if (file.read(block, starts[index] + block.position()) < 0) {
+          throw new EOFException("it is shorter than what was written");
+        }
+      }
+    } catch (IOException e) {
+      throw failure("read", e);
+    }
+    return codec.decode(block.array());
+  }
+
+  /** The batches so far, from the first. Closing the reader leaves the file as it is. */
+  public Operator read() {
+    return new Replay(columns, batches, this::batch, () -> {});
+  }
+
+  /** As {@link #read}, for the last time: the file is closed with the reader, or at its end. */
+  public Operator drain() {
+    return new Replay(columns, batches, this::batch, this);
+  }
+
+  @Override
+  public void close() {
+    FileChannel file = channel;
+    if (file == null) {
+      return;
+    }
+    channel = null;
+    batches = 0;
+    rows = 0;
+    context.disown(this);
+    try {
+      file.close();
+    } catch (IOException e) {
+      throw failure("close", e);
+    }
+  }
+
+  private FileChannel create() throws IOException {
+    Files.createDirectories(context.spillFolder());
+    FileChannel file =
+        FileChannel.open(
+            context.spillFolder().resolve(UUID.randomUUID() + ".spill"),
+            StandardOpenOption.CREATE_NEW,
+            StandardOpenOption.READ,
+            StandardOpenOption.WRITE,
+            StandardOpenOption.DELETE_ON_CLOSE);
+    channel = file;
+    context.own(this);
+    return file;
+  }
+
+  private StowageException failure(String verb, IOException cause) {
+    context.checkCancelled();
+    boolean full = String.valueOf(cause.getMessage()).contains("No space left");
+    return new StowageException(
+        full ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+        "could not %s a spill file in %s (%s); check that disk, or give the worker more memory"
+            .formatted(verb, context.spillFolder(), cause),
+        cause);
+  }
+}

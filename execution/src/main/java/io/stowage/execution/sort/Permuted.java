@@ -1,0 +1,29 @@
+package io.stowage.execution.sort;
+
+import io.stowage.columns.vector.Batch;
+import java.util.Arrays;
+
+/** The rows of one large batch in a given order, a few at a time. */
+final class Permuted {
+  static final Permuted NONE = new Permuted(Batch.of(0), new int[0]);
+
+  private final Batch batch;
+  private final int[] order;
+  private int position;
+
+  Permuted(Batch batch, int[] order) {
+    this.batch = batch;
+    this.order = order;
+  }
+
+  boolean hasNext() {
+    return position < order.length;
+  }
+
+  Batch next(int maxRows) {
+    int count = Math.min(maxRows, order.length - position);
+    int[] chosen = Arrays.copyOfRange(order, position, position + count);
+    position += count;
+    return batch.select(chosen, count);
+  }
+}

@@ -1,0 +1,62 @@
+package io.stowage.execution.sort;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Unsorted rows in memory, and what it will take to sort them. */
+final class SortBuffer {
+  private final List<DataType> types;
+  private final List<List<Vector>> columns = new ArrayList<>();
+  private final long[] columnBytes;
+  private int rows;
+
+  SortBuffer(List<DataType> types) {
+    this.types = types;
+    this.columnBytes = new long[types.size()];
+    types.forEach(_ -> columns.add(new ArrayList<>()));
+  }
+
+  void add(Batch batch) {
+    for (int c = 0; c < columnBytes.length; c++) {
+      Vector vector = batch.column(c).compact();
+      columns.get(c).add(vector);
+      // Text that shares a dictionary is small now, but not once it has been put together.
+      columnBytes[c] += Math.max(vector.retainedBytes(), vector.weight(types.get(c)));
+    }
+    rows += batch.rows();
+  }
+
+  int rows() {
+    return rows;
+  }
+
+  long rowBytes() {
+    return Arrays.stream(columnBytes).sum();
+  }
+
+  /** The rows, and beside them first one column as it is put together, then the sorter's arrays. */
+  long peakBytes() {
+    long widest = Arrays.stream(columnBytes).max().orElse(0);
+    return rowBytes() + Math.max(widest, (long) RowSorter.BYTES_PER_ROW * rows);
+  }
+
+  /** Sorts the rows, and leaves the buffer empty. */
+  Permuted sort(Ordering ordering) {
+    if (rows == 0) {
+      return Permuted.NONE;
+    }
+    List<Vector> whole = new ArrayList<>();
+    for (List<Vector> parts : columns) {
+      whole.add(Vector.concat(parts));
+      parts.clear();
+    }
+    Batch batch = Batch.of(rows, whole);
+    Arrays.fill(columnBytes, 0);
+    rows = 0;
+    return ordering.sort(batch);
+  }
+}

@@ -1,0 +1,86 @@
+package io.stowage.execution.sort;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.plan.TopN;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The first rows in an order. Candidates are collected, and now and then sorted and cut back; from
+ * then on only rows before the last one kept are candidates. If they outgrow memory, this becomes
+ * an external sort that is read in part.
+ */
+public final class TopNOperator extends Pipe {
+  private final long count;
+  private final Ordering ordering;
+  private final ExternalSort candidates;
+  private long collected;
+  private @Nullable Batch threshold;
+  private boolean loaded;
+  private long returned;
+
+  public TopNOperator(TaskContext context, TopN plan, Operator input) {
+    super(input);
+    this.count = plan.count();
+    this.ordering = new Ordering(plan.order(), columns());
+    this.candidates = new ExternalSort(context, columns(), ordering);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!loaded && count > 0) {
+      for (Batch batch = input.next(); batch != null; batch = input.next()) {
+        collect(threshold == null ? batch : ordering.rowsBefore(batch, threshold));
+      }
+      candidates.finish();
+      loaded = true;
+    }
+    Batch batch = nextSorted(count - returned);
+    returned += batch == null ? 0 : batch.rows();
+    return batch;
+  }
+
+  @Override
+  public void close() {
+    Resource.closeAll(List.of(candidates, input));
+  }
+
+  private void collect(Batch batch) {
+    if (batch.rows() == 0) {
+      return;
+    }
+    candidates.add(batch);
+    collected += batch.rows();
+    if (collected / 2 >= count && candidates.rowsInMemory() >= count) {
+      cutBack();
+    }
+  }
+
+  private void cutBack() {
+    candidates.finish();
+    List<Batch> kept = new ArrayList<>();
+    collected = 0;
+    for (Batch batch = nextSorted(count); batch != null; batch = nextSorted(count - collected)) {
+      kept.add(batch.compact());
+      collected += batch.rows();
+    }
+    kept.forEach(candidates::add);
+    Batch last = kept.getLast();
+    threshold = last.slice(last.rows() - 1, last.rows()).compact();
+  }
+
+  /** At most {@code wanted} more rows; once none is wanted, the rest is dropped. */
+  private @Nullable Batch nextSorted(long wanted) {
+    if (wanted == 0) {
+      candidates.close();
+      return null;
+    }
+    Batch batch = candidates.next();
+    return batch == null ? null : batch.slice(0, (int) Math.min(wanted, batch.rows()));
+  }
+}

@@ -44,7 +44,8 @@ final class ArchitectureTest {
           entry("gateway", List.of("coordinator")),
           entry("spark", List.of("execution", "protocol")),
           entry("cli", List.of("gateway", "worker", "spark")),
-          entry("bench", List.of("cli")), entry("acceptance", List.of("bench")));
+          entry("bench", List.of("cli")),
+          entry("acceptance", List.of("bench")));
 
   private static final DescribedPredicate<JavaClass> HANDWRITTEN =
       describe("are handwritten", ArchitectureTest::isHandwritten);

@@ -1,0 +1,111 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import io.stowage.sql.statement.LayoutClauses;
+import io.stowage.sql.statement.LayoutClauses.Constant;
+import io.stowage.sql.statement.LayoutClauses.Ordered;
+import io.stowage.sql.text.Token;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/** Resolves layout clauses against a table's fields. */
+record LayoutBinder(List<Field> fields, Cluster cluster) {
+  Spread spread(LayoutClauses.Spreading clause) {
+    return switch (clause) {
+      case LayoutClauses.Replicated _ -> new Spread.Replicated();
+      case LayoutClauses.Unpartitioned(OptionalInt partitions) ->
+          new Spread.Unpartitioned(partitions.orElse(cluster.slices()));
+      case LayoutClauses.Hash hash -> hash(hash);
+      case LayoutClauses.Range range -> range(range);
+    };
+  }
+
+  List<SortField> order(List<Ordered> sortedBy) {
+    List<Integer> positions = positions(sortedBy.stream().map(Ordered::column).toList());
+    return IntStream.range(0, positions.size())
+        .mapToObj(i -> new SortField(positions.get(i), sortedBy.get(i).direction()))
+        .toList();
+  }
+
+  /** The positions of the named fields, none of which may be named twice. */
+  List<Integer> positions(List<Token> names) {
+    List<String> known = fields.stream().map(Field::name).toList();
+    Set<Integer> positions = new LinkedHashSet<>();
+    for (Token name : names) {
+      int position = known.indexOf(name.value());
+      if (position < 0) {
+        throw name.error(
+            SqlState.UNDEFINED_COLUMN, "column \"%s\" does not exist".formatted(name.value()));
+      }
+      if (!positions.add(position)) {
+        throw name.error(
+            SqlState.DUPLICATE_COLUMN, "column \"%s\" is named twice".formatted(name.value()));
+      }
+    }
+    return List.copyOf(positions);
+  }
+
+  private Spread hash(LayoutClauses.Hash clause) {
+    List<Integer> keys = positions(clause.keys());
+    Scheme scheme = Scheme.hash(types(keys), clause.partitions().orElse(cluster.slices()));
+    return new Spread.Partitioned(scheme, keys, cluster.slicesFor(types(keys)));
+  }
+
+  private Spread range(LayoutClauses.Range clause) {
+    List<Integer> keys = positions(clause.keys().stream().map(Ordered::column).toList());
+    Routing.Range routing =
+        new Routing.Range(types(keys), clause.keys().stream().map(Ordered::direction).toList());
+    List<Point> bounds = new ArrayList<>();
+    for (List<Constant> written : clause.bounds()) {
+      Point bound = bound(written, routing.keyTypes());
+      if (!bounds.isEmpty() && routing.compare(bounds.getLast(), bound) >= 0) {
+        throw invalid(written.getFirst(), "each bound must come after the one before it");
+      }
+      bounds.add(bound);
+    }
+    Scheme scheme =
+        bounds.isEmpty()
+            ? Scheme.open(routing, clause.partitions().orElse(cluster.slices()))
+            : Scheme.of(routing, bounds);
+    return new Spread.Partitioned(scheme, keys, scheme);
+  }
+
+  private static Point bound(List<Constant> written, List<DataType> types) {
+    if (written.size() > types.size()) {
+      throw invalid(written.get(types.size()), "a bound has more values than there are keys");
+    }
+    return new Point(
+        IntStream.range(0, written.size())
+            .mapToObj(i -> value(written.get(i), types.get(i)))
+            .toList());
+  }
+
+  private static Value value(Constant constant, DataType type) {
+    return constant
+        .token()
+        .blame(() -> constant.text().map(text -> ValueText.parse(type, text)).orElse(Value.NULL));
+  }
+
+  private List<DataType> types(List<Integer> keys) {
+    return keys.stream().map(key -> fields.get(key).type()).toList();
+  }
+
+  private static StowageException invalid(Constant where, String message) {
+    return where.token().error(SqlState.INVALID_TABLE_DEFINITION, message);
+  }
+}

@@ -1,0 +1,139 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.statement.CopyOptions.Format;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.text.Tokens;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads COPY's options, in parentheses or in the syntax from before PostgreSQL 9. */
+final class CopyOptionsParser {
+  private static final Set<String> TRUTHS = Set.of("true", "on", "1", "match");
+  private static final Set<String> FALSEHOODS = Set.of("false", "off", "0");
+
+  private final Tokens tokens;
+  private final Map<String, Token> values = new HashMap<>();
+  private final Map<String, List<String>> columnLists = new HashMap<>();
+  private Format format = Format.TEXT;
+  private boolean header;
+  private boolean forceQuoteAll;
+
+  private CopyOptionsParser(Tokens tokens) {
+    this.tokens = tokens;
+  }
+
+  static CopyOptions parse(Tokens tokens) {
+    CopyOptionsParser parser = new CopyOptionsParser(tokens);
+    tokens.accept("with");
+    if (tokens.peek().is("(")) {
+      tokens.list(() -> parser.option(true));
+    } else {
+      while (!tokens.atEnd()) {
+        parser.option(false);
+      }
+    }
+    return parser.options();
+  }
+
+  private Token option(boolean inParentheses) {
+    Token name = tokens.name();
+    switch (name.value()) {
+      case "format" -> format = format(tokens.take());
+      case "csv", "binary" -> format = format(name);
+      case "header" -> header = !inParentheses || truth();
+      case "freeze" -> truth();
+      case "encoding" -> requireUtf8(tokens.take());
+      case "delimiter", "null", "quote", "escape" -> {
+        tokens.accept("as");
+        values.put(name.value(), tokens.take(Token.Kind.STRING, "a string"));
+      }
+      case "force_quote", "force_not_null", "force_null" -> columns(name.value());
+      case "force" ->
+          columns(
+              tokens.accept("not", "null") ? "force_not_null" : "force_" + tokens.name().value());
+      default -> throw name.error(SqlState.SYNTAX_ERROR, "COPY has no option " + name);
+    }
+    return name;
+  }
+
+  private boolean truth() {
+    if (tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(")")) {
+      return true;
+    }
+    Token token = tokens.take();
+    String value = token.value().toLowerCase(Locale.ROOT);
+    if (!TRUTHS.contains(value) && !FALSEHOODS.contains(value)) {
+      throw token.syntaxError("TRUE or FALSE");
+    }
+    return TRUTHS.contains(value);
+  }
+
+  private void columns(String option) {
+    if (option.equals("force_quote") && tokens.accept("*")) {
+      forceQuoteAll = true;
+      return;
+    }
+    boolean enclosed = tokens.accept("(");
+    do {
+      columnLists.computeIfAbsent(option, _ -> new ArrayList<>()).add(tokens.name().value());
+    } while (tokens.accept(","));
+    if (enclosed) {
+      tokens.expect(")");
+    }
+  }
+
+  private CopyOptions options() {
+    boolean csv = format == Format.CSV;
+    char delimiter = character("delimiter", csv ? ',' : '\t');
+    char quote = character("quote", '"');
+    if (csv && delimiter == quote) {
+      throw tokens
+          .peek()
+          .error(SqlState.INVALID_PARAMETER_VALUE, "COPY's delimiter and quote must differ");
+    }
+    Token nullText = values.get("null");
+    return new CopyOptions(
+        format,
+        delimiter,
+        nullText != null ? nullText.value() : csv ? "" : "\\N",
+        header,
+        quote,
+        character("escape", quote),
+        forceQuoteAll,
+        List.copyOf(columnLists.getOrDefault("force_quote", List.of())),
+        List.copyOf(columnLists.getOrDefault("force_not_null", List.of())),
+        List.copyOf(columnLists.getOrDefault("force_null", List.of())));
+  }
+
+  private char character(String option, char fallback) {
+    Token token = values.get(option);
+    if (token == null) {
+      return fallback;
+    }
+    if (!token.value().matches("[\\p{ASCII}&&[^\\r\\n]]")) {
+      throw token.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "COPY's %s must be one ASCII character, and not a line break".formatted(option));
+    }
+    return token.value().charAt(0);
+  }
+
+  private static Format format(Token name) {
+    return switch (name.value().toLowerCase(Locale.ROOT)) {
+      case "csv" -> Format.CSV;
+      case "text" -> Format.TEXT;
+      default -> throw name.unsupported("a COPY format other than csv and text");
+    };
+  }
+
+  private static void requireUtf8(Token encoding) {
+    if (!encoding.value().matches("(?i)utf-?8")) {
+      throw encoding.unsupported("an encoding other than UTF8");
+    }
+  }
+}

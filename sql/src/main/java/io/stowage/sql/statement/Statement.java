@@ -1,0 +1,116 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.table.Field;
+import io.stowage.sql.text.Token;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** One parsed statement. Column names are kept as tokens, so that errors can point at them. */
+public sealed interface Statement {
+  /** The statement's own text, without the semicolon and the comments around it. */
+  String text();
+
+  /** A statement that binds to a logical plan. */
+  sealed interface Planned extends Statement {}
+
+  /** What CREATE TABLE does if the name is taken. */
+  enum IfExists {
+    FAIL,
+    REPLACE,
+    SKIP
+  }
+
+  /** A query whose rows go to the client. */
+  record Select(String text, QueryText query) implements Planned {}
+
+  /** CREATE TABLE with columns. */
+  record CreateTable(
+      String text, String table, IfExists ifExists, List<Field> fields, LayoutClauses layout)
+      implements Statement {}
+
+  /** CREATE TABLE ... AS, in which {@code columns} rename the query's first columns. */
+  record CreateTableAs(
+      String text,
+      String table,
+      IfExists ifExists,
+      List<Token> columns,
+      LayoutClauses layout,
+      QueryText query)
+      implements Planned {}
+
+  /** INSERT; without {@code columns}, into the table's first ones. */
+  record Insert(String text, String table, List<Token> columns, QueryText query)
+      implements Planned {}
+
+  /** COPY FROM STDIN; without {@code columns}, into all of them. */
+  record CopyIn(String text, String table, List<Token> columns, CopyOptions options)
+      implements Statement {}
+
+  /** COPY TO STDOUT, of a query or of a table. */
+  record CopyOut(String text, QueryText query, CopyOptions options) implements Planned {}
+
+  /** DROP TABLE. */
+  record DropTable(String text, String table, boolean ifExists) implements Statement {}
+
+  /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
+  record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
+
+  /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
+  record SplitPartition(String text, String table, int partition) implements Statement {}
+
+  /** EXPLAIN [ANALYZE]. */
+  record Explain(String text, boolean analyze, Planned statement) implements Statement {}
+
+  /** SET, with the name in lower case. Several values are joined by ", ". */
+  record SetSetting(String text, String name, String value) implements Statement {}
+
+  /** RESET or SET ... TO DEFAULT; without a name, RESET ALL or DISCARD ALL. */
+  record ResetSetting(String text, Optional<String> name) implements Statement {}
+
+  /** SHOW; without a name, SHOW ALL. */
+  record ShowSetting(String text, Optional<String> name) implements Statement {}
+
+  /** BEGIN or START TRANSACTION. */
+  record Begin(String text) implements Statement {}
+
+  /** COMMIT or END. */
+  record Commit(String text) implements Statement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback(String text) implements Statement {}
+
+  /** A text with nothing but space, comments and semicolons. */
+  record Empty(String text) implements Statement {}
+
+  /** The table that running this statement creates, changes or drops. */
+  default Optional<String> writes() {
+    return switch (this) {
+      case CreateTable create -> Optional.of(create.table());
+      case CreateTableAs create -> Optional.of(create.table());
+      case Insert insert -> Optional.of(insert.table());
+      case CopyIn copy -> Optional.of(copy.table());
+      case DropTable drop -> Optional.of(drop.table());
+      case SetLayout alter -> Optional.of(alter.table());
+      case SplitPartition alter -> Optional.of(alter.table());
+      case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
+      case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
+      case Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
+    };
+  }
+
+  /** The tables whose rows it reads. */
+  default Set<String> reads() {
+    return switch (this) {
+      case Select select -> select.query().tables();
+      case CreateTableAs create -> create.query().tables();
+      case Insert insert -> insert.query().tables();
+      case CopyOut copy -> copy.query().tables();
+      case SetLayout alter -> Set.of(alter.table());
+      case SplitPartition alter -> Set.of(alter.table());
+      case Explain explain -> explain.statement().reads();
+      case CreateTable _, CopyIn _, DropTable _, SetSetting _, ResetSetting _ -> Set.of();
+      case ShowSetting _, Begin _, Commit _, Rollback _, Empty _ -> Set.of();
+    };
+  }
+}

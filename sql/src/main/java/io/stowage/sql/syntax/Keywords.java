@@ -1,0 +1,78 @@
+package io.stowage.sql.syntax;
+
+import io.stowage.sql.text.Token;
+import io.stowage.sql.text.Tokens;
+import java.util.Set;
+
+/** Decides whether a word is a keyword where it stands, or a name. */
+final class Keywords {
+  private static final Set<String> RESERVED =
+      words(
+          "all and any as asc asymmetric between case cross desc distinct else end except fetch from"
+              + " full group having ilike in inner intersect into is join lateral like limit"
+              + " natural not offset on only or order outer select similar some symmetric table"
+              + " then union using when where window with for to");
+  private static final Set<String> BEFORE_PARENTHESIS = words("exists values rollup cube sets row");
+  private static final Set<String> FRAME_ENDS = words("preceding following");
+  private static final Set<String> FRAME_STARTS = words("between unbounded current interval");
+
+  private Keywords() {}
+
+  /** Judges the word that was just taken. */
+  static boolean isKeyword(Tokens tokens) {
+    Token before = tokens.peek(-2);
+    Token word = tokens.peek(-1);
+    Token after = tokens.peek();
+    if (before.is(".") || (before.is("as") && !after.is("("))) {
+      return false;
+    }
+    if (word.isOneOf(RESERVED) || (word.isOneOf(BEFORE_PARENTHESIS) && after.is("("))) {
+      return true;
+    }
+    return switch (word.value()) {
+      case "left", "right" -> !after.is("(");
+      case "by" -> before.is("group") || before.is("order") || before.is("partition");
+      case "partition" -> after.is("by");
+      case "grouping" -> after.is("sets");
+      case "over" -> before.is(")") && (after.is("(") || after.isName());
+      case "filter" -> before.is(")") && after.is("(");
+      case "within" -> after.is("group");
+      case "recursive" -> before.is("with") && !after.is("as");
+      case "nulls" -> after.is("first") || after.is("last");
+      case "first", "last", "next" -> before.is("nulls") || before.is("fetch");
+      case "escape" -> isConstant(after);
+      case "unknown" -> followsIs(tokens);
+      case "null", "true", "false" -> followsIs(tokens);
+      case "unbounded" -> after.isOneOf(FRAME_ENDS);
+      case "preceding", "following" -> after.is(")") || after.is("and") || after.is("exclude");
+      case "current" -> after.is("row");
+      case "row" -> before.is("current") || isConstant(before) || after.is("only");
+      case "rows", "range" -> startsFrame(tokens) || (word.is("rows") && endsRowCount(tokens));
+      default -> false;
+    };
+  }
+
+  private static boolean followsIs(Tokens tokens) {
+    return tokens.peek(-2).is("is") || (tokens.peek(-2).is("not") && tokens.peek(-3).is("is"));
+  }
+
+  private static boolean startsFrame(Tokens tokens) {
+    Token before = tokens.peek(-2);
+    boolean isOperand = before.isOneOf(Set.of("where", "and", "or", "when", "on", "not"));
+    return !isOperand && (tokens.peek().isOneOf(FRAME_STARTS) || isConstant(tokens.peek()));
+  }
+
+  private static boolean endsRowCount(Tokens tokens) {
+    return tokens.peek().is("only") || tokens.peek(-3).is("offset");
+  }
+
+  private static boolean isConstant(Token token) {
+    return token.kind() == Token.Kind.NUMBER
+        || token.kind() == Token.Kind.STRING
+        || token.kind() == Token.Kind.PARAMETER;
+  }
+
+  static Set<String> words(String spaced) {
+    return Set.of(spaced.split(" "));
+  }
+}

@@ -1,0 +1,65 @@
+package io.stowage.sql.syntax;
+
+import io.stowage.sql.text.Token;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The pieces written so far, with a way back to the start of the last operand. */
+final class Pieces {
+  private final List<Piece> pieces = new ArrayList<>();
+
+  void add(Piece piece) {
+    pieces.add(piece);
+  }
+
+  void add(Token token, String... texts) {
+    for (String text : texts) {
+      add(Piece.of(text, token));
+    }
+  }
+
+  boolean endsOperand() {
+    return !pieces.isEmpty() && pieces.getLast().endsOperand();
+  }
+
+  /** Makes the last operand, with or without a minus before it, the first argument of a call. */
+  void openCall(String function, Token at, boolean withSign) {
+    if (!endsOperand()) {
+      throw at.syntaxError();
+    }
+    int start = operandStart(pieces.size() - 1);
+    if (withSign && is(start - 1, "-") && !(start > 1 && pieces.get(start - 2).endsOperand())) {
+      start--;
+    }
+    pieces.addAll(start, List.of(Piece.name(function, at), Piece.of("(", at)));
+    add(at, ",");
+  }
+
+  List<Piece> toList() {
+    return List.copyOf(pieces);
+  }
+
+  private int operandStart(int last) {
+    int start = is(last, ")") ? opening(last, "(", ")") : opening(last, "case", "end");
+    if (is(start, "(")
+        && start > 0
+        && (pieces.get(start - 1).isName() || is(start - 1, "exists"))) {
+      start--;
+    }
+    boolean continues = is(start - 1, ".") || is(start - 1, "over") || is(start - 1, "filter");
+    return continues && start > 1 ? operandStart(start - 2) : start;
+  }
+
+  private int opening(int last, String open, String close) {
+    int index = last;
+    for (int depth = is(last, close) ? 1 : 0; depth > 0 && index > 0; ) {
+      index--;
+      depth += is(index, close) ? 1 : is(index, open) ? -1 : 0;
+    }
+    return index;
+  }
+
+  private boolean is(int index, String text) {
+    return index >= 0 && pieces.get(index).is(text);
+  }
+}

@@ -1,0 +1,82 @@
+package io.stowage.sql.text;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * A stretch of SQL text.
+ *
+ * @param value what it means: a name folded or unquoted, a string with its escapes resolved
+ * @param source the whole text that the user sent
+ */
+public record Token(Kind kind, String value, String source, int start, int end) {
+  /** What a token is. */
+  public enum Kind {
+    /** A keyword, or a name without quotes. */
+    WORD,
+    QUOTED_NAME,
+    STRING,
+    NUMBER,
+    /** {@code $n}, whose value is {@code n}. */
+    PARAMETER,
+    /** An operator or punctuation. */
+    SYMBOL,
+    END
+  }
+
+  /** Whether this is the given symbol, or the given keyword in lower case. */
+  public boolean is(String text) {
+    return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equals(text);
+  }
+
+  public boolean isOneOf(Set<String> texts) {
+    return (kind == Kind.WORD || kind == Kind.SYMBOL) && texts.contains(value);
+  }
+
+  public boolean isName() {
+    return kind == Kind.WORD || kind == Kind.QUOTED_NAME;
+  }
+
+  /** A token that the user did not write, at this one's place. */
+  public Token standIn(Kind kind, String value) {
+    return new Token(kind, value, source, start, end);
+  }
+
+  public PositionedException error(SqlState state, String message) {
+    return new PositionedException(state, message, source, start);
+  }
+
+  public PositionedException unsupported(String feature) {
+    return error(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  public PositionedException syntaxError() {
+    return error(SqlState.SYNTAX_ERROR, "syntax error " + place());
+  }
+
+  public PositionedException syntaxError(String expected) {
+    return error(SqlState.SYNTAX_ERROR, "syntax error " + place() + ", expected " + expected);
+  }
+
+  /** Does some work, and points at this token if it fails without saying where. */
+  public <T> T blame(Supplier<T> work) {
+    try {
+      return work.get();
+    } catch (PositionedException e) {
+      throw e;
+    } catch (StowageException e) {
+      throw error(e.state(), String.valueOf(e.getMessage()));
+    }
+  }
+
+  private String place() {
+    return kind == Kind.END ? "at end of input" : "at or near \"" + this + "\"";
+  }
+
+  @Override
+  public String toString() {
+    return source.substring(start, end);
+  }
+}

@@ -65,28 +65,17 @@ public record Night(
   private static Outcome outcome(
       Schedule.Turn turn, @Nullable String difference, @Nullable Costs costs) {
     Job job = turn.job();
-    double elapsedMs = turn.endMs() - turn.startMs();
-    if (turn.failure() != null) {
-      return new Outcome(
-          job.name(),
-          job.template(),
-          job.group(),
-          turn.startMs(),
-          elapsedMs,
-          Verdict.FAILED,
-          turn.failure(),
-          null);
-    }
-    Verdict verdict = difference == null ? Verdict.RIGHT : Verdict.WRONG;
+    boolean failed = turn.failure() != null;
+    Verdict checked = difference == null ? Verdict.RIGHT : Verdict.WRONG;
     return new Outcome(
         job.name(),
         job.template(),
         job.group(),
         turn.startMs(),
-        elapsedMs,
-        verdict,
-        difference,
-        costs);
+        turn.endMs() - turn.startMs(),
+        failed ? Verdict.FAILED : checked,
+        failed ? turn.failure() : difference,
+        failed ? null : costs);
   }
 
   private void drop(List<Job> jobs) throws SQLException, IOException {

@@ -23,7 +23,7 @@ Scale 1 has 23 tables and 20.1M rows: 4.6M scans, 4.4M readings, 2.5M legs, 2.0M
 
 ## Jobs
 There are 40 templates: 16 whose large inputs all lie as needed, 14 where some do and 10 where none do. Twenty read earlier
-outputs, up to three steps removed, and three have 25 operators or more, counted by hand. The classes were assigned by reading
+outputs, in chains of up to three jobs, and three have 25 operators or more, counted by hand. The classes were assigned by reading
 the SQL; the bytes that `bench night` reports for each class will show whether they hold.
 
 - A night is dealt in rounds of all 40, so the mix does not depend on the seed. Most jobs look back over a period with a Pareto

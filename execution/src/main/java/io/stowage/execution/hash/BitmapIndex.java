@@ -1,0 +1,66 @@
+package io.stowage.execution.hash;
+
+/**
+ * For keys that are known beforehand and spread thinly over a range, as a filter leaves them: one
+ * bit for each value of the range. A key's rank among the set bits is a perfect hash, and a key
+ * that is absent costs no branch and no look at anything but the bitmap.
+ */
+final class BitmapIndex implements Index {
+  private final long[] bitmap;
+
+  /** How many bits are set before each word of the bitmap. */
+  private final int[] ranks;
+
+  /** Zero for absent keys, and then each id plus one, by rank. */
+  private final int[] slots;
+
+  /** An empty index into which only these keys can be inserted. */
+  BitmapIndex(int bits, long[] keys, int rows) {
+    bitmap = new long[(int) Math.ceilDiv(1L << bits, Long.SIZE)];
+    for (int row = 0; row < rows; row++) {
+      bitmap[(int) (keys[row] >>> 6)] |= 1L << keys[row];
+    }
+    ranks = new int[bitmap.length];
+    int distinct = 0;
+    for (int word = 0; word < bitmap.length; word++) {
+      ranks[word] = distinct;
+      distinct += Long.bitCount(bitmap[word]);
+    }
+    slots = new int[distinct + 1];
+  }
+
+  @Override
+  public void find(long[][] words, int rows, int[] ids) {
+    long[] keys = words[0];
+    for (int row = 0; row < rows; row++) {
+      ids[row] = slots[slotOf(keys[row])] - 1;
+    }
+  }
+
+  @Override
+  public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    long[] keys = words[0];
+    for (int row = 0; row < rows; row++) {
+      int slot = slotOf(keys[row]);
+      if (slots[slot] == 0) {
+        stored[0][size] = keys[row];
+        slots[slot] = ++size;
+      }
+      ids[row] = slots[slot] - 1;
+    }
+    return size;
+  }
+
+  private int slotOf(long key) {
+    int word = (int) (key >>> 6);
+    long upToKey = bitmap[word] << ~key;
+    int present = (int) (upToKey >> 63);
+    return (ranks[word & present] + Long.bitCount(upToKey)) & present;
+  }
+
+  @Override
+  public long bytes() {
+    return (long) (Long.BYTES + Integer.BYTES) * bitmap.length
+        + (long) Integer.BYTES * slots.length;
+  }
+}

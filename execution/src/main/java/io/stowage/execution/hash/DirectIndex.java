@@ -1,0 +1,42 @@
+package io.stowage.execution.hash;
+
+/** For keys that fill a small range: the packed key is a position in an array. */
+final class DirectIndex implements Index {
+  /** Each id plus one, so that a fresh array is empty. */
+  private final int[] slots;
+
+  DirectIndex(int bits) {
+    slots = new int[1 << bits];
+  }
+
+  @Override
+  public void find(long[][] words, int rows, int[] ids) {
+    long[] keys = words[0];
+    int mask = slots.length - 1;
+    for (int row = 0; row < rows; row++) {
+      ids[row] = slots[(int) keys[row] & mask] - 1;
+    }
+  }
+
+  @Override
+  public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
+    long[] keys = words[0];
+    int mask = slots.length - 1;
+    for (int row = 0; row < rows; row++) {
+      int slot = (int) keys[row] & mask;
+      int entry = slots[slot];
+      if (entry == 0) {
+        stored[0][size] = slot;
+        entry = ++size;
+        slots[slot] = entry;
+      }
+      ids[row] = entry - 1;
+    }
+    return size;
+  }
+
+  @Override
+  public long bytes() {
+    return (long) Integer.BYTES * slots.length;
+  }
+}

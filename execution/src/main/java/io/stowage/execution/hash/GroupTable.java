@@ -1,0 +1,106 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Numbers distinct keys from 0, in the order of their first appearance. NULL equals NULL.
+ *
+ * <p>Keys are packed by the ranges seen so far. If the packed range is small it indexes an array,
+ * and otherwise it is hashed. When a key falls outside the ranges, or the index is full, both
+ * choices are made afresh. Either at least doubles something, so it happens seldom.
+ */
+public final class GroupTable {
+  /** Beyond this a caller should spill whatever memory it has, to stay within Java's arrays. */
+  public static final long LARGEST_BYTES = 1 << 30;
+
+  /** An array this sparse is no larger than the hash table would be. */
+  private static final int DIRECT_SLOTS_PER_KEY = 16;
+
+  /** While it fits the cache, a sparser hash table is faster: it has fewer collisions. */
+  private static final int SPARSE_UP_TO_KEYS = 1 << 15;
+
+  private final Lanes lanes;
+  private Packing packing = new Packing(new Range[0], new int[0], false);
+  private Index index = new DirectIndex(0);
+
+  /** The bits that each lane has been found to need. */
+  private int[] bits = new int[0];
+
+  private long[][] stored = new long[1][0];
+  private long[][] words = new long[1][0];
+  private int[] ids = new int[0];
+  private int size;
+
+  public GroupTable(List<DataType> types) {
+    lanes = Lanes.of(types);
+  }
+
+  public int size() {
+    return size;
+  }
+
+  /** Each row's id, in an array that the next call reuses and that may be longer than the batch. */
+  public int[] insert(Batch keys) {
+    int rows = keys.rows();
+    if (rows == 0) {
+      return ids;
+    }
+    long[][] values = lanes.encode(keys);
+    if (size == 0 || !index.holds(size + rows) || !pack(values, rows)) {
+      reorganize(values, rows);
+      pack(values, rows);
+    }
+    if (size + rows > stored[0].length) {
+      Arrays.setAll(stored, word -> Arrays.copyOf(stored[word], size + Math.max(size, 2 * rows)));
+    }
+    if (ids.length < rows) {
+      ids = new int[rows];
+    }
+    size = index.insert(words, rows, ids, stored, size);
+    return ids;
+  }
+
+  /** The keys with these ids. Text among them refers to all of the table's, until compacted. */
+  public Batch keys(int from, int to) {
+    return lanes.decode(packing.unpack(stored, from, to), to - from);
+  }
+
+  public long bytes() {
+    return index.bytes() + lanes.bytes() + (long) Long.BYTES * stored.length * stored[0].length;
+  }
+
+  /** About what {@link #bytes} will be after inserting this many rows. */
+  public long bytesWith(int rows) {
+    return bytes() + (index.holds(size + rows) ? 0 : index.bytes());
+  }
+
+  private boolean pack(long[][] values, int rows) {
+    words = packing.room(words, rows);
+    return packing.pack(values, rows, words);
+  }
+
+  private void reorganize(long[][] incoming, int rows) {
+    long[][] held = size == 0 ? incoming : packing.unpack(stored, 0, size);
+    Range[] ranges = new Range[incoming.length];
+    bits = Arrays.copyOf(bits, ranges.length);
+    for (int lane = 0; lane < ranges.length; lane++) {
+      ranges[lane] = Range.of(held[lane], size).union(Range.of(incoming[lane], rows));
+      int outgrown = size > 0 && !packing.fits(lane, ranges[lane]) ? 1 : 0;
+      bits[lane] = Math.clamp(bits[lane] + outgrown, ranges[lane].bits(), Long.SIZE);
+    }
+    int keys = size + rows;
+    int total = Arrays.stream(bits).sum();
+    boolean direct = total < Integer.SIZE - 3 && 1L << total <= (long) DIRECT_SLOTS_PER_KEY * keys;
+    packing = new Packing(ranges, bits, !direct);
+    stored = packing.room(stored, stored[0].length);
+    packing.pack(held, size, stored);
+    index =
+        direct
+            ? new DirectIndex(total)
+            : HashedIndex.of(keys <= SPARSE_UP_TO_KEYS ? 2 * keys : keys, packing.words());
+    index.insert(stored, size, new int[size], stored, 0);
+  }
+}

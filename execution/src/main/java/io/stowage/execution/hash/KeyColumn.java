@@ -1,0 +1,28 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.Iterator;
+import java.util.List;
+
+/** One key's part in {@link Lanes}. */
+sealed interface KeyColumn permits NumberKey, TextKey {
+  static KeyColumn of(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL -> new NumberKey(false);
+      case DOUBLE -> new NumberKey(true);
+      case TEXT, BYTES -> new TextKey(new TextTable(), true);
+    };
+  }
+
+  /** Appends this key's lanes, always equally many. */
+  void encode(Vector keys, List<long[]> lanes);
+
+  /** Takes this key's lanes. */
+  Vector decode(Iterator<long[]> lanes, int rows);
+
+  /** See {@link Lanes#reader}. */
+  KeyColumn reader();
+
+  long bytes();
+}

@@ -1,0 +1,98 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Numbers the distinct keys of rows that are all known beforehand, and is then only read, by any
+ * number of threads. NULL equals NULL.
+ */
+public final class KeyIndex {
+  /** What a {@link Lookup} answers for a key that is not there. */
+  public static final int ABSENT = Index.ABSENT;
+
+  private static final int DIRECT_SLOTS_PER_ROW = 4;
+  private static final int BITMAP_BITS_PER_ROW = 256;
+
+  /** So that a handful of keys are not hashed for want of a few kilobytes. */
+  private static final int LEAST_ROWS = 1024;
+
+  private final Lanes lanes;
+  private final Packing packing;
+  private final Index index;
+  private final int size;
+
+  /**
+   * Indexes at least one row.
+   *
+   * @param ids receives the id of each row's key; they count from 0 in order of first appearance
+   */
+  public KeyIndex(List<DataType> types, Batch keys, int[] ids) {
+    int rows = keys.rows();
+    lanes = Lanes.of(types);
+    long[][] values = lanes.encode(keys);
+    Range[] ranges = Arrays.stream(values).map(lane -> Range.of(lane, rows)).toArray(Range[]::new);
+    int[] bits = Arrays.stream(ranges).mapToInt(Range::bits).toArray();
+    packing = new Packing(ranges, bits, false);
+    long[][] words = new long[packing.words()][rows];
+    packing.pack(values, rows, words);
+    index = indexFor(Arrays.stream(bits).sum(), words, rows);
+    size = index.insert(words, rows, ids, words, 0);
+  }
+
+  private static Index indexFor(int bits, long[][] words, int rows) {
+    double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
+    if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
+      return new DirectIndex(bits);
+    }
+    return slotsPerRow <= BITMAP_BITS_PER_ROW
+        ? new BitmapIndex(bits, words[0], rows)
+        : HashedIndex.of(Math.max(rows, Math.min(4 * rows, 8 * LEAST_ROWS)), words.length);
+  }
+
+  /** About how much memory it takes to index these keys. */
+  public static long bytesFor(Batch keys) {
+    long bytes = (32L + 24L * keys.width()) * keys.rows();
+    for (Vector key : keys.columns()) {
+      bytes += key instanceof TextVector text ? text.totalLength() : 0;
+    }
+    return keys.width() == 0 ? 0 : bytes;
+  }
+
+  /** The number of distinct keys. */
+  public int size() {
+    return size;
+  }
+
+  public long bytes() {
+    return index.bytes() + lanes.bytes();
+  }
+
+  public Lookup lookup() {
+    return new Lookup();
+  }
+
+  /** One thread's way into the index. */
+  public final class Lookup {
+    private final Lanes reader = lanes.reader();
+    private long[][] words = new long[1][0];
+
+    private Lookup() {}
+
+    /** Writes the id of each row's key, or {@link #ABSENT}. */
+    public void find(Batch keys, int[] ids) {
+      int rows = keys.rows();
+      long[][] values = reader.encode(keys);
+      words = packing.room(words, rows);
+      boolean allFit = packing.pack(values, rows, words);
+      index.find(words, rows, ids);
+      if (!allFit) {
+        packing.rejectMisfits(values, rows, ids);
+      }
+    }
+  }
+}

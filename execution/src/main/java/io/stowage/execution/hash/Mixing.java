@@ -1,0 +1,18 @@
+package io.stowage.execution.hash;
+
+/**
+ * The hash inside tables. It is unrelated to the routing hash, on whose top bits all the rows of a
+ * task agree.
+ */
+final class Mixing {
+  private static final long ODD = 0x9FB21C651E98DF25L;
+
+  private Mixing() {}
+
+  /** Every bit of the word affects the low half of the result. */
+  static long mix(long word) {
+    long mixed = (word ^ (word >>> 32)) * ODD;
+    mixed = (mixed ^ (mixed >>> 29)) * ODD;
+    return mixed ^ (mixed >>> 32);
+  }
+}

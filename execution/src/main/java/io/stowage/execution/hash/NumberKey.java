@@ -1,0 +1,120 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.layout.KeyHash;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key of fixed width, in three lanes: whether it is NULL, its low 64 bits, and how the high bits
+ * differ from the sign of those. The first and last are mostly zero, and then cost nothing.
+ */
+final class NumberKey implements KeyColumn {
+  private final boolean real;
+
+  /** What stands in the low lane at NULLs: an early value, so as not to stretch the range. */
+  private OptionalLong filler = OptionalLong.empty();
+
+  NumberKey(boolean real) {
+    this.real = real;
+  }
+
+  @Override
+  public void encode(Vector keys, List<long[]> lanes) {
+    int rows = keys.size();
+    long[] low;
+    long[] excess = Lanes.ZERO;
+    if (keys instanceof DoubleVector doubles) {
+      low = new long[rows];
+      Arrays.setAll(low, row -> KeyHash.word(doubles.values()[row]));
+    } else if (keys instanceof WideVector wide) {
+      low = wide.low();
+      excess = flipBySign(wide.high(), low, rows);
+    } else {
+      low = ((LongVector) keys).values();
+    }
+    if (filler.isEmpty()) {
+      filler = OptionalLong.of(firstPresent(keys, low));
+    }
+    boolean[] nulls = keys.nulls();
+    if (nulls == null) {
+      Collections.addAll(lanes, Lanes.ZERO, low, excess);
+    } else {
+      lanes.add(replaced(new long[rows], nulls, 1, rows));
+      lanes.add(replaced(low, nulls, filler.getAsLong(), rows));
+      lanes.add(Lanes.isZero(excess) ? excess : replaced(excess, nulls, 0, rows));
+    }
+  }
+
+  @Override
+  public Vector decode(Iterator<long[]> lanes, int rows) {
+    boolean[] nulls = nullsOf(lanes.next(), rows);
+    long[] low = Lanes.values(lanes.next(), rows);
+    long[] excess = lanes.next();
+    if (real) {
+      double[] values = new double[rows];
+      Arrays.setAll(values, row -> Double.longBitsToDouble(low[row]));
+      return new DoubleVector(values, nulls, rows);
+    }
+    return Lanes.isZero(excess)
+        ? new LongVector(low, nulls, rows)
+        : new WideVector(flipBySign(excess, low, rows), low, nulls, rows).narrow();
+  }
+
+  @Override
+  public KeyColumn reader() {
+    NumberKey reader = new NumberKey(real);
+    reader.filler = filler;
+    return reader;
+  }
+
+  @Override
+  public long bytes() {
+    return 0;
+  }
+
+  private static long firstPresent(Vector keys, long[] low) {
+    for (int row = 0; row < keys.size(); row++) {
+      if (!keys.isNull(row)) {
+        return low[row];
+      }
+    }
+    return 0;
+  }
+
+  private static long[] flipBySign(long[] high, long[] low, int rows) {
+    long[] flipped = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      flipped[row] = high[row] ^ (low[row] >> 63);
+    }
+    return flipped;
+  }
+
+  private static long[] replaced(long[] values, boolean[] where, long replacement, int rows) {
+    long[] replaced = new long[rows];
+    for (int row = 0; row < rows; row++) {
+      long value = values[row];
+      replaced[row] = where[row] ? replacement : value;
+    }
+    return replaced;
+  }
+
+  private static boolean @Nullable [] nullsOf(long[] flags, int rows) {
+    if (Lanes.isZero(flags)) {
+      return null;
+    }
+    boolean[] nulls = new boolean[rows];
+    for (int row = 0; row < rows; row++) {
+      nulls[row] = flags[row] != 0;
+    }
+    return Nulls.ifAny(nulls, rows);
+  }
+}

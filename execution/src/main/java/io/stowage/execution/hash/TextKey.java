@@ -1,0 +1,116 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.TextEntries;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key of text, as one lane of ids in a {@link TextTable}. Each entry of a dictionary is looked up
+ * once, however many rows and batches use it.
+ */
+final class TextKey implements KeyColumn {
+  private static final int LARGEST_DICTIONARY = 1 << 20;
+  private static final int UNKNOWN = 0;
+
+  /** A smaller batch does not displace the dictionary of the large ones around it. */
+  private static final int FEWEST_ROWS = 64;
+
+  private final TextTable table;
+  private final boolean learns;
+  private @Nullable TextEntries dictionary;
+
+  /** The ids of the dictionary's entries. Empty until the dictionary has proved to repeat. */
+  private int[] known = new int[0];
+
+  TextKey(TextTable table, boolean learns) {
+    this.table = table;
+    this.learns = learns;
+  }
+
+  @Override
+  public void encode(Vector keys, List<long[]> lanes) {
+    TextVector text = (TextVector) keys;
+    int[] codes = text.codes();
+    lanes.add(codes != null && remembers(text) ? idsByCode(text, codes) : idsByRow(text));
+  }
+
+  private boolean remembers(TextVector text) {
+    int entries = text.entries().count();
+    boolean again = text.entries().equals(dictionary);
+    if (!again) {
+      if (text.size() < FEWEST_ROWS) {
+        return false;
+      }
+      dictionary = text.entries();
+      known = new int[0];
+    }
+    if (known.length == 0
+        && entries <= LARGEST_DICTIONARY
+        && (again || entries <= text.size() / 2)) {
+      known = new int[entries];
+    }
+    return known.length > 0;
+  }
+
+  private long[] idsByCode(TextVector text, int[] codes) {
+    boolean[] nulls = text.nulls();
+    long[] ids = new long[text.size()];
+    for (int row = 0; row < ids.length; row++) {
+      if (nulls == null || !nulls[row]) {
+        int id = known[codes[row]];
+        if (id == UNKNOWN) {
+          id = idOf(text, row, TextTable.hash(text, row));
+          known[codes[row]] = id;
+        }
+        ids[row] = id;
+      }
+    }
+    return ids;
+  }
+
+  private long[] idsByRow(TextVector text) {
+    long[] ids = new long[text.size()];
+    int[] hashes = new int[text.size()];
+    for (int from = 0; from < ids.length; from += TextTable.STRIDE) {
+      int to = Math.min(from + TextTable.STRIDE, ids.length);
+      for (int row = from; row < to; row++) {
+        hashes[row] = TextTable.hash(text, row);
+      }
+      table.prefetch(hashes, from, to, ids);
+      for (int row = from; row < to; row++) {
+        ids[row] = text.isNull(row) ? TextTable.NULL : idOf(text, row, hashes[row]);
+      }
+    }
+    return ids;
+  }
+
+  private int idOf(TextVector text, int row, int hash) {
+    return learns ? table.insert(text, row, hash) : table.find(text, row, hash);
+  }
+
+  @Override
+  public Vector decode(Iterator<long[]> lanes, int rows) {
+    long[] ids = Lanes.values(lanes.next(), rows);
+    int[] codes = new int[rows];
+    boolean[] nulls = new boolean[rows];
+    for (int row = 0; row < rows; row++) {
+      codes[row] = (int) ids[row];
+      nulls[row] = ids[row] == TextTable.NULL;
+    }
+    return new TextVector(table.entries(), codes, Nulls.ifAny(nulls, rows), rows);
+  }
+
+  @Override
+  public KeyColumn reader() {
+    return new TextKey(table, false);
+  }
+
+  @Override
+  public long bytes() {
+    return table.bytes() + (long) Integer.BYTES * known.length;
+  }
+}

@@ -1,0 +1,121 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import java.util.Arrays;
+import java.util.List;
+
+/** The accumulators of all of an aggregate's calls, fed with rows, states or a mix of both. */
+final class Accumulators {
+  private static final int NO_MARKER = -1;
+
+  private final List<Accumulator> accumulators;
+  private final List<CallInput> inputs;
+  private final int marker;
+  private final int[] statePositions;
+
+  Accumulators(Aggregate aggregate, List<Column> columns) {
+    accumulators = aggregate.calls().stream().map(Accumulator::of).toList();
+    inputs = aggregate.calls().stream().map(call -> new CallInput(call, columns)).toList();
+    marker =
+        aggregate
+            .states()
+            .map(states -> Columns.position(states.marker(), columns))
+            .orElse(NO_MARKER);
+    statePositions =
+        Columns.positions(
+            aggregate.states().map(Aggregate.States::columns).orElse(List.of()), columns);
+  }
+
+  void grow(int groups) {
+    accumulators.forEach(accumulator -> accumulator.grow(groups));
+  }
+
+  /** Adds each row of the input to its group. */
+  void add(Batch batch, int[] groups) {
+    int passedThrough = marker == NO_MARKER ? batch.rows() : batch.column(marker).nullCount();
+    boolean[] stateRows = null;
+    if (passedThrough < batch.rows()) {
+      merge(batch.project(statePositions), groups);
+      if (passedThrough == 0) {
+        return;
+      }
+      stateRows = present(batch.column(marker));
+    }
+    for (int c = 0; c < inputs.size(); c++) {
+      accumulators.get(c).add(CallInput.without(inputs.get(c).read(batch), stateRows), groups);
+    }
+  }
+
+  /** As {@link #add}, where group {@code g} has the rows from {@code starts[g]} up to the next. */
+  void addRuns(Batch batch, int[] starts, int runs) {
+    if (marker != NO_MARKER) {
+      int[] groups = new int[batch.rows()];
+      for (int run = 0; run < runs; run++) {
+        Arrays.fill(groups, starts[run], starts[run + 1], run);
+      }
+      add(batch, groups);
+      return;
+    }
+    for (int c = 0; c < inputs.size(); c++) {
+      Accumulator accumulator = accumulators.get(c);
+      Vector values = inputs.get(c).read(batch);
+      for (int run = 0; run < runs; run++) {
+        accumulator.addRange(values, starts[run], starts[run + 1], run);
+      }
+    }
+  }
+
+  /** Adds what {@link #states} returned. */
+  void merge(Batch states, int[] groups) {
+    for (int c = 0; c < accumulators.size(); c++) {
+      accumulators.get(c).merge(states.column(c), groups);
+    }
+  }
+
+  /** Forgets the first groups, and makes the one after them, which must exist, group 0. */
+  void dropFirst(int groups) {
+    for (Accumulator accumulator : accumulators) {
+      accumulator.reset(0, groups);
+      accumulator.combine(0, groups);
+      accumulator.reset(groups);
+    }
+  }
+
+  Batch results(int from, int to) {
+    return Batch.of(to - from, accumulators.stream().map(a -> a.results(from, to)).toList());
+  }
+
+  Batch states(int from, int to) {
+    return Batch.of(to - from, accumulators.stream().map(a -> a.states(from, to)).toList());
+  }
+
+  long bytes() {
+    return accumulators.stream().mapToLong(Accumulator::bytes).sum();
+  }
+
+  /** See {@link Accumulator#weightBound}. */
+  long weightBound(int groups) {
+    return accumulators.stream().mapToLong(a -> a.weightBound(groups)).sum();
+  }
+
+  /** See {@link Accumulator#growthBound}. */
+  long growthBound(Batch batch) {
+    long bound = 0;
+    for (int c = 0; c < inputs.size(); c++) {
+      bound += accumulators.get(c).growthBound(inputs.get(c).read(batch));
+    }
+    return bound;
+  }
+
+  private static boolean[] present(Vector vector) {
+    boolean[] present = new boolean[vector.size()];
+    for (int row = 0; row < present.length; row++) {
+      present[row] = !vector.isNull(row);
+    }
+    return present;
+  }
+}

@@ -1,0 +1,155 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.hash.SpillPartitions;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Aggregates any number of groups. When memory is refused, the groups so far go to disk as states,
+ * split by key, and the table starts afresh. Each file is aggregated in the same way at the end.
+ */
+final class Aggregation implements Resource {
+  /** Fewer groups are kept whatever the pool says: splitting them would free next to nothing. */
+  private static final int FEWEST_TO_SPILL = 256;
+
+  /** 32^8 files would part any keys but those whose 64-bit hashes are equal. */
+  private static final int DEEPEST = 8;
+
+  private record Spilled(SpillFile states, int depth) {}
+
+  private final TaskContext context;
+  private final Aggregate aggregate;
+  private final List<Column> columns;
+  private final Reservation memory;
+  private final Deque<Spilled> waiting = new ArrayDeque<>();
+  private Groups groups;
+  private @Nullable SpillPartitions overflow;
+  private int returned;
+
+  Aggregation(TaskContext context, Aggregate aggregate, List<Column> columns) {
+    this.context = context;
+    this.aggregate = aggregate;
+    this.columns = columns;
+    this.memory = context.reserve();
+    this.groups = new Groups(aggregate, columns);
+    if (aggregate.keys().isEmpty()) {
+      groups.openOnlyGroup();
+    }
+  }
+
+  void add(Batch batch) {
+    makeRoom(batch.rows(), 0);
+    groups.add(batch);
+  }
+
+  /** Adds rows without spilling, so that groups are returned in the order of their first rows. */
+  void addInOrder(Batch batch) {
+    groups.add(batch);
+  }
+
+  boolean hasSpilled() {
+    return overflow != null;
+  }
+
+  /** The next results. Once it has returned null, this is empty and takes rows again. */
+  @Nullable Batch next() {
+    while (true) {
+      queueOverflow(0);
+      if (returned < groups.size()) {
+        int from = returned;
+        returned = groups.endOfBatch(from);
+        return groups.results(from, returned);
+      }
+      clear();
+      Spilled spilled = waiting.pollFirst();
+      if (spilled == null) {
+        return null;
+      }
+      load(spilled);
+    }
+  }
+
+  private void load(Spilled spilled) {
+    try (Operator states = spilled.states().drain()) {
+      for (Batch batch = states.next(); batch != null; batch = states.next()) {
+        makeRoom(batch.rows(), spilled.depth());
+        groups.merge(batch);
+      }
+    }
+    queueOverflow(spilled.depth());
+  }
+
+  private void makeRoom(int rows, int depth) {
+    long needed = groups.bytesWith(rows);
+    if (needed <= GroupTable.LARGEST_BYTES && memory.tryResize(needed)) {
+      return;
+    }
+    if (groups.size() < FEWEST_TO_SPILL || depth == DEEPEST) {
+      memory.resize(needed);
+      return;
+    }
+    if (overflow == null) {
+      overflow = new SpillPartitions(context, spilledColumns(), aggregate.keys().size(), depth);
+    }
+    spillTo(overflow);
+  }
+
+  private void queueOverflow(int depth) {
+    SpillPartitions partitions = overflow;
+    if (partitions != null) {
+      spillTo(partitions);
+      partitions.finish().stream()
+          .filter(file -> file.rows() > 0)
+          .forEach(file -> waiting.addFirst(new Spilled(file, depth + 1)));
+      overflow = null;
+    }
+  }
+
+  private void spillTo(SpillPartitions partitions) {
+    for (int from = 0; from < groups.size(); from = groups.endOfBatch(from)) {
+      int to = groups.endOfBatch(from);
+      partitions.add(groups.keys(from, to).beside(groups.states(from, to)));
+    }
+    clear();
+  }
+
+  private List<Column> spilledColumns() {
+    Stream<Column> states =
+        aggregate.calls().stream()
+            .map(call -> new Column(call.output().id(), "state", call.stateType()));
+    return Stream.concat(aggregate.keys().stream(), states).toList();
+  }
+
+  private void clear() {
+    if (groups.size() > 0) {
+      groups = new Groups(aggregate, columns);
+    }
+    returned = 0;
+    memory.close();
+  }
+
+  @Override
+  public void close() {
+    clear();
+    List<Resource> files = new ArrayList<>(waiting.stream().map(Spilled::states).toList());
+    if (overflow != null) {
+      files.add(overflow);
+    }
+    waiting.clear();
+    overflow = null;
+    Resource.closeAll(files);
+  }
+}

@@ -1,0 +1,50 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Nulls;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps each group in a few adjacent longs, which are zero while the group is empty. */
+abstract sealed class CellAccumulator extends Accumulator
+    permits Count, WholeSum, Extremum, WideExtremum {
+  private final int cellsPerGroup;
+  private final int stateWidth;
+  long[] cells = new long[0];
+
+  CellAccumulator(int cellsPerGroup, int stateWidth) {
+    this.cellsPerGroup = cellsPerGroup;
+    this.stateWidth = stateWidth;
+  }
+
+  @Override
+  public void grow(int groups) {
+    int capacity = cells.length / cellsPerGroup;
+    if (groups > capacity) {
+      cells = Arrays.copyOf(cells, cellsPerGroup * grown(capacity, groups));
+    }
+  }
+
+  @Override
+  public void reset(int from, int to) {
+    Arrays.fill(cells, cellsPerGroup * from, cellsPerGroup * to, 0);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) Long.BYTES * cells.length;
+  }
+
+  @Override
+  final long weightBound(int groups) {
+    return (long) stateWidth * groups;
+  }
+
+  /** NULL flags for groups whose last cell is zero. */
+  final boolean @Nullable [] emptyGroups(int from, int to) {
+    boolean[] empty = new boolean[to - from];
+    for (int group = from; group < to; group++) {
+      empty[group - from] = cells[cellsPerGroup * (group + 1) - 1] == 0;
+    }
+    return Nulls.ifAny(empty, empty.length);
+  }
+}

@@ -1,0 +1,83 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** An aggregate's groups in memory, in the order of their first rows. */
+final class Groups {
+  private static final Batch NO_KEYS = Batch.of(1);
+
+  private final int[] keys;
+  private final GroupTable table;
+  private final Accumulators accumulators;
+
+  Groups(Aggregate aggregate, List<Column> columns) {
+    keys = Columns.positions(aggregate.keys(), columns);
+    table = new GroupTable(Columns.types(aggregate.keys()));
+    accumulators = new Accumulators(aggregate, columns);
+  }
+
+  /** Makes the only group of an aggregate without keys, which has a result even without rows. */
+  void openOnlyGroup() {
+    if (size() == 0) {
+      groupsOf(NO_KEYS);
+    }
+  }
+
+  void add(Batch batch) {
+    if (keys.length == 0) {
+      openOnlyGroup();
+      accumulators.addRuns(batch, new int[] {0, batch.rows()}, 1);
+    } else {
+      accumulators.add(batch, groupsOf(batch.project(keys)));
+    }
+  }
+
+  /** Adds rows of {@link #keys} beside {@link #states}. */
+  void merge(Batch batch) {
+    int[] groups = groupsOf(batch.project(IntStream.range(0, keys.length).toArray()));
+    accumulators.merge(
+        batch.project(IntStream.range(keys.length, batch.width()).toArray()), groups);
+  }
+
+  int size() {
+    return table.size();
+  }
+
+  /** Where a batch of groups that starts at {@code from} ends. */
+  int endOfBatch(int from) {
+    return Math.min(from + Batch.TARGET_ROWS, size());
+  }
+
+  Batch keys(int from, int to) {
+    return table.keys(from, to).compact();
+  }
+
+  Batch states(int from, int to) {
+    return accumulators.states(from, to);
+  }
+
+  Batch results(int from, int to) {
+    return keys(from, to).beside(accumulators.results(from, to));
+  }
+
+  /** About how much memory the groups will take with this many more rows. */
+  long bytesWith(int rows) {
+    return table.bytesWith(rows) + accumulators.bytes();
+  }
+
+  Accumulators accumulators() {
+    return accumulators;
+  }
+
+  private int[] groupsOf(Batch keyValues) {
+    int[] groups = table.insert(keyValues);
+    accumulators.grow(table.size());
+    return groups;
+  }
+}

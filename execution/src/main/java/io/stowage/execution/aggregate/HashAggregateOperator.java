@@ -1,0 +1,46 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.HashAggregate;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Aggregates all of its input, on disk if it must. */
+public final class HashAggregateOperator extends Pipe {
+  private final List<Column> columns;
+  private final Aggregation aggregation;
+  private boolean loaded;
+
+  public HashAggregateOperator(TaskContext context, HashAggregate plan, Operator input) {
+    super(input);
+    columns = plan.columns(List.of(input.columns()));
+    aggregation = new Aggregation(context, plan.aggregate(), input.columns());
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!loaded) {
+      for (Batch batch = input.next(); batch != null; batch = input.next()) {
+        aggregation.add(batch);
+      }
+      input.close();
+      loaded = true;
+    }
+    return aggregation.next();
+  }
+
+  @Override
+  public void close() {
+    Resource.closeAll(List.of(aggregation, input));
+  }
+}

@@ -1,0 +1,147 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cuts its input into {@link Trial}s, and returns of each the states or the rows, whichever weigh
+ * less. A trial ends when memory is refused, so nothing is ever spilled. After one that did not
+ * pay, rows pass untouched for a while, and longer after each further one.
+ */
+public final class PartialAggregateOperator extends Pipe {
+  /** By this many rows, a trial must have seen some keys twice. */
+  private static final int FIRST_VERDICT_ROWS = 1 << 16;
+
+  private static final double HOPELESS_GROUPS_PER_ROW = 0.9;
+  private static final int MOST_HELD_ROWS = 1 << 20;
+  private static final int FIRST_PAUSE_IN_TRIALS = 8;
+  private static final int LONGEST_PAUSE_IN_TRIALS = 128;
+
+  private final Aggregate aggregate;
+  private final List<Column> columns;
+  private final int[] inputs;
+  private final Reservation memory;
+  private Iterator<Batch> output = Collections.emptyIterator();
+  private @Nullable Batch refused;
+  private long rowsToPass;
+  private int pauseInTrials = FIRST_PAUSE_IN_TRIALS;
+
+  public PartialAggregateOperator(TaskContext context, PartialAggregate plan, Operator input) {
+    super(input);
+    aggregate = plan.aggregate();
+    columns = plan.columns(List.of(input.columns()));
+    inputs = input.positionsOf(aggregate.inputs());
+    memory = context.reserve();
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!output.hasNext()) {
+      release();
+      Batch first = read();
+      if (first == null) {
+        return null;
+      }
+      if (rowsToPass > 0) {
+        rowsToPass -= first.rows();
+        return passedThrough(first);
+      }
+      output = settle(runTrial(first));
+    }
+    return output.next();
+  }
+
+  private @Nullable Batch read() {
+    Batch batch = refused;
+    refused = null;
+    if (batch != null) {
+      return batch;
+    }
+    batch = input.next();
+    return batch == null ? null : batch.project(inputs);
+  }
+
+  private Trial runTrial(Batch first) {
+    Trial trial = new Trial(aggregate);
+    for (Batch batch = first; batch != null; batch = read()) {
+      if (!trial.offer(batch)) {
+        refused = batch;
+        break;
+      }
+      long bytes = trial.bytes();
+      if (bytes > GroupTable.LARGEST_BYTES || !memory.tryResize(bytes) || isHopeless(trial)) {
+        break;
+      }
+    }
+    return trial;
+  }
+
+  private static boolean isHopeless(Trial trial) {
+    boolean distinct = trial.groups().size() > HOPELESS_GROUPS_PER_ROW * trial.rows();
+    return !trial.isCommitted() && trial.rows() >= (distinct ? FIRST_VERDICT_ROWS : MOST_HELD_ROWS);
+  }
+
+  private Iterator<Batch> settle(Trial trial) {
+    if (!trial.pays()) {
+      rowsToPass = pauseInTrials * trial.rows();
+      pauseInTrials = Math.min(2 * pauseInTrials, LONGEST_PAUSE_IN_TRIALS);
+      return trial.held().stream().map(this::passedThrough).iterator();
+    }
+    pauseInTrials = FIRST_PAUSE_IN_TRIALS;
+    Groups groups = trial.groups();
+    return IntStream.iterate(0, from -> from < groups.size(), groups::endOfBatch)
+        .mapToObj(from -> stateRows(groups, from, groups.endOfBatch(from)))
+        .iterator();
+  }
+
+  private Batch passedThrough(Batch rows) {
+    return rows.beside(nulls(inputs.length, columns.size(), rows.rows()));
+  }
+
+  private Batch stateRows(Groups groups, int from, int to) {
+    int rows = to - from;
+    List<Column> keys = aggregate.keys();
+    Batch distinctKeys =
+        groups.keys(from, to).project(Columns.positions(keys.stream().distinct().toList(), keys));
+    return distinctKeys
+        .beside(nulls(distinctKeys.width(), inputs.length, rows))
+        .beside(Batch.of(rows, Vector.constant(DataType.BOOLEAN, Value.TRUE, rows)))
+        .beside(groups.states(from, to));
+  }
+
+  private Batch nulls(int fromColumn, int toColumn, int rows) {
+    return Batch.allNull(Columns.types(columns.subList(fromColumn, toColumn)), rows);
+  }
+
+  private void release() {
+    output = Collections.emptyIterator();
+    memory.close();
+  }
+
+  @Override
+  public void close() {
+    release();
+    input.close();
+  }
+}

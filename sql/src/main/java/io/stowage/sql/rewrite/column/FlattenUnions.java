@@ -1,0 +1,75 @@
+package io.stowage.sql.rewrite.column;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.sql.rewrite.draft.FreshColumns;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.Renaming;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Puts a union directly under its consumer, so that each input can be moved, or left in place, on
+ * its own: a Project above it goes into its inputs, and a union below it gives up its own.
+ */
+public final class FlattenUnions {
+  private final FreshColumns fresh;
+
+  public FlattenUnions(FreshColumns fresh) {
+    this.fresh = fresh;
+  }
+
+  public Node apply(Node node) {
+    if (node.operator() instanceof Project project
+        && node.input().operator() instanceof UnionAll union) {
+      return computeInInputs(project, union, node.input().inputs());
+    }
+    return node.operator() instanceof UnionAll union ? flatten(union, node.inputs()) : node;
+  }
+
+  private Node computeInInputs(Project project, UnionAll union, List<Node> inputs) {
+    List<Node> extended = new ArrayList<>();
+    List<List<Column>> sources = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      Renaming toInput = Renaming.between(union.columns(), union.sources().get(i));
+      List<Assignment> copies =
+          project.assignments().stream()
+              .map(
+                  one ->
+                      new Assignment(
+                          fresh.next(one.column().name(), one.column().type()),
+                          toInput.expr(one.value())))
+              .toList();
+      extended.add(inputs.get(i).extended(copies));
+      sources.add(plusAssigned(union.sources().get(i), copies));
+    }
+    return Node.of(
+        new UnionAll(plusAssigned(union.columns(), project.assignments()), sources), extended);
+  }
+
+  private static List<Column> plusAssigned(List<Column> columns, List<Assignment> assignments) {
+    return Stream.concat(columns.stream(), assignments.stream().map(Assignment::column)).toList();
+  }
+
+  private static Node flatten(UnionAll union, List<Node> inputs) {
+    List<Node> flat = new ArrayList<>();
+    List<List<Column>> sources = new ArrayList<>();
+    for (int i = 0; i < inputs.size(); i++) {
+      List<Column> outer = union.sources().get(i);
+      if (inputs.get(i).operator() instanceof UnionAll nested) {
+        flat.addAll(inputs.get(i).inputs());
+        nested
+            .sources()
+            .forEach(
+                inner -> sources.add(Renaming.between(nested.columns(), inner).columns(outer)));
+      } else {
+        flat.add(inputs.get(i));
+        sources.add(outer);
+      }
+    }
+    return Node.of(new UnionAll(union.columns(), sources), flat);
+  }
+}

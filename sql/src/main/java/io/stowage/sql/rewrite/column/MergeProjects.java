@@ -1,0 +1,37 @@
+package io.stowage.sql.rewrite.column;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.Reads;
+import io.stowage.sql.rewrite.scalar.Definitions;
+import io.stowage.sql.rewrite.scalar.Simplifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Makes one Project of two, unless the upper would then repeat much of the lower's work. */
+public final class MergeProjects {
+  private MergeProjects() {}
+
+  public static Node apply(Node node) {
+    if (!(node.operator() instanceof Project upper)
+        || !(node.input().operator() instanceof Project lower)) {
+      return node;
+    }
+    Definitions definitions = new Definitions(lower.assignments());
+    if (definitions.repeatsWork(Reads.of(upper))) {
+      return node;
+    }
+    List<Assignment> merged = new ArrayList<>(lower.assignments());
+    for (Assignment assignment : upper.assignments()) {
+      Optional<Expr> inlined = definitions.inline(assignment.value());
+      if (inlined.isEmpty()) {
+        return node;
+      }
+      merged.add(new Assignment(assignment.column(), Simplifier.value(inlined.get())));
+    }
+    return node.input().input().extended(merged);
+  }
+}

@@ -1,0 +1,145 @@
+package io.stowage.sql.rewrite.draft;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import io.stowage.sql.rewrite.scalar.ColumnSet;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A logical plan while it is rewritten. No operator lists the columns that it passes on: a Project
+ * holds only what it computes, {@code Join.output} and {@code Expand.kept} are empty, and there are
+ * no RIGHT joins. Whatever is defined below can be read, up to an aggregate or a union, so rules
+ * move operators without mending the lists of those in between.
+ *
+ * @param visible the columns that operators above can read
+ */
+public record Node(LogicalOperator operator, List<Node> inputs, ColumnSet visible) {
+  public static Node of(LogicalOperator operator, List<Node> inputs) {
+    ColumnSet visible = ColumnSet.of(ownColumns(operator));
+    for (Node input : passedOn(operator, inputs)) {
+      visible = visible.plus(input.visible);
+    }
+    return new Node(operator, List.copyOf(inputs), visible);
+  }
+
+  public static Node join(JoinKind kind, List<Join.Key> keys, Expr residual, List<Node> inputs) {
+    return of(new Join(kind, keys, residual, List.of()), inputs);
+  }
+
+  /** The first input. */
+  public Node input() {
+    return inputs.getFirst();
+  }
+
+  public Node input(Side side) {
+    return side.of(inputs);
+  }
+
+  public Node with(LogicalOperator replacement) {
+    return of(replacement, inputs);
+  }
+
+  public Node withInput(Node replacement) {
+    return of(operator, List.of(replacement));
+  }
+
+  public Node withInput(Side side, Node replacement) {
+    return of(operator, side.pair(replacement, input(side.other())));
+  }
+
+  /** This node over rewritten inputs. */
+  @SuppressWarnings("ReferenceEquality") // Spares the copy where a rule changed nothing.
+  public Node mapInputs(UnaryOperator<Node> rewrite) {
+    List<Node> rewritten = new ArrayList<>(inputs.size());
+    boolean changed = false;
+    for (Node input : inputs) {
+      rewritten.add(rewrite.apply(input));
+      changed |= rewritten.getLast() != input;
+    }
+    return changed ? of(operator, rewritten) : this;
+  }
+
+  /** Applies a rule once to every node, inputs first. */
+  public Node bottomUp(UnaryOperator<Node> rule) {
+    return rule.apply(mapInputs(input -> input.bottomUp(rule)));
+  }
+
+  /** Whether this node or one below it has such an operator. */
+  public boolean has(Predicate<LogicalOperator> test) {
+    return test.test(operator) || inputs.stream().anyMatch(input -> input.has(test));
+  }
+
+  public boolean isJoin(JoinKind kind) {
+    return operator instanceof Join join && join.kind() == kind;
+  }
+
+  /** The side of this join that has every column of these expressions. */
+  public Optional<Side> sideWith(List<? extends Expr> exprs) {
+    return Stream.of(Side.values())
+        .filter(side -> exprs.stream().allMatch(input(side).visible::covers))
+        .findFirst();
+  }
+
+  /** This node under a Filter, if there is anything to test. */
+  public Node filtered(List<Expr> conjuncts) {
+    return conjuncts.isEmpty() ? this : of(new Filter(Expr.and(conjuncts)), List.of(this));
+  }
+
+  /** This node under a Project, if there is anything to compute. */
+  public Node extended(List<Assignment> assignments) {
+    return assignments.isEmpty() ? this : of(new Project(assignments), List.of(this));
+  }
+
+  /** The same columns and no rows. */
+  public Node emptied() {
+    return of(new Values(columns(), List.of()), List.of());
+  }
+
+  public boolean isEmpty() {
+    return operator instanceof Values values && values.rows().isEmpty();
+  }
+
+  /** The members of {@link #visible}. */
+  public List<Column> columns() {
+    List<Column> columns = new ArrayList<>();
+    passedOn(operator, inputs).forEach(input -> columns.addAll(input.columns()));
+    columns.addAll(ownColumns(operator));
+    return columns;
+  }
+
+  private static List<Column> ownColumns(LogicalOperator operator) {
+    return operator.columns(List.of(List.of()));
+  }
+
+  private static List<Node> passedOn(LogicalOperator operator, List<Node> inputs) {
+    return switch (operator) {
+      case Filter _, Project _, Expand _, Window _, Limit _ -> inputs;
+      case Join join -> join.kind().isFilter() ? inputs.subList(0, 1) : inputs;
+      case Scan _, HeldScan _, Values _, Series _, Aggregate _, UnionAll _, Result _, Write _ ->
+          List.of();
+    };
+  }
+}

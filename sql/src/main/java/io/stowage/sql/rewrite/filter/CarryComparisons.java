@@ -1,0 +1,103 @@
+package io.stowage.sql.rewrite.filter;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.scalar.Comparisons;
+import io.stowage.sql.rewrite.scalar.Simplifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Where one input of a join has {@code a < 5} and {@code a = b} is a key, filters the other input
+ * by {@code b < 5}. This rule carries comparisons up and across; {@link PushFilters} takes them
+ * down.
+ */
+public final class CarryComparisons {
+  private CarryComparisons() {}
+
+  public static Node apply(Node root) {
+    return carry(root, new ArrayList<>());
+  }
+
+  /** What the comparisons that hold for one input allow the other input to be filtered by. */
+  static List<Expr> across(Join join, Side from, Collection<Expr> holding) {
+    List<Expr> carried = new ArrayList<>();
+    if (join.kind().keepsUnmatched(from.other())) {
+      return carried;
+    }
+    for (Expr condition : holding) {
+      for (Join.Key key : join.keys()) {
+        if (Comparisons.subjectOf(condition).filter(key.on(from)::equals).isPresent()) {
+          carried.add(Simplifier.condition(condition.substitute(_ -> key.on(from.other()))));
+        }
+      }
+    }
+    return carried;
+  }
+
+  /** Adds to {@code holding} the comparisons that are true of every row that the node returns. */
+  private static Node carry(Node node, List<Expr> holding) {
+    switch (node.operator()) {
+      case Join join -> {
+        return carryAcross(join, node, holding);
+      }
+      case Scan scan -> addComparisons(scan.filter(), holding);
+      case Filter filter -> addComparisons(filter.condition(), holding);
+      case HeldScan _,
+          Values _,
+          Series _,
+          Project _,
+          Expand _,
+          Aggregate _,
+          Window _,
+          Limit _,
+          UnionAll _,
+          Result _,
+          Write _ -> {}
+    }
+    return node.mapInputs(input -> carry(input, holding));
+  }
+
+  private static Node carryAcross(Join join, Node node, List<Expr> holding) {
+    List<List<Expr>> sides = List.of(new ArrayList<>(), new ArrayList<>());
+    List<Node> inputs = new ArrayList<>();
+    for (Side side : Side.values()) {
+      inputs.add(carry(node.input(side), side.of(sides)));
+    }
+    List<Node> filtered = new ArrayList<>();
+    for (Side side : Side.values()) {
+      Set<Expr> news = new LinkedHashSet<>(across(join, side.other(), side.other().of(sides)));
+      side.of(sides).forEach(news::remove);
+      filtered.add(side.of(inputs).filtered(List.copyOf(news)));
+      if (!join.kind().pads(side)) {
+        holding.addAll(side.of(sides));
+        holding.addAll(news);
+      }
+    }
+    return Node.of(join, filtered);
+  }
+
+  private static void addComparisons(Expr condition, List<Expr> holding) {
+    condition.conjuncts().stream()
+        .filter(one -> Comparisons.subjectOf(one).isPresent())
+        .forEach(holding::add);
+  }
+}

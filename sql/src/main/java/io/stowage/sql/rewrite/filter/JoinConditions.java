@@ -1,0 +1,78 @@
+package io.stowage.sql.rewrite.filter;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Side;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.scalar.Implications;
+import io.stowage.sql.rewrite.scalar.Risk;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Sorts a join's own conjuncts, and those that come from above, into where they are tested. One
+ * that stays still tells each input what it implies there. One that can raise an error is not shown
+ * rows without a match, and is kept out of an inner join, which the optimizer may reorder.
+ */
+final class JoinConditions {
+  private final JoinKind kind;
+  private final Node node;
+  private final List<Set<Expr>> inputs = List.of(new LinkedHashSet<>(), new LinkedHashSet<>());
+  private final Set<Expr> residual = new LinkedHashSet<>();
+  private final Set<Expr> above = new LinkedHashSet<>();
+
+  JoinConditions(Join join, Node node, List<Expr> pending) {
+    this.kind = join.kind();
+    this.node = node;
+    join.residual().conjuncts().forEach(kind == JoinKind.INNER ? this::placeInner : this::placeOwn);
+    pending.forEach(kind == JoinKind.INNER ? this::placeInner : this::placeFromAbove);
+    for (Side side : Side.values()) {
+      side.other().of(inputs).addAll(CarryComparisons.across(join, side, side.of(inputs)));
+    }
+  }
+
+  List<Expr> into(Side side) {
+    return List.copyOf(side.of(inputs));
+  }
+
+  Expr residual() {
+    return Expr.and(List.copyOf(residual));
+  }
+
+  List<Expr> above() {
+    return List.copyOf(above);
+  }
+
+  private void placeInner(Expr conjunct) {
+    boolean safe = Risk.of(conjunct) != Risk.ERROR;
+    place(conjunct, safe, _ -> true, safe ? residual : above);
+  }
+
+  private void placeOwn(Expr conjunct) {
+    place(conjunct, Risk.of(conjunct) != Risk.ERROR, side -> !kind.keepsUnmatched(side), residual);
+  }
+
+  private void placeFromAbove(Expr conjunct) {
+    boolean seesSameRows = kind == JoinKind.LEFT && above.isEmpty();
+    boolean safe = seesSameRows || Risk.of(conjunct) != Risk.ERROR;
+    place(conjunct, safe, side -> side == Side.LEFT && !kind.pads(side), above);
+  }
+
+  private void place(Expr conjunct, boolean safe, Predicate<Side> open, Set<Expr> otherwise) {
+    for (Side side : Side.values()) {
+      if (safe && open.test(side) && node.input(side).visible().covers(conjunct)) {
+        side.of(inputs).add(conjunct);
+        return;
+      }
+    }
+    otherwise.add(conjunct);
+    for (Side side : Side.values()) {
+      if (open.test(side)) {
+        side.of(inputs).addAll(Implications.on(node.input(side).visible(), conjunct).conjuncts());
+      }
+    }
+  }
+}

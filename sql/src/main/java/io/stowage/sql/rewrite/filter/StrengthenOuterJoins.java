@@ -1,0 +1,112 @@
+package io.stowage.sql.rewrite.filter;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.Renaming;
+import io.stowage.sql.rewrite.scalar.ColumnSet;
+import io.stowage.sql.rewrite.scalar.Definitions;
+import io.stowage.sql.rewrite.scalar.Simplifier;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Stops an outer join from padding a side if a filter or join above drops the padded rows. */
+public final class StrengthenOuterJoins {
+  private StrengthenOuterJoins() {}
+
+  public static Node apply(Node root) {
+    return under(List.of(), root);
+  }
+
+  /** A row that fails one of {@code required} can be left out without changing the result. */
+  private static Node under(List<Expr> required, Node node) {
+    if (!node.has(operator -> operator instanceof Join join && join.kind().pads(Side.RIGHT))) {
+      return node;
+    }
+    return switch (node.operator()) {
+      case Filter filter -> passing(plus(required, filter.condition()), node);
+      case Project project -> {
+        Definitions definitions = new Definitions(project.assignments());
+        yield passing(
+            required.stream().flatMap(one -> definitions.inline(one).stream()).toList(), node);
+      }
+      case Expand _ -> passing(required, node);
+      case Aggregate aggregate -> passing(onKeys(aggregate.keys(), required), node);
+      case Window window -> passing(onKeys(window.keys(), required), node);
+      case UnionAll union ->
+          Node.of(
+              union,
+              IntStream.range(0, node.inputs().size())
+                  .mapToObj(
+                      i ->
+                          under(
+                              Renaming.between(union.columns(), union.sources().get(i))
+                                  .exprs(required),
+                              node.inputs().get(i)))
+                  .toList());
+      case Join join -> join(required, join, node);
+      case Scan _, HeldScan _, Values _, Series _, Limit _, Result _, Write _ ->
+          passing(List.of(), node);
+    };
+  }
+
+  private static Node join(List<Expr> required, Join join, Node node) {
+    Predicate<Side> stillPads =
+        side ->
+            join.kind().pads(side)
+                && required.stream()
+                    .noneMatch(one -> Simplifier.rejectsNulls(one, node.input(side).visible()));
+    boolean padsLeft = stillPads.test(Side.LEFT);
+    boolean padsRight = stillPads.test(Side.RIGHT);
+    JoinKind kind = join.kind().isFilter() ? join.kind() : kindPadding(padsLeft, padsRight);
+    List<Node> inputs = padsLeft && !padsRight ? node.inputs().reversed() : node.inputs();
+    return Node.join(
+        kind,
+        join.keys(),
+        join.residual(),
+        Stream.of(Side.values())
+            .map(
+                side ->
+                    under(
+                        kind.keepsUnmatched(side) ? required : plus(required, join.residual()),
+                        side.of(inputs)))
+            .toList());
+  }
+
+  private static JoinKind kindPadding(boolean left, boolean right) {
+    if (left && right) {
+      return JoinKind.FULL;
+    }
+    return left || right ? JoinKind.LEFT : JoinKind.INNER;
+  }
+
+  private static Node passing(List<Expr> required, Node node) {
+    return node.mapInputs(input -> under(required, input));
+  }
+
+  private static List<Expr> onKeys(List<Column> keys, List<Expr> required) {
+    return required.stream().filter(ColumnSet.of(keys)::covers).toList();
+  }
+
+  private static List<Expr> plus(List<Expr> required, Expr condition) {
+    return Stream.concat(required.stream(), condition.conjuncts().stream()).toList();
+  }
+}

@@ -1,0 +1,134 @@
+package io.stowage.sql.rewrite.join;
+
+import static io.stowage.model.expr.ScalarFunction.CAST;
+import static io.stowage.model.expr.ScalarFunction.EQUAL;
+import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.Side;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.rewrite.draft.FreshColumns;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.scalar.ColumnSet;
+import io.stowage.sql.rewrite.scalar.Risk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Turns equalities between a join's inputs into keys, computing expressions below the join.
+ *
+ * <p>A key is computed for every row of its input. So an equality that can raise an error, such as
+ * {@code a.id = CAST(b.ref AS BIGINT)}, becomes a key only to save a join from having none, and
+ * only if no other condition of that join comes before it.
+ */
+public final class FindJoinKeys {
+  private final FreshColumns fresh;
+
+  public FindJoinKeys(FreshColumns fresh) {
+    this.fresh = fresh;
+  }
+
+  public Node apply(Node node) {
+    if (node.operator() instanceof Join join) {
+      return fromResidual(join, node);
+    }
+    if (node.operator() instanceof Filter filter) {
+      List<Expr> conjuncts = filter.condition().conjuncts();
+      return intoCrossJoin(conjuncts.getFirst(), node.input())
+          .map(keyed -> apply(keyed.filtered(conjuncts.subList(1, conjuncts.size()))))
+          .orElse(node);
+    }
+    return node;
+  }
+
+  private Node fromResidual(Join join, Node node) {
+    List<Expr> conjuncts = join.residual().conjuncts();
+    List<Equality> equalities = new ArrayList<>();
+    List<Expr> residual = new ArrayList<>();
+    for (Expr conjunct : conjuncts) {
+      Equality.between(node, conjunct)
+          .filter(_ -> Risk.of(conjunct) != Risk.ERROR)
+          .ifPresentOrElse(equalities::add, () -> residual.add(conjunct));
+    }
+    if (equalities.isEmpty() && !conjuncts.isEmpty()) {
+      Equality.between(node, conjuncts.getFirst()).ifPresent(equalities::add);
+      residual.subList(0, equalities.size()).clear();
+    }
+    return equalities.isEmpty() ? node : keyed(join.kind(), equalities, Expr.and(residual), node);
+  }
+
+  private Optional<Node> intoCrossJoin(Expr conjunct, Node node) {
+    if (!(node.operator() instanceof Join join) || join.kind() != JoinKind.INNER) {
+      return Optional.empty();
+    }
+    Optional<Side> side = node.sideWith(List.of(conjunct));
+    if (side.isPresent()) {
+      return intoCrossJoin(conjunct, node.input(side.get()))
+          .map(keyed -> node.withInput(side.get(), keyed));
+    }
+    return Equality.between(node, conjunct)
+        .filter(_ -> join.keys().isEmpty() && join.residual().equals(Literal.TRUE))
+        .map(equality -> keyed(JoinKind.INNER, List.of(equality), Literal.TRUE, node));
+  }
+
+  private Node keyed(JoinKind kind, List<Equality> equalities, Expr residual, Node node) {
+    List<Assignment> left = new ArrayList<>();
+    List<Assignment> right = new ArrayList<>();
+    List<Join.Key> keys = new ArrayList<>();
+    for (Equality equality : equalities) {
+      int scale = Math.max(equality.left().type().scale(), equality.right().type().scale());
+      keys.add(
+          new Join.Key(
+              columnFor(rescaled(equality.left(), scale), left),
+              columnFor(rescaled(equality.right(), scale), right),
+              equality.nullSafe()));
+    }
+    List<Node> inputs =
+        List.of(node.input(Side.LEFT).extended(left), node.input(Side.RIGHT).extended(right));
+    return Node.join(kind, keys, residual, inputs);
+  }
+
+  private Column columnFor(Expr value, List<Assignment> computed) {
+    if (value instanceof Column column) {
+      return column;
+    }
+    computed.add(new Assignment(fresh.next("key", value.type()), value));
+    return computed.getLast().column();
+  }
+
+  /** DECIMALs compare across scales, but hash alike only within one. */
+  private static Expr rescaled(Expr value, int scale) {
+    DataType type = value.type();
+    int precision = Math.min(DataType.MAX_PRECISION, type.precision() + scale - type.scale());
+    return type.scale() == scale ? value : Call.of(CAST, DataType.decimal(precision, scale), value);
+  }
+
+  private record Equality(Expr left, Expr right, boolean nullSafe) {
+    static Optional<Equality> between(Node join, Expr conjunct) {
+      if (conjunct instanceof Call call
+          && (call.function() == EQUAL || call.function() == NOT_DISTINCT)) {
+        for (Side first : Side.values()) {
+          List<Expr> sides = first.pair(call.argument(0), call.argument(1));
+          if (isFrom(join, Side.LEFT, sides) && isFrom(join, Side.RIGHT, sides)) {
+            return Optional.of(
+                new Equality(sides.getFirst(), sides.getLast(), call.function() == NOT_DISTINCT));
+          }
+        }
+      }
+      return Optional.empty();
+    }
+
+    private static boolean isFrom(Node join, Side side, List<Expr> sides) {
+      ColumnSet visible = join.input(side).visible();
+      return visible.covers(side.of(sides)) && visible.touches(side.of(sides));
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.stowage.sql.rewrite.order;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Window;
+import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.Reads;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Rebuilds a stack of windows so that few exchanges and sorts serve it. Among windows that do not
+ * read each other, those with the same keys and order become one, and the others line up like words
+ * in a dictionary, spelled with the most common keys first. Fewer keys come first, since an
+ * exchange on (a) serves (a, b) too; a longer order comes first, since it serves its prefixes; and
+ * windows without keys come last, since they leave all rows in one task.
+ */
+public final class ArrangeWindows {
+  private ArrangeWindows() {}
+
+  public static Node apply(Node node) {
+    if (!(node.operator() instanceof Window)) {
+      return node.mapInputs(ArrangeWindows::apply);
+    }
+    List<LogicalOperator> stack = new ArrayList<>();
+    Node base = node;
+    for (;
+        base.operator() instanceof Window || base.operator() instanceof Project;
+        base = base.input()) {
+      stack.addFirst(base.operator());
+    }
+    Node rebuilt = apply(base);
+    while (!stack.isEmpty()) {
+      rebuilt = addLayer(stack, rebuilt);
+    }
+    return rebuilt;
+  }
+
+  /** Takes from the stack every Project whose input is there, and then every such window. */
+  private static Node addLayer(List<LogicalOperator> stack, Node base) {
+    Node layer = base;
+    List<Window> windows = new ArrayList<>();
+    for (Iterator<LogicalOperator> waiting = stack.iterator(); waiting.hasNext(); ) {
+      LogicalOperator operator = waiting.next();
+      if (Reads.of(operator).stream().allMatch(layer.visible()::covers)) {
+        waiting.remove();
+        if (operator instanceof Window window) {
+          windows.add(window);
+        } else {
+          layer = Node.of(operator, List.of(layer));
+        }
+      }
+    }
+    Map<List<?>, Window> bySort = new LinkedHashMap<>();
+    for (Window window : linedUp(windows)) {
+      bySort.merge(List.of(window.keys(), window.order()), window, ArrangeWindows::merged);
+    }
+    for (Window window : bySort.values()) {
+      layer = Node.of(window, List.of(layer));
+    }
+    return layer;
+  }
+
+  private static List<Window> linedUp(List<Window> windows) {
+    Map<Column, Integer> uses = new HashMap<>();
+    windows.forEach(window -> window.keys().forEach(key -> uses.merge(key, 1, Integer::sum)));
+    Comparator<Column> commonFirst =
+        Comparator.comparingInt((Column key) -> -uses.getOrDefault(key, 0))
+            .thenComparingInt(Column::id);
+    Comparator<SortKey> anyFixedOrder =
+        Comparator.comparing(SortKey::column, commonFirst)
+            .thenComparing(key -> key.direction().suffix());
+    return windows.stream()
+        .map(
+            window ->
+                new Window(
+                    window.keys().stream().sorted(commonFirst).toList(),
+                    window.order(),
+                    window.calls(),
+                    window.rankLimit()))
+        .sorted(
+            Comparator.comparing((Window window) -> window.keys().isEmpty())
+                .thenComparing(Window::keys, dictionary(commonFirst))
+                .thenComparing(Window::order, dictionary(anyFixedOrder.reversed()).reversed()))
+        .toList();
+  }
+
+  private static <T> Comparator<List<T>> dictionary(Comparator<T> letters) {
+    return (a, b) ->
+        IntStream.range(0, Math.min(a.size(), b.size()))
+            .map(i -> letters.compare(a.get(i), b.get(i)))
+            .filter(order -> order != 0)
+            .findFirst()
+            .orElse(a.size() - b.size());
+  }
+
+  private static Window merged(Window first, Window second) {
+    List<WindowCall> calls =
+        Stream.concat(first.calls().stream(), second.calls().stream()).toList();
+    return new Window(first.keys(), first.order(), calls, Optional.empty());
+  }
+}

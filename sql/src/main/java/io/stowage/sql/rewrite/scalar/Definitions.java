@@ -1,0 +1,63 @@
+package io.stowage.sql.rewrite.scalar;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.Project.Assignment;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/** The columns that a projection computes, for rewriting an expression in terms of its input. */
+public final class Definitions {
+  /** A stack of {@code x2 := x1 + x1} doubles an expression at each step, so there is a cap. */
+  private static final int MAX_CALLS = 100;
+
+  /** Larger definitions cost too much to compute twice in one expression. */
+  private static final int MAX_REPEATED_CALLS = 3;
+
+  private final Map<Column, Expr> values = new HashMap<>();
+  private final ColumnSet defined;
+
+  public Definitions(List<Assignment> assignments) {
+    assignments.forEach(assignment -> values.put(assignment.column(), assignment.value()));
+    this.defined = ColumnSet.of(List.copyOf(values.keySet()));
+  }
+
+  /** The expression with definitions in place of their columns, unless that bloats it. */
+  public Optional<Expr> inline(Expr expr) {
+    if (!defined.touches(expr)) {
+      return Optional.of(expr);
+    }
+    Expr inlined = expr.substitute(this::valueOf);
+    return calls(inlined) > MAX_CALLS || repeatsWork(List.of(expr))
+        ? Optional.empty()
+        : Optional.of(inlined);
+  }
+
+  /** Whether inlining into all of these would compute something large more than once. */
+  public boolean repeatsWork(List<Expr> exprs) {
+    Set<Column> seen = new HashSet<>();
+    return exprs.stream()
+        .flatMap(Expr::columns)
+        .anyMatch(column -> !seen.add(column) && calls(valueOf(column)) > MAX_REPEATED_CALLS);
+  }
+
+  private Expr valueOf(Column column) {
+    return values.getOrDefault(column, column);
+  }
+
+  private static int calls(Expr expr) {
+    int calls = 0;
+    if (expr instanceof Call call) {
+      calls++;
+      for (Expr argument : call.arguments()) {
+        calls += calls(argument);
+      }
+    }
+    return calls;
+  }
+}

@@ -1,0 +1,164 @@
+package io.stowage.sql.rewrite.scalar;
+
+import static io.stowage.model.expr.ScalarFunction.CASE;
+import static io.stowage.model.expr.ScalarFunction.COALESCE;
+import static io.stowage.model.expr.ScalarFunction.EQUAL;
+import static io.stowage.model.expr.ScalarFunction.IS_NULL;
+import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
+import static io.stowage.model.expr.ScalarFunction.OR;
+import static java.util.stream.Collectors.toSet;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Simplifies an expression from the leaves up. The result never fails where the original did not.
+ */
+public final class Simplifier {
+  private Simplifier() {}
+
+  /** An expression with the same value. */
+  public static Expr value(Expr expr) {
+    if (!(expr instanceof Call call)) {
+      return expr;
+    }
+    List<Expr> arguments = new ArrayList<>(call.arguments());
+    arguments.replaceAll(Simplifier::value);
+    return simplify(new Call(call.function(), arguments, call.type()));
+  }
+
+  /** A condition that is true for the same rows. It need not tell FALSE from NULL. */
+  public static Expr condition(Expr expr) {
+    return whenTrue(value(expr));
+  }
+
+  /** Whether no row passes in which all these columns are NULL, whatever the others hold. */
+  public static boolean rejectsNulls(Expr condition, ColumnSet columns) {
+    return columns.touches(condition)
+        && condition(condition.substitute(c -> columns.contains(c) ? Literal.nullOf(c.type()) : c))
+            .equals(Literal.FALSE);
+  }
+
+  private static Expr simplify(Call call) {
+    ScalarFunction function = call.function();
+    List<Expr> arguments = call.arguments();
+    Expr first = arguments.getFirst();
+    if (function.isStrict() && anyIsNull(arguments)) {
+      return Literal.nullOf(call.type());
+    }
+    if (Comparisons.isOrdering(function) || function == NOT_DISTINCT) {
+      return Comparisons.compare(function, first, arguments.getLast());
+    }
+    return switch (function) {
+      case AND -> Connectives.and(arguments);
+      case OR -> Connectives.or(arguments);
+      case NOT -> Connectives.not(first);
+      case IN -> Comparisons.in(first, arguments.subList(1, arguments.size()));
+      case IS_NULL -> isNull(first) ? Literal.TRUE : fold(call);
+      case IS_NOT_NULL -> isNull(first) ? Literal.FALSE : fold(call);
+      case CAST -> first.type().equals(call.type()) ? first : fold(call);
+      case CASE -> choice(arguments, call.type());
+      case COALESCE -> coalesce(arguments, call.type());
+      default -> fold(call);
+    };
+  }
+
+  private static Expr fold(Call call) {
+    for (Expr argument : call.arguments()) {
+      if (!(argument instanceof Literal) || isNull(argument)) {
+        return call;
+      }
+    }
+    return Constants.fold(call).map(Expr.class::cast).orElse(call);
+  }
+
+  private static Expr choice(List<Expr> arguments, DataType type) {
+    List<Expr> open = new ArrayList<>();
+    Expr fallback = arguments.getLast();
+    for (int i = 0; i + 1 < arguments.size(); i += 2) {
+      Expr condition = whenTrue(arguments.get(i));
+      if (condition.equals(Literal.TRUE)) {
+        fallback = arguments.get(i + 1);
+        break;
+      }
+      if (!condition.equals(Literal.FALSE)) {
+        open.addAll(List.of(condition, arguments.get(i + 1)));
+      }
+    }
+    open.add(fallback);
+    return open.size() == 1 ? fallback : new Call(CASE, open, type);
+  }
+
+  private static Expr coalesce(List<Expr> arguments, DataType type) {
+    List<Expr> open = new ArrayList<>();
+    for (Expr argument : arguments) {
+      if (!isNull(argument) && (open.isEmpty() || !(open.getLast() instanceof Literal))) {
+        open.add(argument);
+      }
+    }
+    return switch (open.size()) {
+      case 0 -> Literal.nullOf(type);
+      case 1 -> open.getFirst();
+      default -> new Call(COALESCE, open, type);
+    };
+  }
+
+  private static Expr whenTrue(Expr expr) {
+    if (!(expr instanceof Call call)) {
+      return isNull(expr) ? Literal.FALSE : expr;
+    }
+    List<Expr> arguments = call.arguments();
+    Expr first = arguments.getFirst();
+    Expr last = arguments.getLast();
+    return switch (call.function()) {
+      case AND -> Connectives.and(arguments.stream().map(Simplifier::whenTrue).toList());
+      case OR -> nullSafe(Connectives.or(arguments.stream().map(Simplifier::whenTrue).toList()));
+      case COALESCE -> arguments.size() == 2 && last.equals(Literal.FALSE) ? whenTrue(first) : call;
+      case CASE ->
+          arguments.size() == 3 && whenTrue(last).equals(Literal.FALSE)
+              ? Connectives.and(List.of(first, whenTrue(arguments.get(1))))
+              : call;
+      case NOT_DISTINCT ->
+          last instanceof Literal ? whenTrue(Comparisons.compare(EQUAL, first, last)) : call;
+      default -> call;
+    };
+  }
+
+  /** Recognizes {@code a = b OR (a IS NULL AND b IS NULL)}, which can be a join key. */
+  private static Expr nullSafe(Expr expr) {
+    if (expr instanceof Call or && or.function() == OR && or.arguments().size() == 2) {
+      for (int i = 0; i < 2; i++) {
+        if (or.argument(i) instanceof Call equality
+            && equality.function() == EQUAL
+            && Set.copyOf(or.argument(1 - i).conjuncts())
+                .equals(
+                    equality.arguments().stream()
+                        .map(a -> Call.predicate(IS_NULL, a))
+                        .collect(toSet()))) {
+          return new Call(NOT_DISTINCT, equality.arguments(), DataType.BOOLEAN);
+        }
+      }
+    }
+    return expr;
+  }
+
+  private static boolean anyIsNull(List<Expr> exprs) {
+    for (Expr expr : exprs) {
+      if (isNull(expr)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isNull(Expr expr) {
+    return expr instanceof Literal(Value.Null _, _);
+  }
+}

@@ -22,6 +22,7 @@
 
     <!-- Data -->
     <module>columns</module>
+    <module>storage</module>
     <module>execution</module>
 
     <!-- The cluster -->

@@ -1,0 +1,49 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.type.DataType;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import io.stowage.storage.encoding.Words;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The chunks of one row group, stored right after them. Only the fields that a scan asks for are
+ * parsed.
+ */
+public final class Directory {
+  private final List<DataType> types;
+  private final byte[] bytes;
+  private final int[] starts;
+
+  public Directory(List<DataType> types, ByteSource in) {
+    this.types = types;
+    this.bytes = in.array();
+    this.starts = new int[types.size()];
+    Arrays.setAll(starts, _ -> in.skip(in.takeInt()));
+  }
+
+  public static byte[] encode(List<DataType> types, List<Chunk> chunks) {
+    ByteSink out = new ByteSink();
+    for (int field = 0; field < types.size(); field++) {
+      DataType type = types.get(field);
+      List<Page> pages = chunks.get(field).allPages();
+      int length = out.claim(Integer.BYTES);
+      out.putVarint(pages.size());
+      pages.forEach(page -> page.write(type, out));
+      Words.putInt(out.array(), length, out.size() - length - Integer.BYTES);
+    }
+    return out.toArray();
+  }
+
+  public Chunk chunk(int field) {
+    ByteSource in = new ByteSource(bytes, starts[field]);
+    Page[] parsed = new Page[in.takeCount()];
+    Arrays.setAll(parsed, _ -> Page.read(types.get(field), in));
+    List<Page> pages = Arrays.asList(parsed);
+    return parsed[0].coding() == Page.Coding.DICTIONARY
+        ? new Chunk(Optional.of(parsed[0]), pages.subList(1, pages.size()))
+        : new Chunk(Optional.empty(), pages);
+  }
+}

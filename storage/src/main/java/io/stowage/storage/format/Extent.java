@@ -1,0 +1,28 @@
+package io.stowage.storage.format;
+
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import java.util.zip.CRC32;
+
+/** Some bytes of a file, with their CRC-32, which is the checksum that Parquet gives pages. */
+public record Extent(long position, int length, int checksum) {
+  public static int checksumOf(byte[] bytes, int from, int length) {
+    CRC32 checksum = new CRC32();
+    checksum.update(bytes, from, length);
+    return (int) checksum.getValue();
+  }
+
+  public long end() {
+    return position + length;
+  }
+
+  void write(ByteSink out) {
+    out.putVarint(position);
+    out.putVarint(length);
+    out.putInt(checksum);
+  }
+
+  static Extent read(ByteSource in) {
+    return new Extent(in.takeVarint(), in.takeCount(), in.takeInt());
+  }
+}

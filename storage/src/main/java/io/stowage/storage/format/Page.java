@@ -1,0 +1,72 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.type.DataType;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import java.util.List;
+
+/**
+ * All that is needed to skip or decode a page. Parquet's page header says much the same, but no
+ * checksum covers it, so our reader never looks at it.
+ *
+ * @param body definition levels, which are never compressed, and then the values
+ * @param expandedBytes the length of the values if they are compressed; otherwise zero
+ */
+public record Page(Extent body, Coding coding, int levelBytes, int expandedBytes, Bounds bounds) {
+  /** How a page's values are encoded. Files store the position in this list. */
+  public enum Coding {
+    PLAIN,
+    /** Of integers, or of the lengths of texts, whose bytes follow. */
+    DELTA,
+    /** Codes into the chunk's dictionary. */
+    CODES,
+    /** The chunk's dictionary itself, in plain encoding. */
+    DICTIONARY
+  }
+
+  private static final List<Coding> CODINGS = List.of(Coding.values());
+
+  public int rows() {
+    return (int) (bounds.nulls() + bounds.values());
+  }
+
+  public boolean isCompressed() {
+    return expandedBytes > 0;
+  }
+
+  /** The length of the values as they lie in the file. */
+  public int storedBytes() {
+    return body.length() - levelBytes;
+  }
+
+  /** The length that the body would have without compression. */
+  public int rawBytes() {
+    return isCompressed() ? levelBytes + expandedBytes : body.length();
+  }
+
+  public Page at(long position) {
+    return new Page(
+        new Extent(position, body.length(), body.checksum()),
+        coding,
+        levelBytes,
+        expandedBytes,
+        bounds);
+  }
+
+  void write(DataType type, ByteSink out) {
+    body.write(out);
+    out.putByte(CODINGS.indexOf(coding));
+    out.putVarint(levelBytes);
+    out.putVarint(expandedBytes);
+    bounds.write(type, out);
+  }
+
+  static Page read(DataType type, ByteSource in) {
+    return new Page(
+        Extent.read(in),
+        CODINGS.get(in.takeByte()),
+        in.takeCount(),
+        in.takeCount(),
+        Bounds.read(type, in));
+  }
+}

@@ -1,0 +1,59 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.Words;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** One value in the bytes that Parquet's statistics use. */
+final class PlainValue {
+  private PlainValue() {}
+
+  static byte[] encode(DataType type, Value value) {
+    return switch (value) {
+      case Value.Null _ -> throw new IllegalArgumentException("NULL bounds nothing");
+      case Value.Whole(long whole) -> littleEndian(whole, widthOf(type));
+      case Value.Real(double real) -> littleEndian(Double.doubleToLongBits(real), Long.BYTES);
+      case Value.Exact(BigDecimal exact) -> encodeDecimal(type, exact.unscaledValue());
+      case Value.Text(String text) -> text.getBytes(StandardCharsets.UTF_8);
+    };
+  }
+
+  static Value decode(DataType type, byte[] bytes) {
+    return switch (Form.of(type)) {
+      case BOOLEAN -> new Value.Whole(bytes[0]);
+      case INT32 -> new Value.Whole(Words.getInt(bytes, 0));
+      case INT64 ->
+          type.kind() == DataType.Kind.DECIMAL
+              ? new Value.Exact(BigDecimal.valueOf(Words.getLong(bytes, 0), type.scale()))
+              : new Value.Whole(Words.getLong(bytes, 0));
+      case DOUBLE -> new Value.Real(Double.longBitsToDouble(Words.getLong(bytes, 0)));
+      case INT128 -> new Value.Exact(new BigDecimal(new BigInteger(bytes), type.scale()));
+      case TEXT -> new Value.Text(new String(bytes, StandardCharsets.UTF_8));
+    };
+  }
+
+  private static int widthOf(DataType type) {
+    return Form.of(type) == Form.INT32 ? Integer.BYTES : type.width();
+  }
+
+  private static byte[] encodeDecimal(DataType type, BigInteger unscaled) {
+    if (Form.of(type) == Form.INT64) {
+      return littleEndian(unscaled.longValueExact(), Long.BYTES);
+    }
+    return ByteBuffer.allocate(Form.INT128_BYTES)
+        .putLong(unscaled.shiftRight(Long.SIZE).longValue())
+        .putLong(unscaled.longValue())
+        .array();
+  }
+
+  private static byte[] littleEndian(long value, int length) {
+    byte[] bytes = new byte[Long.BYTES];
+    Words.putLong(bytes, 0, value);
+    return Arrays.copyOf(bytes, length);
+  }
+}

@@ -1,0 +1,122 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FileId;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/**
+ * What a file's writer checked of every row, in words that anyone can read in the footer. It names
+ * neither the partition count nor the layout version, since files outlive a re-split.
+ *
+ * @param file the file's id, so that no file can pass for another
+ * @param routing the function, its version and its key fields; empty if rows were not routed
+ * @param order each step ends in a semicolon, so that a weaker order is a prefix
+ */
+public record Stamp(
+    String file, List<DataType> types, String routing, String interval, String order) {
+  private static final List<DataType.Kind> KINDS = List.of(DataType.Kind.values());
+
+  /** The stamp that all files of a table share; {@link #on} makes it one file's. */
+  public static Stamp of(Stage.Shape shape) {
+    List<DataType> types = shape.fields().stream().map(Field::type).toList();
+    String order =
+        shape.layout().order().stream()
+            .map(step -> "$" + step.field() + step.direction().suffix() + ";")
+            .collect(Collectors.joining());
+    String routing =
+        shape.layout().spread() instanceof Spread.Partitioned spread ? describe(spread) : "";
+    return new Stamp("", types, routing, "", order);
+  }
+
+  public Stamp on(FileId id, Interval cover) {
+    return new Stamp(
+        id.toString(),
+        types,
+        routing,
+        "[" + describe(cover.from()) + " .. " + describe(cover.to()) + ")",
+        order);
+  }
+
+  /** Whether a file with this stamp keeps every promise of {@code expected}. */
+  public boolean satisfies(Stamp expected) {
+    boolean routed =
+        expected.routing.isEmpty()
+            || (routing.equals(expected.routing) && interval.equals(expected.interval));
+    return routed && types.equals(expected.types) && order.startsWith(expected.order);
+  }
+
+  private static String describe(Spread.Partitioned spread) {
+    Routing routing = spread.scheme().routing();
+    StringJoiner keys = new StringJoiner(", ", "(", ")");
+    for (int k = 0; k < spread.keys().size(); k++) {
+      String direction =
+          routing instanceof Routing.Range range ? range.directions().get(k).suffix() : "";
+      keys.add("$" + spread.keys().get(k) + " " + routing.keyTypes().get(k) + direction);
+    }
+    return switch (routing) {
+      case Routing.Hash hash -> "hash v" + hash.version() + " " + keys;
+      case Routing.Range _ -> "range " + keys;
+    };
+  }
+
+  private static String describe(Optional<Point> end) {
+    return end.stream()
+        .flatMap(point -> point.values().stream())
+        .map(Stamp::describe)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** Stored files depend on these words, so they rest on no one else's way of printing. */
+  private static String describe(Value value) {
+    return switch (value) {
+      case Value.Null _ -> "NULL";
+      case Value.Whole(long whole) -> Long.toString(whole);
+      case Value.Real(double real) -> Double.toHexString(real + 0.0);
+      case Value.Exact(BigDecimal exact) -> exact.stripTrailingZeros().toPlainString();
+      case Value.Text(String text) -> "'" + text.replace("'", "''") + "'";
+    };
+  }
+
+  void write(ByteSink out) {
+    out.putVarint(types.size());
+    for (DataType type : types) {
+      out.putByte(KINDS.indexOf(type.kind()));
+      out.putByte(type.precision());
+      out.putByte(type.scale());
+    }
+    for (String text : List.of(file, routing, interval, order)) {
+      out.putSized(text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  static Stamp read(ByteSource in) {
+    DataType[] types = new DataType[in.takeCount()];
+    Arrays.setAll(types, _ -> new DataType(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
+    return new Stamp(text(in), List.of(types), text(in), text(in), text(in));
+  }
+
+  private static String text(ByteSource in) {
+    return new String(in.takeSized(), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public String toString() {
+    String routed = routing.isEmpty() ? "" : " routed by " + routing + " to " + interval;
+    return "types " + types + routed + (order.isEmpty() ? "" : " sorted by " + order);
+  }
+}

@@ -1,0 +1,5 @@
+/** What a file says of itself: its stamp, its index and directories, and Parquet's own footer. */
+@NullMarked
+package io.stowage.storage.format;
+
+import org.jspecify.annotations.NullMarked;

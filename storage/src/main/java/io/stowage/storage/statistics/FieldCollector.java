@@ -1,0 +1,44 @@
+package io.stowage.storage.statistics;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.FieldSummary;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.format.Bounds;
+import org.apache.datasketches.hll.HllSketch;
+
+/** Sums up one field over all the files that a task writes. */
+public final class FieldCollector implements FieldObserver {
+  private final DataType type;
+  private final DistinctValues distinct = new DistinctValues();
+  private final ValueSample sample;
+  private Bounds all = Bounds.EMPTY;
+  private long bytes;
+
+  public FieldCollector(DataType type) {
+    this.type = type;
+    this.sample = new ValueSample(type);
+  }
+
+  @Override
+  public void page(Vector present, Bounds bounds) {
+    all = all.plus(bounds);
+    bytes += present.weight(type);
+    sample.add(present);
+  }
+
+  @Override
+  public void candidates(Vector values) {
+    distinct.add(values);
+  }
+
+  public FieldSummary summary() {
+    HllSketch sketch = distinct.sketch();
+    long estimate = Math.min(Math.round(sketch.getEstimate()), all.values());
+    return new FieldSummary(
+        new FieldStatistics(
+            all.nulls(), bytes, estimate, all.min(), all.max(), sample.heavy(all.values())),
+        Bytes.copyOf(sketch.toCompactByteArray()));
+  }
+}

@@ -1,0 +1,32 @@
+package io.stowage.storage.store;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.nio.channels.ClosedChannelException;
+import java.util.regex.Pattern;
+
+/** Gives the disk's failures their SQL states. */
+public final class DiskErrors {
+  /** Java reports no error number, only the system's message for it. */
+  private static final Pattern FULL =
+      Pattern.compile("No space left|[Qq]uota exceeded|not enough space");
+
+  private DiskErrors() {}
+
+  /** The failure of an {@code action} such as "write file 7-0-0". */
+  public static StowageException of(String action, IOException cause) {
+    if (cause instanceof ClosedChannelException) {
+      return new StowageException(
+          SqlState.QUERY_CANCELED, "could not %s: interrupted".formatted(action), cause);
+    }
+    if (FULL.matcher(String.valueOf(cause.getMessage())).find()) {
+      return new StowageException(
+          SqlState.DISK_FULL,
+          "could not %s: the disk is full; drop tables or add workers".formatted(action),
+          cause);
+    }
+    return new StowageException(
+        SqlState.IO_ERROR, "could not %s: %s".formatted(action, cause), cause);
+  }
+}

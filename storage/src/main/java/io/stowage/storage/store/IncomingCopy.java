@@ -1,0 +1,46 @@
+package io.stowage.storage.store;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import java.nio.ByteBuffer;
+
+/** A copy of a file on its way in. Closing it before {@link #complete} leaves nothing behind. */
+public final class IncomingCopy implements AutoCloseable {
+  private final DataFile expected;
+  private final NewFile target;
+
+  IncomingCopy(DataFile expected, NewFile target) {
+    this.expected = expected;
+    this.target = target;
+  }
+
+  public void write(ByteBuffer piece) {
+    if (target.size() + piece.remaining() > expected.size()) {
+      throw rejected("more than its %d bytes".formatted(expected.size()));
+    }
+    target.write(piece);
+  }
+
+  /** Adds the copy to the store if its size and checksum are right. It is not yet synced. */
+  public void complete() {
+    if (target.size() != expected.size()) {
+      throw rejected("%d of its %d bytes".formatted(target.size(), expected.size()));
+    }
+    if (target.checksum() != expected.checksum()) {
+      throw rejected("the wrong checksum");
+    }
+    target.complete();
+  }
+
+  private StowageException rejected(String problem) {
+    return new StowageException(
+        SqlState.DATA_CORRUPTED,
+        "a copy of file %s arrived with %s; send it again".formatted(expected.id(), problem));
+  }
+
+  @Override
+  public void close() {
+    target.close();
+  }
+}

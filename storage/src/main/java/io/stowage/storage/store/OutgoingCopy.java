@@ -1,0 +1,36 @@
+package io.stowage.storage.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/** A stored file on its way out, in pieces. The last piece comes only if the whole is intact. */
+public final class OutgoingCopy implements AutoCloseable {
+  private final OpenFile source;
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+
+  OutgoingCopy(OpenFile source) {
+    this.source = source;
+  }
+
+  public boolean hasNext() {
+    return position < source.file().size();
+  }
+
+  /** The next bytes, at most {@code limit}, in a buffer that the caller may keep. */
+  public ByteBuffer next(int limit) {
+    ByteBuffer piece = ByteBuffer.allocate((int) Math.min(limit, source.file().size() - position));
+    source.read(position, piece);
+    position += piece.capacity();
+    checksum.update(piece.array());
+    if (!hasNext() && (int) checksum.getValue() != source.file().checksum()) {
+      throw source.corrupt("its checksum does not match");
+    }
+    return piece.flip();
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}

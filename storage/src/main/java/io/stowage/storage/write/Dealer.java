@@ -1,0 +1,100 @@
+package io.stowage.storage.write;
+
+import io.stowage.columns.route.Router;
+import io.stowage.columns.route.Split;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.stage.Destination;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import java.util.stream.Stream;
+
+/** Says which of a task's destinations each row goes to. */
+sealed interface Dealer {
+  static Dealer of(Spread spread, List<Destination> destinations) {
+    return switch (spread) {
+      case Spread.Partitioned partitioned -> new ByRouting(partitioned, destinations);
+      case Spread.Unpartitioned _, Spread.Replicated _ -> new ToEmptiest(destinations.size());
+    };
+  }
+
+  /** Hands on each destination's rows, in their order, with the destination's position. */
+  void deal(Batch batch, ObjIntConsumer<Batch> destination);
+
+  /** Routes every row, even to a sole destination: a plan's claim is not taken on trust. */
+  final class ByRouting implements Dealer {
+    private static final int NOWHERE = -1;
+
+    private final int[] keys;
+    private final Router router;
+    private final int[] destinationOf;
+
+    ByRouting(Spread.Partitioned spread, List<Destination> destinations) {
+      List<Point> ends =
+          destinations.stream()
+              .map(Destination::interval)
+              .flatMap(interval -> Stream.concat(interval.from().stream(), interval.to().stream()))
+              .toList();
+      Scheme cuts = Scheme.of(spread.scheme().routing(), List.of()).cutAt(ends);
+      keys = spread.keys().stream().mapToInt(Integer::intValue).toArray();
+      router = Router.of(cuts);
+      destinationOf = new int[cuts.partitions()];
+      Arrays.fill(destinationOf, NOWHERE);
+      for (int d = 0; d < destinations.size(); d++) {
+        int[] covered = cuts.partitionsOf(destinations.get(d).interval()).toArray();
+        if (covered.length != 1 || destinationOf[covered[0]] != NOWHERE) {
+          throw new IllegalArgumentException("destinations overlap or are empty: " + destinations);
+        }
+        destinationOf[covered[0]] = d;
+      }
+    }
+
+    @Override
+    public void deal(Batch batch, ObjIntConsumer<Batch> destination) {
+      int[] cuts = router.partitions(batch.project(keys));
+      if (Arrays.equals(cuts, 0, cuts.length - 1, cuts, 1, cuts.length)) {
+        destination.accept(batch, destinationOf(cuts[0]));
+        return;
+      }
+      Split split = Split.of(cuts, destinationOf.length);
+      for (int cut = 0; cut < destinationOf.length; cut++) {
+        if (split.count(cut) > 0) {
+          destination.accept(split.select(batch, cut), destinationOf(cut));
+        }
+      }
+    }
+
+    private int destinationOf(int cut) {
+      if (destinationOf[cut] == NOWHERE) {
+        throw new StowageException(
+            SqlState.INTERNAL_ERROR,
+            "a row to be written is routed outside its task's partitions; the plan is wrong, and nothing was published");
+      }
+      return destinationOf[cut];
+    }
+  }
+
+  /** Gives each batch, whole, to the destination that has the fewest rows. */
+  final class ToEmptiest implements Dealer {
+    private final long[] rows;
+
+    ToEmptiest(int destinations) {
+      rows = new long[destinations];
+    }
+
+    @Override
+    public void deal(Batch batch, ObjIntConsumer<Batch> destination) {
+      int emptiest = 0;
+      for (int d = 1; d < rows.length; d++) {
+        emptiest = rows[d] < rows[emptiest] ? d : emptiest;
+      }
+      rows[emptiest] += batch.rows();
+      destination.accept(batch, emptiest);
+    }
+  }
+}

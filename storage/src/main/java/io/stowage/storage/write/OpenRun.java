@@ -1,0 +1,81 @@
+package io.stowage.storage.write;
+
+import io.stowage.columns.compare.OrderCheck;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.storage.store.NewFile;
+import java.util.List;
+
+/** One file that is being written: a sorted run for one destination. */
+final class OpenRun implements AutoCloseable {
+  private final FileId id;
+  private final Destination destination;
+  private final NewFile file;
+  private final ParquetWriter writer;
+  private final int[] sortFields;
+  private final OrderCheck order;
+  private long rows;
+
+  OpenRun(
+      FileId id,
+      Destination destination,
+      List<SortField> order,
+      NewFile file,
+      ParquetWriter writer) {
+    this.id = id;
+    this.destination = destination;
+    this.file = file;
+    this.writer = writer;
+    this.sortFields = order.stream().mapToInt(SortField::field).toArray();
+    this.order = new OrderCheck(order.stream().map(SortField::direction).toList());
+  }
+
+  void write(Batch batch) {
+    if (sortFields.length > 0 && !order.accepts(batch.project(sortFields))) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "the rows for file %s are out of order; the plan is wrong, and nothing was published"
+              .formatted(id));
+    }
+    writer.write(batch);
+    rows += batch.rows();
+  }
+
+  long retainedBytes() {
+    return writer.bufferedBytes() + writer.metadataBytes();
+  }
+
+  /** Ends the row group early, unless finishing the file would free much more. */
+  boolean tryFlush() {
+    boolean helps = writer.bufferedBytes() >= writer.metadataBytes();
+    if (helps) {
+      writer.flush();
+    }
+    return helps;
+  }
+
+  WrittenFile finish() {
+    writer.finish();
+    file.complete();
+    return new WrittenFile(
+        new DataFile(
+            id,
+            destination.interval(),
+            destination.partition(),
+            rows,
+            file.size(),
+            file.checksum(),
+            List.of()),
+        destination);
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

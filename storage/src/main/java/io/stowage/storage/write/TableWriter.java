@@ -1,0 +1,155 @@
+package io.stowage.storage.write;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.FileId;
+import io.stowage.storage.format.Stamp;
+import io.stowage.storage.statistics.FieldCollector;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.NewFile;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/**
+ * Writes one task's share of a table, and checks every row against the layout. A destination gets
+ * no file until it has a row, and more than one only if its footer would outgrow the memory limit.
+ * For one thread.
+ */
+public final class TableWriter implements AutoCloseable {
+  /** What all open files may hold together, between batches. */
+  public static final long MEMORY_LIMIT = 32 << 20;
+
+  private final FileStore store;
+  private final Stage.Shape shape;
+  private final List<Destination> destinations;
+  private final long attempt;
+  private final int task;
+  private final Stamp stamp;
+  private final Dealer dealer;
+  private final List<FieldCollector> collectors;
+  private final Scratch scratch = new Scratch();
+  private final SortedMap<Integer, OpenRun> open = new TreeMap<>();
+  private final SortedMap<Integer, List<WrittenFile>> complete = new TreeMap<>();
+  private long memoryLimit = MEMORY_LIMIT;
+  private long retainedBytes;
+  private int sequence;
+  private State state = State.WRITING;
+
+  private enum State {
+    WRITING,
+    FAILED,
+    FINISHED
+  }
+
+  public TableWriter(
+      FileStore store, Stage.Shape shape, List<Destination> destinations, long attempt, int task) {
+    this.store = store;
+    this.shape = shape;
+    this.destinations = List.copyOf(destinations);
+    this.attempt = attempt;
+    this.task = task;
+    this.stamp = Stamp.of(shape);
+    this.dealer = Dealer.of(shape.layout().spread(), destinations);
+    this.collectors = stamp.types().stream().map(FieldCollector::new).toList();
+  }
+
+  /**
+   * Changes the memory limit. A lower one makes for smaller row groups, and then for more files.
+   */
+  public void limitMemory(long bytes) {
+    memoryLimit = Math.min(bytes, MEMORY_LIMIT);
+    guarded(this::shrink);
+  }
+
+  /** Takes rows with one column for each field. */
+  public void write(Batch batch) {
+    if (batch.rows() > 0) {
+      guarded(() -> dealer.deal(batch, this::append));
+    }
+  }
+
+  public long retainedBytes() {
+    return retainedBytes;
+  }
+
+  /** Completes the files, which stay in the store from now on. The caller must sync them. */
+  public Written finish() {
+    guarded(() -> List.copyOf(open.keySet()).forEach(this::finishRun));
+    Written written =
+        new Written(completeFiles(), collectors.stream().map(FieldCollector::summary).toList());
+    state = State.FINISHED;
+    return written;
+  }
+
+  /** Deletes all that was written, unless it was finished. */
+  @Override
+  public void close() {
+    if (state != State.FINISHED) {
+      state = State.FAILED;
+      open.values().forEach(OpenRun::close);
+      completeFiles().forEach(written -> store.delete(written.file().id()));
+    }
+  }
+
+  /** Once a step has failed, some rows may be missing, so nothing can be finished. */
+  private void guarded(Runnable step) {
+    if (state != State.WRITING) {
+      throw new IllegalStateException("the writer of task " + task + " has " + state);
+    }
+    state = State.FAILED;
+    step.run();
+    state = State.WRITING;
+  }
+
+  private void append(Batch rows, int destination) {
+    OpenRun run = open.computeIfAbsent(destination, this::startRun);
+    retainedBytes -= run.retainedBytes();
+    run.write(rows);
+    retainedBytes += run.retainedBytes();
+    shrink();
+  }
+
+  private void shrink() {
+    while (retainedBytes > memoryLimit) {
+      Map.Entry<Integer, OpenRun> largest =
+          Collections.max(
+              open.entrySet(), Comparator.comparingLong(entry -> entry.getValue().retainedBytes()));
+      OpenRun run = largest.getValue();
+      long before = run.retainedBytes();
+      if (run.tryFlush()) {
+        retainedBytes += run.retainedBytes() - before;
+      } else {
+        finishRun(largest.getKey());
+      }
+    }
+  }
+
+  private OpenRun startRun(int position) {
+    FileId id = new FileId(attempt, task, sequence++);
+    Destination destination = destinations.get(position);
+    NewFile file = store.create(id);
+    ParquetWriter writer =
+        new ParquetWriter(
+            shape.fields(), stamp.on(id, destination.interval()), collectors, scratch, file::write);
+    return new OpenRun(id, destination, shape.layout().order(), file, writer);
+  }
+
+  private void finishRun(int destination) {
+    OpenRun run = Objects.requireNonNull(open.get(destination));
+    retainedBytes -= run.retainedBytes();
+    WrittenFile written = run.finish();
+    complete.computeIfAbsent(destination, _ -> new ArrayList<>()).add(written);
+    open.remove(destination);
+  }
+
+  private List<WrittenFile> completeFiles() {
+    return complete.values().stream().flatMap(List::stream).toList();
+  }
+}

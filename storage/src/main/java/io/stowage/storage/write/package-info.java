@@ -1,0 +1,5 @@
+/** Turns batches into Parquet files, checking that their rows follow the table's layout. */
+@NullMarked
+package io.stowage.storage.write;
+
+import org.jspecify.annotations.NullMarked;

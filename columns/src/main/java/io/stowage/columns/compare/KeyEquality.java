@@ -61,7 +61,8 @@ public final class KeyEquality {
     }
   }
 
-  static boolean equalText(TextVector a, int i, TextVector b, int j) {
+  /** Whether two texts are equal, ignoring whether they are NULL. */
+  public static boolean equalText(TextVector a, int i, TextVector b, int j) {
     return ValueOrder.equal(a.bytes(), a.start(i), a.end(i), b.bytes(), b.start(j), b.end(j));
   }
 }

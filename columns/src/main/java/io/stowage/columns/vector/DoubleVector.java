@@ -4,6 +4,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
 /** DOUBLEs. */
@@ -18,6 +19,13 @@ public final class DoubleVector extends Vector {
 
   public static DoubleVector of(double... values) {
     return new DoubleVector(values, null, values.length);
+  }
+
+  /** Costs a call for each row, so the hottest kernels have loops of their own. */
+  public static DoubleVector generate(int size, IntToDoubleFunction valueOfRow) {
+    double[] values = new double[size];
+    Arrays.setAll(values, valueOfRow);
+    return of(values);
   }
 
   public double[] values() {
@@ -42,6 +50,11 @@ public final class DoubleVector extends Vector {
   public DoubleVector slice(int from, int to) {
     return new DoubleVector(
         Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+  }
+
+  @Override
+  public DoubleVector head(int count) {
+    return new DoubleVector(values, nulls(), count);
   }
 
   @Override

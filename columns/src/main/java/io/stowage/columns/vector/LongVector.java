@@ -5,6 +5,7 @@ import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.IntToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** BOOLEANs (0 or 1), integers, DATEs, TIMESTAMPs, and unscaled DECIMALs that fit 64 bits. */
@@ -19,6 +20,13 @@ public final class LongVector extends Vector {
 
   public static LongVector of(long... values) {
     return new LongVector(values, null, values.length);
+  }
+
+  /** Costs a call for each row, so the hottest kernels have loops of their own. */
+  public static LongVector generate(int size, IntToLongFunction valueOfRow) {
+    long[] values = new long[size];
+    Arrays.setAll(values, valueOfRow);
+    return of(values);
   }
 
   public long[] values() {
@@ -39,6 +47,11 @@ public final class LongVector extends Vector {
   public LongVector slice(int from, int to) {
     return new LongVector(
         Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+  }
+
+  @Override
+  public LongVector head(int count) {
+    return new LongVector(values, nulls(), count);
   }
 
   @Override

@@ -98,6 +98,11 @@ public final class TextVector extends Vector {
   }
 
   @Override
+  public TextVector head(int count) {
+    return new TextVector(entries, codes, nulls(), count);
+  }
+
+  @Override
   public TextVector repeat(int row, int count) {
     int[] offsets = {start(row), end(row)};
     TextEntries one = new TextEntries(bytes(), offsets, 1);

@@ -94,6 +94,9 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
   /** The rows from {@code from} up to {@code to}. */
   public abstract Vector slice(int from, int to);
 
+  /** The first rows, without copying. */
+  public abstract Vector head(int count);
+
   /** One row, {@code count} times. */
   public abstract Vector repeat(int row, int count);
 

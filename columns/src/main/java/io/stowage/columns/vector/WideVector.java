@@ -85,6 +85,11 @@ public final class WideVector extends Vector {
   }
 
   @Override
+  public WideVector head(int count) {
+    return new WideVector(high, low, nulls(), count);
+  }
+
+  @Override
   public WideVector repeat(int row, int count) {
     return new WideVector(
         LongVector.filled(high[row], count),

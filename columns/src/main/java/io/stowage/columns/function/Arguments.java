@@ -1,0 +1,44 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.text.Utf8;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+
+/** The arguments of a call, for one or more rows. None is NULL. */
+public final class Arguments {
+  private final Vector[] vectors;
+
+  public Arguments(Vector... vectors) {
+    this.vectors = vectors;
+  }
+
+  public Vector vector(int argument) {
+    return vectors[argument];
+  }
+
+  int count() {
+    return vectors.length;
+  }
+
+  int rows() {
+    return vectors[0].size();
+  }
+
+  long[] longs(int argument) {
+    return ((LongVector) vectors[argument]).values();
+  }
+
+  double[] doubles(int argument) {
+    return ((DoubleVector) vectors[argument]).values();
+  }
+
+  TextVector texts(int argument) {
+    return (TextVector) vectors[argument];
+  }
+
+  Utf8 text(int argument, int row) {
+    return Utf8.at(texts(argument), row);
+  }
+}

@@ -1,0 +1,100 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.number.Exacts;
+import io.stowage.columns.number.Reals;
+import io.stowage.columns.number.Rounding;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Call;
+import io.stowage.model.type.DataType;
+import java.util.function.BiFunction;
+import java.util.function.DoubleBinaryOperator;
+import java.util.function.DoubleUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+
+/** The shapes of kernels over numbers. */
+final class NumberKernels {
+  private NumberKernels() {}
+
+  /** An operation on two columns of integers or DECIMALs. */
+  interface ExactOperation {
+    Vector apply(Exacts a, Exacts b, DataType type);
+  }
+
+  /** An operation on two columns of DOUBLEs. */
+  interface RealOperation {
+    Vector apply(double[] a, double[] b, int size);
+  }
+
+  static Kernel arithmetic(Call call, ExactOperation exact, RealOperation real) {
+    return isReal(call)
+        ? in -> real.apply(in.doubles(0), in.doubles(1), in.rows())
+        : in -> exact.apply(exacts(call, in, 0), exacts(call, in, 1), call.type());
+  }
+
+  static Kernel unary(
+      Call call, BiFunction<Exacts, DataType, Vector> exact, DoubleUnaryOperator real) {
+    return isReal(call) ? real(real) : in -> exact.apply(exacts(call, in, 0), call.type());
+  }
+
+  /** Rounds to a whole number, or to the places of a second argument. */
+  static Kernel rounding(Call call, Rounding rounding, DoubleUnaryOperator toWhole) {
+    if (call.arguments().size() == 1) {
+      return unary(call, (values, type) -> values.round(0, rounding, type), toWhole);
+    }
+    if (!isReal(call)) {
+      return in -> exacts(call, in, 0).round(in.longs(1), rounding, call.type());
+    }
+    return in ->
+        DoubleVector.generate(
+            in.rows(), i -> Reals.round(in.doubles(0)[i], in.longs(1)[i], rounding));
+  }
+
+  /** As in C: the count wraps at the width of a machine integer, and bits that leave are lost. */
+  static Kernel shift(DataType type, LongBinaryOperator shift) {
+    int countMask = type.equals(DataType.BIGINT) ? Long.SIZE - 1 : Integer.SIZE - 1;
+    int unused = Long.SIZE - Byte.SIZE * type.width();
+    return wholes(
+        (value, count) -> shift.applyAsLong(value, count & countMask) << unused >> unused);
+  }
+
+  static Kernel whole(LongUnaryOperator function) {
+    return in -> {
+      long[] a = in.longs(0);
+      return LongVector.generate(in.rows(), i -> function.applyAsLong(a[i]));
+    };
+  }
+
+  static Kernel wholes(LongBinaryOperator function) {
+    return in -> {
+      long[] a = in.longs(0);
+      long[] b = in.longs(1);
+      return LongVector.generate(in.rows(), i -> function.applyAsLong(a[i], b[i]));
+    };
+  }
+
+  static Kernel real(DoubleUnaryOperator function) {
+    return in -> {
+      double[] a = in.doubles(0);
+      return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(a[i]));
+    };
+  }
+
+  static Kernel reals(DoubleBinaryOperator function) {
+    return in -> {
+      double[] a = in.doubles(0);
+      double[] b = in.doubles(1);
+      return DoubleVector.generate(in.rows(), i -> function.applyAsDouble(a[i], b[i]));
+    };
+  }
+
+  private static boolean isReal(Call call) {
+    return call.type().equals(DataType.DOUBLE);
+  }
+
+  private static Exacts exacts(Call call, Arguments in, int argument) {
+    return new Exacts(in.vector(argument), call.argument(argument).type().scale());
+  }
+}

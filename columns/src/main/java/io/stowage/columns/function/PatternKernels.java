@@ -1,0 +1,104 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.text.LikePattern;
+import io.stowage.columns.text.Regex;
+import io.stowage.columns.text.Utf8;
+import io.stowage.columns.time.TimePattern;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextBuilder;
+import io.stowage.columns.vector.TextEntries;
+import io.stowage.columns.vector.TextVector;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Kernels whose second argument is a pattern. It is compiled again only when it changes. */
+final class PatternKernels {
+  private PatternKernels() {}
+
+  static Kernel like() {
+    LastPattern<LikePattern> patterns = new LastPattern<>(2, LikePattern::new);
+    return in -> {
+      long[] matches = new long[in.rows()];
+      for (int row = 0; row < matches.length; row++) {
+        matches[row] = patterns.at(in, row).matches(in.text(0, row)) ? 1 : 0;
+      }
+      return LongVector.of(matches);
+    };
+  }
+
+  static Kernel regexLike() {
+    LastPattern<Regex> patterns = new LastPattern<>(2, Regex::new);
+    return TextKernels.counting(
+        (in, row) -> patterns.at(in, row).isFoundIn(in.texts(0).string(row)) ? 1 : 0);
+  }
+
+  static Kernel regexReplace() {
+    LastPattern<Regex> patterns = new LastPattern<>(3, Regex::new);
+    return TextKernels.giving(
+        (in, row) ->
+            Utf8.of(
+                patterns.at(in, row).replace(in.texts(0).string(row), in.texts(2).string(row))));
+  }
+
+  static Kernel regexGroup() {
+    LastPattern<Regex> patterns = new LastPattern<>(2, Regex::new);
+    return in -> {
+      TextBuilder out = new TextBuilder(in.rows());
+      for (int row = 0; row < in.rows(); row++) {
+        patterns
+            .at(in, row)
+            .group(in.texts(0).string(row), in.longs(3)[row])
+            .ifPresentOrElse(out::append, out::appendNull);
+      }
+      return out.build();
+    };
+  }
+
+  static Kernel toChar() {
+    LastPattern<TimePattern> patterns = new LastPattern<>(1, (text, _) -> new TimePattern(text));
+    return TextKernels.giving((in, row) -> Utf8.of(patterns.at(in, row).format(in.longs(0)[row])));
+  }
+
+  /** Knows its text by the entries that held it, so a constant is never even looked at again. */
+  private static final class LastPattern<T> {
+    private final int optionsArgument;
+    private final BiFunction<String, String, T> compiler;
+    private final LastText pattern = new LastText();
+    private final LastText options = new LastText();
+    private @Nullable T compiled;
+
+    LastPattern(int optionsArgument, BiFunction<String, String, T> compiler) {
+      this.optionsArgument = optionsArgument;
+      this.compiler = compiler;
+    }
+
+    T at(Arguments in, int row) {
+      boolean samePattern = pattern.stays(in.texts(1), row);
+      boolean sameOptions = options.stays(in.texts(optionsArgument), row);
+      if (!samePattern || !sameOptions || compiled == null) {
+        // If compiling fails, the pattern before must not stand in for this one.
+        compiled = null;
+        compiled = compiler.apply(pattern.text, options.text);
+      }
+      return compiled;
+    }
+  }
+
+  private static final class LastText {
+    private @Nullable TextEntries entries;
+    private int entry;
+    String text = "";
+
+    /** Moves on to this row's text, and tells whether that is the same as before. */
+    boolean stays(TextVector vector, int row) {
+      if (vector.entries() == entries && vector.entry(row) == entry) {
+        return true;
+      }
+      String before = text;
+      entries = vector.entries();
+      entry = vector.entry(row);
+      text = vector.string(row);
+      return text.equals(before);
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.stowage.columns.number;
+
+import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import java.util.Locale;
+
+/** The range of each numeric type, and the errors of leaving it. */
+final class Limits {
+  private Limits() {}
+
+  /** These unscaled values, if all fit an integer or DECIMAL type. */
+  static Vector require(Vector values, DataType type) {
+    Vector narrowest = values instanceof WideVector wide ? wide.narrow() : values;
+    boolean fits =
+        narrowest instanceof LongVector narrow
+            ? fits(narrow, type)
+            : type.precision() > Unscaled.LONG_DIGITS && fits((WideVector) narrowest, type);
+    if (!fits) {
+      throw outOfRange(type);
+    }
+    return narrowest;
+  }
+
+  static StowageException outOfRange(DataType type) {
+    return new StowageException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        type.isInteger()
+            ? type.toString().toLowerCase(Locale.ROOT) + " out of range"
+            : "numeric field overflow: a value does not fit " + type);
+  }
+
+  static StowageException divisionByZero() {
+    return new StowageException(SqlState.DIVISION_BY_ZERO, "division by zero");
+  }
+
+  private static boolean fits(LongVector values, DataType type) {
+    if (type.equals(DataType.BIGINT) || type.precision() > Unscaled.LONG_DIGITS) {
+      return true;
+    }
+    long bound =
+        type.isInteger()
+            ? 1L << (Byte.SIZE * type.width() - 1)
+            : Unscaled.POWERS.low()[type.precision()];
+    long least = type.isInteger() ? -bound : 1 - bound;
+    return Narrow.within(values.values(), values.size(), least, bound - 1);
+  }
+
+  private static boolean fits(WideVector values, DataType type) {
+    long boundHigh = Unscaled.POWERS.high()[type.precision()];
+    long boundLow = Unscaled.POWERS.low()[type.precision()];
+    for (int i = 0; i < values.size(); i++) {
+      long high = Wide.magnitudeHigh(values, i);
+      if (high < 0
+          || ValueOrder.compare(high, Wide.magnitudeLow(values, i), boundHigh, boundLow) >= 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+}

@@ -1,0 +1,117 @@
+package io.stowage.columns.number;
+
+import static io.stowage.columns.vector.WideVector.widen;
+
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideBuilder;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.type.DataType;
+import java.math.BigInteger;
+import java.util.Optional;
+
+/**
+ * Arithmetic on whole numbers in 64 bits, or else in 128. Where neither will do it gives nothing,
+ * and the caller turns to BigDecimal.
+ */
+final class Unscaled {
+  static final int LONG_DIGITS = 18;
+
+  /** Ten to the power of each row's number. */
+  static final WideVector POWERS = powers();
+
+  private Unscaled() {}
+
+  static Optional<Vector> add(Vector a, Vector b) {
+    Optional<Vector> narrow =
+        a instanceof LongVector x && b instanceof LongVector y
+            ? Narrow.add(x.values(), y.values(), a.size())
+            : Optional.empty();
+    return narrow.or(() -> Wide.add(widen(a), widen(b)));
+  }
+
+  static Optional<Vector> subtract(Vector a, Vector b) {
+    Optional<Vector> narrow =
+        a instanceof LongVector x && b instanceof LongVector y
+            ? Narrow.subtract(x.values(), y.values(), a.size())
+            : Optional.empty();
+    return narrow.or(() -> Wide.subtract(widen(a), widen(b)));
+  }
+
+  static Optional<Vector> multiply(Vector a, Vector b) {
+    if (a instanceof LongVector x && b instanceof LongVector y) {
+      return Narrow.multiply(x.values(), y.values(), a.size())
+          .or(() -> Optional.of(Wide.multiply(x.values(), y.values(), a.size())));
+    }
+    return Wide.multiply(widen(a), widen(b));
+  }
+
+  /** No divisor may be zero. */
+  static Optional<Vector> divide(Vector a, Vector b, Rounding rounding) {
+    if (!(b instanceof LongVector divisors)) {
+      return Optional.empty();
+    }
+    Optional<Vector> narrow =
+        a instanceof LongVector x
+            ? Narrow.divide(x.values(), divisors.values(), a.size(), rounding)
+            : Optional.empty();
+    return narrow.or(() -> Optional.of(Wide.divide(widen(a), divisors.values(), rounding)));
+  }
+
+  /** No divisor may be zero. */
+  static Optional<Vector> remainder(Vector a, Vector b) {
+    if (a instanceof LongVector x && b instanceof LongVector y) {
+      return Optional.of(Narrow.remainder(x.values(), y.values(), a.size()));
+    }
+    return divide(a, b, Rounding.TOWARD_ZERO)
+        .flatMap(quotient -> multiply(quotient, b))
+        .flatMap(multiple -> subtract(a, multiple));
+  }
+
+  /** Moves the decimal point so many digits to the right, or if negative to the left. */
+  static Optional<Vector> shift(Vector values, int digits, Rounding rounding) {
+    if (digits == 0) {
+      return Optional.of(values);
+    }
+    if (Math.abs(digits) > DataType.MAX_PRECISION) {
+      return Optional.empty();
+    }
+    if (digits < 0) {
+      return divide(values, power(-digits, values.size()), rounding);
+    }
+    Optional<Vector> narrow =
+        digits <= LONG_DIGITS && values instanceof LongVector x
+            ? Narrow.multiply(x.values(), POWERS.low()[digits], values.size())
+            : Optional.empty();
+    return narrow.or(() -> multiply(values, power(digits, values.size())));
+  }
+
+  /** -1, 0 or 1 for each row. */
+  static LongVector signs(Vector values) {
+    WideVector wide = widen(values);
+    return LongVector.generate(
+        wide.size(), i -> (wide.high()[i] | wide.low()[i]) == 0 ? 0 : wide.high()[i] >> 63 | 1);
+  }
+
+  static boolean hasZero(Vector values) {
+    long[] numbers = (values instanceof LongVector narrow ? narrow : signs(values)).values();
+    for (int i = 0; i < values.size(); i++) {
+      if (numbers[i] == 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static Vector power(int digits, int size) {
+    return POWERS.slice(digits, digits + 1).narrow().repeat(0, size);
+  }
+
+  private static WideVector powers() {
+    WideBuilder powers = new WideBuilder(DataType.MAX_PRECISION + 1);
+    for (int digits = 0; digits <= DataType.MAX_PRECISION; digits++) {
+      powers.append(BigInteger.TEN.pow(digits));
+    }
+    return widen(powers.build());
+  }
+}

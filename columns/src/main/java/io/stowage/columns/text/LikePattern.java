@@ -1,0 +1,121 @@
+package io.stowage.columns.text;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A LIKE pattern, cut into segments at each {@code %}. The first segment must match at the start
+ * and the last at the end; each of the others is taken where it first occurs. So nothing is tried
+ * twice, and a prefix, a suffix or an infix costs one comparison or one search.
+ */
+public final class LikePattern {
+  private final Segment[] segments;
+
+  /** The escape is one character, or empty for none. */
+  public LikePattern(String pattern, String escape) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
+      throw badEscape("invalid escape string: it must be empty or one character");
+    }
+    int escapeCode = escape.isEmpty() ? -1 : escape.codePointAt(0);
+    List<Segment> cut = new ArrayList<>();
+    List<Utf8> literals = new ArrayList<>();
+    StringBuilder literal = new StringBuilder();
+    boolean escaped = false;
+    for (int code : pattern.codePoints().toArray()) {
+      if (!escaped && code == escapeCode) {
+        escaped = true;
+      } else if (escaped || (code != '%' && code != '_')) {
+        literal.appendCodePoint(code);
+        escaped = false;
+      } else {
+        literals.add(Utf8.of(literal.toString()));
+        literal.setLength(0);
+        if (code == '%') {
+          cut.add(new Segment(literals));
+          literals.clear();
+        }
+      }
+    }
+    if (escaped) {
+      throw badEscape("LIKE pattern must not end with escape character");
+    }
+    literals.add(Utf8.of(literal.toString()));
+    cut.add(new Segment(literals));
+    segments = cut.toArray(Segment[]::new);
+  }
+
+  public boolean matches(Utf8 text) {
+    int at = segments[0].endOfMatchAt(text, text.from);
+    int last = segments.length - 1;
+    if (last == 0) {
+      return at == text.to;
+    }
+    for (int s = 1; s < last && at >= 0; s++) {
+      at = segments[s].endOfFirstMatch(text, at);
+    }
+    return at >= 0 && segments[last].matchesEnd(text, at);
+  }
+
+  private static StowageException badEscape(String message) {
+    return new StowageException(SqlState.INVALID_ESCAPE_SEQUENCE, message);
+  }
+
+  /** Literals, possibly empty, with any one character between each and the next. */
+  private static final class Segment {
+    private final Utf8[] literals;
+    private final int characters;
+
+    Segment(List<Utf8> literals) {
+      this.literals = literals.toArray(Utf8[]::new);
+      characters = literals.stream().mapToInt(Utf8::characters).sum() + literals.size() - 1;
+    }
+
+    /** Or -1. */
+    int endOfMatchAt(Utf8 text, int start) {
+      if (characters == 0) {
+        return start;
+      }
+      return text.hasAt(start, literals[0]) ? endOfRest(text, start) : -1;
+    }
+
+    /** Or -1. */
+    int endOfFirstMatch(Utf8 text, int from) {
+      int start = text.find(literals[0], from);
+      while (start >= 0) {
+        int end = endOfRest(text, start);
+        if (end >= 0 || start == text.to) {
+          return end;
+        }
+        start = text.find(literals[0], text.after(start, 1));
+      }
+      return -1;
+    }
+
+    boolean matchesEnd(Utf8 text, int from) {
+      int start = text.to;
+      if (literals.length == 1) {
+        start -= literals[0].octets();
+      } else {
+        for (int i = 0; i < characters && start > from; i++) {
+          start = text.before(start);
+        }
+      }
+      return start >= from && endOfMatchAt(text, start) == text.to;
+    }
+
+    /** Goes on from a start at which the first literal is known to match. */
+    private int endOfRest(Utf8 text, int start) {
+      int at = start + literals[0].octets();
+      for (int i = 1; i < literals.length; i++) {
+        int next = text.after(at, 1);
+        if (next == at || !text.hasAt(next, literals[i])) {
+          return -1;
+        }
+        at = next + literals[i].octets();
+      }
+      return at;
+    }
+  }
+}

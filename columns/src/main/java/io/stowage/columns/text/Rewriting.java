@@ -1,0 +1,138 @@
+package io.stowage.columns.text;
+
+import io.stowage.columns.vector.TextBuilder;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.security.MessageDigest;
+import java.security.NoSuchAlgorithmException;
+import java.util.Arrays;
+import java.util.HexFormat;
+
+/** Functions that make new text. Those that take a builder add to its unfinished row. */
+public final class Rewriting {
+  /**
+   * One call makes no value longer than this, so that a typing slip cannot fill a worker's heap.
+   */
+  private static final int MAX_LENGTH = 1 << 26;
+
+  private static final int CASE_BIT = 'a' - 'A';
+
+  private Rewriting() {}
+
+  public static TextVector lower(TextVector text) {
+    return flipCase(text, 'A');
+  }
+
+  public static TextVector upper(TextVector text) {
+    return flipCase(text, 'a');
+  }
+
+  public static Utf8 capitalize(Utf8 text) {
+    byte[] bytes = Arrays.copyOfRange(text.bytes, text.from, text.to);
+    boolean inWord = false;
+    for (int i = 0; i < bytes.length; i++) {
+      int lower = bytes[i] | CASE_BIT;
+      boolean letter = 'a' <= lower && lower <= 'z';
+      if (letter) {
+        bytes[i] = (byte) (inWord ? lower : lower - CASE_BIT);
+      }
+      inWord = letter || ('0' <= bytes[i] && bytes[i] <= '9');
+    }
+    return new Utf8(bytes, 0, bytes.length);
+  }
+
+  /** Writes what {@code text} lacks of the length, cut from repeats of the fill. */
+  public static void padding(Utf8 text, long length, Utf8 fill, TextBuilder out) {
+    long missing = Math.max(length, 0) - text.characters();
+    int unit = fill.characters();
+    if (missing > 0 && unit > 0) {
+      repeat(fill, missing / unit, out);
+      fill.take(missing % unit).writeTo(out);
+    }
+  }
+
+  public static void repeat(Utf8 text, long count, TextBuilder out) {
+    if (text.octets() == 0) {
+      return;
+    }
+    if (count > MAX_LENGTH / text.octets()) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large: the limit is 64 MB");
+    }
+    for (long i = 0; i < count; i++) {
+      text.writeTo(out);
+    }
+  }
+
+  public static void replace(Utf8 text, Utf8 old, Utf8 replacement, TextBuilder out) {
+    int start = text.from;
+    for (int at = Slicing.nextDelimiter(text, old, start);
+        at >= 0;
+        at = Slicing.nextDelimiter(text, old, start)) {
+      text.between(start, at).writeTo(out);
+      replacement.writeTo(out);
+      start = at + old.octets();
+    }
+    text.between(start, text.to).writeTo(out);
+  }
+
+  public static void translate(Utf8 text, Utf8 old, Utf8 replacements, TextBuilder out) {
+    for (int at = text.from; at < text.to; at = text.after(at, 1)) {
+      Utf8 character = text.between(at, text.after(at, 1));
+      int position = Slicing.position(old, character);
+      (position == 0 ? character : Slicing.substring(replacements, position, 1)).writeTo(out);
+    }
+  }
+
+  public static void reverse(Utf8 text, TextBuilder out) {
+    for (int at = text.to; at > text.from; at = text.before(at)) {
+      text.between(text.before(at), at).writeTo(out);
+    }
+  }
+
+  /** The first character's code point, or 0. */
+  public static int ascii(Utf8 text) {
+    return text.octets() == 0 ? 0 : text.take(1).toString().codePointAt(0);
+  }
+
+  public static Utf8 character(long code) {
+    if (code <= 0
+        || code > Character.MAX_CODE_POINT
+        || Character.getType((int) code) == Character.SURROGATE) {
+      throw new StowageException(
+          code < 0 ? SqlState.INVALID_PARAMETER_VALUE : SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "no character has the code " + code);
+    }
+    return Utf8.of(Character.toString((int) code));
+  }
+
+  public static TextVector md5(TextVector text) {
+    MessageDigest digest;
+    try {
+      digest = MessageDigest.getInstance("MD5");
+    } catch (NoSuchAlgorithmException e) {
+      throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "this JVM has no MD5", e);
+    }
+    TextBuilder builder = new TextBuilder(text.size(), 32L * text.size());
+    for (int row = 0; row < text.size(); row++) {
+      digest.update(text.bytes(), text.start(row), text.length(row));
+      builder.append(HexFormat.of().formatHex(digest.digest()));
+    }
+    return builder.build();
+  }
+
+  /** Changes the case of the 26 letters from {@code first} on, in one pass over all the rows. */
+  private static TextVector flipCase(TextVector text, char first) {
+    TextVector flat = text.codes() == null ? text : text.flatten();
+    int[] offsets = Arrays.copyOf(flat.entries().offsets(), flat.size() + 1);
+    int base = offsets[0];
+    byte[] bytes = Arrays.copyOfRange(flat.bytes(), base, offsets[flat.size()]);
+    for (int i = 0; i < bytes.length; i++) {
+      int letter = bytes[i] - first;
+      bytes[i] = (byte) (bytes[i] ^ ((~letter & (letter - 26)) >> 31 & CASE_BIT));
+    }
+    Arrays.setAll(offsets, row -> offsets[row] - base);
+    return TextVector.flat(bytes, offsets, null, flat.size());
+  }
+}

@@ -1,0 +1,135 @@
+package io.stowage.columns.text;
+
+import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.TextBuilder;
+import io.stowage.columns.vector.TextVector;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.nio.charset.StandardCharsets;
+
+/** A view of one value's bytes. Counts are in characters, and positions in bytes of the buffer. */
+public final class Utf8 {
+  private static final VarHandle WORDS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  final byte[] bytes;
+  final int from;
+  final int to;
+
+  Utf8(byte[] bytes, int from, int to) {
+    this.bytes = bytes;
+    this.from = from;
+    this.to = to;
+  }
+
+  public static Utf8 at(TextVector text, int row) {
+    return new Utf8(text.bytes(), text.start(row), text.end(row));
+  }
+
+  public static Utf8 of(String text) {
+    byte[] bytes = text.getBytes(StandardCharsets.UTF_8);
+    return new Utf8(bytes, 0, bytes.length);
+  }
+
+  /** Adds these bytes to the row that is being built. */
+  public void writeTo(TextBuilder builder) {
+    builder.extend(bytes, from, to);
+  }
+
+  public int octets() {
+    return to - from;
+  }
+
+  public int characters() {
+    int count = 0;
+    for (int at = from; at < to; at++) {
+      count += isContinuation(bytes[at]) ? 0 : 1;
+    }
+    return count;
+  }
+
+  /** The first characters, as far as there are any. */
+  public Utf8 take(long count) {
+    return between(from, after(from, count));
+  }
+
+  public Utf8 drop(long count) {
+    return between(after(from, count), to);
+  }
+
+  public boolean startsWith(Utf8 prefix) {
+    return hasAt(from, prefix);
+  }
+
+  @Override
+  public String toString() {
+    return new String(bytes, from, octets(), StandardCharsets.UTF_8);
+  }
+
+  Utf8 between(int start, int end) {
+    return new Utf8(bytes, start, end);
+  }
+
+  /** The position so many characters on, or the end. */
+  int after(int position, long count) {
+    int at = position;
+    for (long left = count; left > 0 && at < to; left--) {
+      do {
+        at++;
+      } while (at < to && isContinuation(bytes[at]));
+    }
+    return at;
+  }
+
+  /** The position of the character before this one, which must not be the first. */
+  int before(int position) {
+    int at = position - 1;
+    while (at > from && isContinuation(bytes[at])) {
+      at--;
+    }
+    return at;
+  }
+
+  boolean hasAt(int position, Utf8 part) {
+    return part.octets() <= to - position
+        && ValueOrder.equal(
+            bytes, position, position + part.octets(), part.bytes, part.from, part.to);
+  }
+
+  /**
+   * Where the part first occurs from this position on, or -1. Eight positions are tried at once, by
+   * the part's first and last byte.
+   */
+  int find(Utf8 part, int position) {
+    int span = part.octets() - 1;
+    if (span < 0) {
+      return position;
+    }
+    long first = LOW_BITS * (part.bytes[part.from] & 0xFF);
+    long last = LOW_BITS * (part.bytes[part.to - 1] & 0xFF);
+    int at = position;
+    for (; at < to - span && at <= bytes.length - span - Long.BYTES; at += Long.BYTES) {
+      long differs =
+          ((long) WORDS.get(bytes, at) ^ first) | ((long) WORDS.get(bytes, at + span) ^ last);
+      for (long hits = (differs - LOW_BITS) & ~differs & HIGH_BITS; hits != 0; hits &= hits - 1) {
+        int candidate = at + Long.numberOfTrailingZeros(hits) / Byte.SIZE;
+        if (hasAt(candidate, part)) {
+          return candidate;
+        }
+      }
+    }
+    for (; at < to - span; at++) {
+      if (hasAt(at, part)) {
+        return at;
+      }
+    }
+    return -1;
+  }
+
+  private static boolean isContinuation(byte octet) {
+    return octet < (byte) 0xC0;
+  }
+}

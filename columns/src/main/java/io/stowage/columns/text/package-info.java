@@ -1,0 +1,5 @@
+/** Functions of text, worked on its UTF-8 bytes under the C collation. */
+@NullMarked
+package io.stowage.columns.text;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,98 @@
+package io.stowage.columns.time;
+
+import static io.stowage.columns.time.Moments.DAY;
+import static io.stowage.columns.time.Moments.HOUR;
+import static io.stowage.columns.time.Moments.MINUTE;
+import static io.stowage.columns.time.Moments.SECOND;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.function.LongUnaryOperator;
+
+/** The fields that EXTRACT and DATE_TRUNC name. */
+public final class TimeFields {
+  private TimeFields() {}
+
+  /** A field of a DATE. Seconds, also those of {@code epoch}, come as microseconds. */
+  public static LongUnaryOperator ofDate(String field) {
+    return switch (field) {
+      case "epoch", "hour", "minute", "second", "milliseconds", "microseconds" -> {
+        LongUnaryOperator ofTimestamp = ofTimestamp(field);
+        yield day -> ofTimestamp.applyAsLong(Moments.toTimestamp(day));
+      }
+      case "day" -> Civil::dayOfMonth;
+      case "dow" -> day -> Civil.isoWeekday(day) % 7;
+      case "isodow" -> Civil::isoWeekday;
+      case "doy" -> Civil::dayOfYear;
+      case "julian" -> day -> day - Moments.FIRST_DAY;
+      case "week" -> day -> (Civil.dayOfYear(Civil.thursdayOfWeek(day)) + 6) / 7;
+      case "month" -> Civil::month;
+      case "quarter" -> day -> (Civil.month(day) + 2L) / 3;
+      case "year" -> day -> withoutZero(Civil.year(day));
+      case "isoyear" -> day -> withoutZero(Civil.year(Civil.thursdayOfWeek(day)));
+      case "decade" -> day -> Math.floorDiv(Civil.year(day), 10);
+      case "century" -> day -> withoutZero(Math.ceilDiv(Civil.year(day), 100));
+      case "millennium" -> day -> withoutZero(Math.ceilDiv(Civil.year(day), 1000));
+      default -> throw unknown(field);
+    };
+  }
+
+  /** A field of a TIMESTAMP. Seconds, also those of {@code epoch}, come as microseconds. */
+  public static LongUnaryOperator ofTimestamp(String field) {
+    return switch (field) {
+      case "epoch" -> time -> time;
+      case "hour" -> time -> Math.floorMod(time, DAY) / HOUR;
+      case "minute" -> time -> Math.floorMod(time, HOUR) / MINUTE;
+      case "second", "microseconds" -> time -> Math.floorMod(time, MINUTE);
+      case "milliseconds" -> time -> Math.floorMod(time, MINUTE) / 1000;
+      default -> {
+        LongUnaryOperator ofDate = ofDate(field);
+        yield time -> ofDate.applyAsLong(Moments.toDate(time));
+      }
+    };
+  }
+
+  /** The start of the field that a TIMESTAMP lies in. */
+  public static LongUnaryOperator truncation(String field) {
+    return switch (field) {
+      case "microseconds" -> time -> time;
+      case "milliseconds" -> time -> time - Math.floorMod(time, 1000L);
+      case "second" -> time -> time - Math.floorMod(time, SECOND);
+      case "minute" -> time -> time - Math.floorMod(time, MINUTE);
+      case "hour" -> time -> time - Math.floorMod(time, HOUR);
+      case "day" -> time -> time - Math.floorMod(time, DAY);
+      default -> {
+        LongUnaryOperator firstDay = firstDay(field);
+        yield time -> Moments.toTimestamp(firstDay.applyAsLong(Moments.toDate(time)));
+      }
+    };
+  }
+
+  private static LongUnaryOperator firstDay(String field) {
+    return switch (field) {
+      case "week" -> day -> day + 1 - Civil.isoWeekday(day);
+      case "month" -> day -> day + 1 - Civil.dayOfMonth(day);
+      case "quarter" -> day -> Civil.day(Civil.year(day), (Civil.month(day) - 1) / 3 * 3 + 1, 1);
+      case "year" -> day -> Civil.day(Civil.year(day), 1, 1);
+      case "decade" -> day -> firstDayOfYears(day, 10, 0);
+      case "century" -> day -> firstDayOfYears(day, 100, 1);
+      case "millennium" -> day -> firstDayOfYears(day, 1000, 1);
+      default -> throw unknown(field);
+    };
+  }
+
+  private static long firstDayOfYears(long day, int years, int origin) {
+    long year = Civil.year(day);
+    return Civil.day(year - Math.floorMod(year - origin, years), 1, 1);
+  }
+
+  /** People count from 1 AD straight back to 1 BC. */
+  private static long withoutZero(long astronomical) {
+    return astronomical > 0 ? astronomical : astronomical - 1;
+  }
+
+  private static StowageException unknown(String field) {
+    return new StowageException(
+        SqlState.INVALID_PARAMETER_VALUE, "unit \"%s\" not recognized".formatted(field));
+  }
+}

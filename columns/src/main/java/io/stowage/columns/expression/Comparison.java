@@ -1,0 +1,114 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.compare.KeyEquality;
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+
+/**
+ * Compares two values of one key type.
+ *
+ * @param accepted which of {@link #LESS}, {@link #EQUAL} and {@link #GREATER} make it true
+ */
+record Comparison(Node left, Node right, int accepted) implements Node, Condition {
+  static final int LESS = 1;
+  static final int EQUAL = 2;
+  static final int GREATER = 4;
+
+  /** Puts a constant on the right, where the fastest loop expects it. */
+  static Comparison of(Node left, Node right, int accepted) {
+    int mirrored = (accepted & LESS) << 2 | (accepted & EQUAL) | accepted >> 2;
+    return left instanceof Constant
+        ? new Comparison(right, left, mirrored)
+        : new Comparison(left, right, accepted);
+  }
+
+  Comparison negated() {
+    return new Comparison(left, right, accepted ^ (LESS | EQUAL | GREATER));
+  }
+
+  @Override
+  public Vector evaluate(Scope scope) {
+    int size = scope.rows();
+    int[] all = Selections.all(size);
+    Scope.Values a = scope.values(left, all, size);
+    Scope.Values b = scope.values(right, all, size);
+    int[] kept = new int[size];
+    return Selections.toTruths(kept, select(a, b, all, size, kept), size)
+        .withNulls(Nulls.either(a.vector.nulls(), b.vector.nulls(), size));
+  }
+
+  @Override
+  public int select(Scope scope, int[] rows, int count, int[] kept) {
+    return select(
+        scope.values(left, rows, count), scope.values(right, rows, count), rows, count, kept);
+  }
+
+  private int select(Scope.Values a, Scope.Values b, int[] rows, int count, int[] kept) {
+    if (a.vector instanceof LongVector && b.vector instanceof LongVector longs) {
+      return right instanceof Constant && !longs.isNull(0)
+          ? againstScalar(a, longs.values()[0], rows, count, kept)
+          : betweenLongs(a, b, rows, count, kept);
+    }
+    RowComparator order = comparator(a.vector, b.vector);
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = a.positions[i];
+      int y = b.positions[i];
+      kept[passed] = rows[i];
+      passed +=
+          accepts(order.compare(x, y), 0)
+              & Selections.present(a.vector.nulls(), x)
+              & Selections.present(b.vector.nulls(), y);
+    }
+    return passed;
+  }
+
+  private int againstScalar(Scope.Values a, long scalar, int[] rows, int count, int[] kept) {
+    long[] values = ((LongVector) a.vector).values();
+    boolean[] nulls = a.vector.nulls();
+    int[] at = a.positions;
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = at[i];
+      kept[passed] = rows[i];
+      passed += accepts(values[x], scalar) & Selections.present(nulls, x);
+    }
+    return passed;
+  }
+
+  private int betweenLongs(Scope.Values a, Scope.Values b, int[] rows, int count, int[] kept) {
+    long[] aValues = ((LongVector) a.vector).values();
+    long[] bValues = ((LongVector) b.vector).values();
+    boolean[] aNulls = a.vector.nulls();
+    boolean[] bNulls = b.vector.nulls();
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = a.positions[i];
+      int y = b.positions[i];
+      kept[passed] = rows[i];
+      passed +=
+          accepts(aValues[x], bValues[y])
+              & Selections.present(aNulls, x)
+              & Selections.present(bNulls, y);
+    }
+    return passed;
+  }
+
+  /** 1 or 0 in the lowest bit. */
+  private int accepts(long a, long b) {
+    return accepted >> ((a >= b ? 1 : 0) + (a > b ? 1 : 0));
+  }
+
+  /** Texts of different lengths are unequal without a look at their bytes. */
+  private RowComparator comparator(Vector a, Vector b) {
+    boolean orderless = accepted == EQUAL || accepted == (LESS | GREATER);
+    if (orderless && a instanceof TextVector x && b instanceof TextVector y) {
+      return (i, j) -> KeyEquality.equalText(x, i, y, j) ? 0 : 1;
+    }
+    return ValueOrder.between(a, b);
+  }
+}

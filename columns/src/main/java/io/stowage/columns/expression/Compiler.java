@@ -1,0 +1,197 @@
+package io.stowage.columns.expression;
+
+import static io.stowage.columns.expression.Comparison.EQUAL;
+import static io.stowage.columns.expression.Comparison.GREATER;
+import static io.stowage.columns.expression.Comparison.LESS;
+
+import io.stowage.columns.function.Kernel;
+import io.stowage.columns.function.Kernels;
+import io.stowage.columns.number.Exacts;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Turns expressions that are evaluated together into nodes and conditions. */
+final class Compiler {
+  private final List<Column> inputs;
+  private final boolean usesDictionaries;
+  private final Map<Call, Integer> occurrences = new HashMap<>();
+  private final Map<Expr, Node> compiled = new HashMap<>();
+
+  Compiler(List<? extends Expr> expressions, List<Column> inputs) {
+    this(expressions, inputs, true);
+  }
+
+  private Compiler(
+      List<? extends Expr> expressions, List<Column> inputs, boolean usesDictionaries) {
+    this.inputs = inputs;
+    this.usesDictionaries = usesDictionaries;
+    expressions.forEach(this::countOccurrences);
+  }
+
+  Node node(Expr expr) {
+    Node node = compiled.get(expr);
+    if (node == null) {
+      node =
+          switch (expr) {
+            case Column column -> new Node.Input(position(column));
+            case Literal(Value value, DataType type) ->
+                new Constant(_ -> Vector.of(type, List.of(value)));
+            case Call call -> sparingly(call);
+          };
+      compiled.put(expr, node);
+    }
+    return node;
+  }
+
+  /** Selects the rows where a predicate has the wanted truth. A NULL has neither. */
+  Condition condition(Expr predicate, boolean wanted) {
+    if (predicate instanceof Call call && dictionaryColumn(call).isEmpty()) {
+      ScalarFunction function = call.function();
+      if (function == ScalarFunction.NOT) {
+        return condition(call.argument(0), !wanted);
+      }
+      if (function == ScalarFunction.AND || function == ScalarFunction.OR) {
+        List<Condition> parts = call.arguments().stream().map(a -> condition(a, wanted)).toList();
+        return (function == ScalarFunction.AND) == wanted
+            ? Condition.all(parts)
+            : Condition.any(parts);
+      }
+      if (isNullTest(call)) {
+        return nullTest(call, wanted);
+      }
+    }
+    Node node = node(predicate);
+    if (node instanceof Comparison comparison) {
+      return wanted ? comparison : comparison.negated();
+    }
+    return Condition.is(node, wanted);
+  }
+
+  /** Computes a call as rarely as it can be: once in all, once per entry, or once per batch. */
+  private Node sparingly(Call call) {
+    if (call.columns().findAny().isEmpty()) {
+      return new Constant(call(call));
+    }
+    Node node =
+        dictionaryColumn(call).map(text -> perEntry(call, text)).orElseGet(() -> call(call));
+    return occurrences.getOrDefault(call, 0) > 1 ? new Node.Shared(node) : node;
+  }
+
+  private Node call(Call call) {
+    return switch (call.function()) {
+      case AND -> new Connective(arguments(call), 0);
+      case OR -> new Connective(arguments(call), 1);
+      case IS_NULL, IS_NOT_NULL -> NullTolerant.truthOf(nullTest(call, true));
+      case EQUAL -> comparison(call, EQUAL);
+      case NOT_EQUAL -> comparison(call, LESS | GREATER);
+      case LESS -> comparison(call, LESS);
+      case LESS_OR_EQUAL -> comparison(call, LESS | EQUAL);
+      case GREATER -> comparison(call, GREATER);
+      case GREATER_OR_EQUAL -> comparison(call, GREATER | EQUAL);
+      case NOT_DISTINCT -> NullTolerant.notDistinct(comparand(call, 0), comparand(call, 1));
+      case IN -> inList(call);
+      case CASE -> caseOf(call.arguments());
+      case COALESCE -> Choices.firstPresent(arguments(call));
+      case GREATEST -> Choices.first(arguments(call), new Direction(true, false));
+      case LEAST -> Choices.first(arguments(call), Direction.ASC);
+      case ONLY_ROW -> NullTolerant.onlyRow(node(call.argument(0)), node(call.argument(1)));
+      case KEY_HASH -> NullTolerant.keyHash(arguments(call));
+      default -> new StrictCall(Kernels.of(call), arguments(call), call.type(), isCheap(call));
+    };
+  }
+
+  private List<Node> arguments(Call call) {
+    return call.arguments().stream().map(this::node).toList();
+  }
+
+  private Node comparison(Call call, int accepted) {
+    return Comparison.of(comparand(call, 0), comparand(call, 1), accepted);
+  }
+
+  /** One side of a comparison, at the greater of the two sides' scales. */
+  private Node comparand(Call call, int side) {
+    Node node = node(call.argument(side));
+    int scale = call.argument(side).type().scale();
+    int other = call.argument(1 - side).type().scale();
+    if (scale >= other) {
+      return node;
+    }
+    Kernel rescale = in -> new Exacts(in.vector(0), scale).comparableAt(other);
+    DataType type = DataType.decimal(DataType.MAX_PRECISION, other);
+    Node rescaled = new StrictCall(rescale, List.of(node), type, true);
+    return node instanceof Constant ? new Constant(rescaled) : rescaled;
+  }
+
+  private Condition nullTest(Call call, boolean wanted) {
+    return Condition.isNull(
+        node(call.argument(0)), (call.function() == ScalarFunction.IS_NULL) == wanted);
+  }
+
+  private Node inList(Call call) {
+    List<Value> literals =
+        call.arguments().stream().skip(1).map(member -> ((Literal) member).value()).toList();
+    return new InList(node(call.argument(0)), call.argument(0).type(), literals);
+  }
+
+  private Node caseOf(List<Expr> arguments) {
+    List<Condition> conditions = new ArrayList<>();
+    List<Node> results = new ArrayList<>();
+    for (int a = 0; a + 1 < arguments.size(); a += 2) {
+      conditions.add(condition(arguments.get(a), true));
+      results.add(node(arguments.get(a + 1)));
+    }
+    results.add(node(arguments.getLast()));
+    return Choices.firstTrue(conditions, results);
+  }
+
+  private Node perEntry(Call call, Column text) {
+    return new PerEntry(
+        position(text), new Compiler(List.of(call), List.of(text), false).node(call));
+  }
+
+  /** The one column that a call reads, if that is text and the call looks at its bytes. */
+  private Optional<Column> dictionaryColumn(Call call) {
+    return call.columns()
+        .findFirst()
+        .filter(first -> usesDictionaries && first.type().equals(DataType.TEXT))
+        .filter(first -> !isNullTest(call) && call.columns().allMatch(first::equals));
+  }
+
+  private int position(Column column) {
+    for (int position = 0; position < inputs.size(); position++) {
+      if (inputs.get(position).id() == column.id()) {
+        return position;
+      }
+    }
+    throw new IllegalArgumentException(column + " is not among " + inputs);
+  }
+
+  private void countOccurrences(Expr expr) {
+    if (expr instanceof Call call && occurrences.merge(call, 1, Integer::sum) == 1) {
+      call.arguments().forEach(this::countOccurrences);
+    }
+  }
+
+  private static boolean isNullTest(Call call) {
+    return call.function() == ScalarFunction.IS_NULL
+        || call.function() == ScalarFunction.IS_NOT_NULL;
+  }
+
+  /** Whether a row costs little whatever its values are, as it does where there is no text. */
+  private static boolean isCheap(Call call) {
+    return !call.type().equals(DataType.TEXT)
+        && call.arguments().stream().noneMatch(a -> a.type().equals(DataType.TEXT));
+  }
+}

@@ -1,0 +1,41 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.Vector;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * AND or OR as a value, in three-valued logic.
+ *
+ * @param decisive the truth that settles a row: 0 for AND, and 1 for OR
+ */
+record Connective(List<Node> operands, long decisive) implements Node {
+  @Override
+  public Vector evaluate(Scope scope) {
+    int size = scope.rows();
+    long[] truths = new long[size];
+    Arrays.fill(truths, decisive);
+    boolean[] metNull = new boolean[size];
+    int[] open = Selections.copyOfAll(size);
+    int count = size;
+    for (int o = 0; o < operands.size() && count > 0; o++) {
+      LongVector operand = (LongVector) operands.get(o).evaluate(scope.narrow(open, count));
+      int left = 0;
+      for (int i = 0; i < count; i++) {
+        int row = open[i];
+        metNull[row] |= operand.isNull(i);
+        open[left] = row;
+        left += operand.isNull(i) || operand.values()[i] != decisive ? 1 : 0;
+      }
+      count = left;
+    }
+    boolean[] nulls = new boolean[size];
+    for (int i = 0; i < count; i++) {
+      truths[open[i]] = 1 - decisive;
+      nulls[open[i]] = metNull[open[i]];
+    }
+    return new LongVector(truths, Nulls.ifAny(nulls, size), size);
+  }
+}

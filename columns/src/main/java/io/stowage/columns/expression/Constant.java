@@ -1,0 +1,35 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression without columns. It is computed when a row first reaches it, and not before: {@code
+ * CASE WHEN x > 0 THEN 1 / 0 END} is no error while no x is positive.
+ */
+final class Constant implements Node {
+  private final Node node;
+  private @Nullable Vector single;
+  private @Nullable Vector repeated;
+
+  Constant(Node node) {
+    this.node = node;
+  }
+
+  /** The value, as one row. */
+  Vector single() {
+    if (single == null) {
+      single = node.evaluate(new Scope(Batch.of(1))).compact();
+    }
+    return single;
+  }
+
+  @Override
+  public Vector evaluate(Scope scope) {
+    if (repeated == null || repeated.size() < scope.rows()) {
+      repeated = single().repeat(0, scope.rows());
+    }
+    return repeated.head(scope.rows());
+  }
+}

@@ -1,0 +1,80 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextEntries;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An expression of one text column, computed once for each entry of that column's dictionary.
+ *
+ * <p>That happens when the dictionary has served as many rows as it has entries, so it at most
+ * doubles the work done until then. If any entry raises an error, rows are computed one by one
+ * instead, since perhaps no row uses that entry.
+ */
+final class PerEntry implements Node {
+  /** Bounds the memory that the remembered results take. */
+  private static final int MAX_ENTRIES = 1 << 16;
+
+  private final int position;
+
+  /** Takes the column as its only input. */
+  private final Node node;
+
+  private @Nullable TextEntries dictionary;
+  private long rowsUntilWorthIt;
+
+  /** One row for each entry, and then one for NULL. */
+  private @Nullable Vector results;
+
+  PerEntry(int position, Node node) {
+    this.position = position;
+    this.node = node;
+  }
+
+  @Override
+  public Vector evaluate(Scope scope) {
+    TextVector text = (TextVector) scope.input().column(position);
+    int[] codes = text.codes();
+    Vector known = codes == null ? null : resultsFor(text.entries(), text.size());
+    if (codes == null || known == null) {
+      return node.evaluate(new Scope(Batch.of(text.size(), text)));
+    }
+    if (text.nulls() == null) {
+      return known.gather(codes, text.size());
+    }
+    int[] resultOfRow = new int[text.size()];
+    for (int row = 0; row < resultOfRow.length; row++) {
+      resultOfRow[row] = text.isNull(row) ? known.size() - 1 : codes[row];
+    }
+    return known.gather(resultOfRow, resultOfRow.length);
+  }
+
+  private @Nullable Vector resultsFor(TextEntries entries, int rows) {
+    if (entries != dictionary) {
+      dictionary = entries;
+      results = null;
+      rowsUntilWorthIt = entries.count() <= MAX_ENTRIES ? entries.count() : Long.MAX_VALUE;
+    }
+    rowsUntilWorthIt -= rows;
+    if (rowsUntilWorthIt < 0) {
+      rowsUntilWorthIt = Long.MAX_VALUE;
+      results = tryEvery(entries);
+    }
+    return results;
+  }
+
+  private @Nullable Vector tryEvery(TextEntries entries) {
+    int[] rows = Selections.copyOfAll(entries.count() + 1);
+    rows[entries.count()] = -1;
+    Vector every =
+        new TextVector(entries, null, null, entries.count()).gatherOrNull(rows, rows.length);
+    try {
+      return node.evaluate(new Scope(Batch.of(rows.length, every)));
+    } catch (StowageException _) {
+      return null;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Computes a list of expressions for each row. It keeps caches, so it belongs to one thread. */
+public final class Projection {
+  private final List<DataType> computedTypes = new ArrayList<>();
+  private final List<Node> computed = new ArrayList<>();
+
+  /** Each output's place among the input's columns followed by the computed ones. */
+  private final int[] positions;
+
+  private Projection(List<? extends Expr> expressions, List<Column> inputs) {
+    Compiler compiler = new Compiler(expressions, inputs);
+    positions = new int[expressions.size()];
+    for (int e = 0; e < positions.length; e++) {
+      Node node = compiler.node(expressions.get(e));
+      if (node instanceof Node.Input(int position)) {
+        positions[e] = position;
+      } else {
+        positions[e] = inputs.size() + computed.size();
+        computed.add(node);
+        computedTypes.add(expressions.get(e).type());
+      }
+    }
+  }
+
+  /** For batches whose columns are exactly {@code inputs}. */
+  public static Projection compile(List<? extends Expr> expressions, List<Column> inputs) {
+    return new Projection(expressions, inputs);
+  }
+
+  /** One column for each expression. Those that only pass an input on stay lazy. */
+  public Batch apply(Batch input) {
+    Scope scope = new Scope(input);
+    Batch results =
+        input.rows() == 0
+            ? Batch.allNull(computedTypes, 0)
+            : Batch.of(input.rows(), computed.stream().map(node -> node.evaluate(scope)).toList());
+    return input.beside(results).project(positions);
+  }
+}

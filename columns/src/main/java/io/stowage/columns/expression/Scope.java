@@ -1,0 +1,70 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import java.util.IdentityHashMap;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The rows that an expression is evaluated for, and the shared results known for them. */
+final class Scope {
+  private final Batch input;
+  private final @Nullable Scope parent;
+  private final int[] rowsOfParent;
+  private final IdentityHashMap<Node, Vector> known = new IdentityHashMap<>(4);
+
+  Scope(Batch input) {
+    this(input, null, new int[0]);
+  }
+
+  private Scope(Batch input, @Nullable Scope parent, int[] rowsOfParent) {
+    this.input = input;
+    this.parent = parent;
+    this.rowsOfParent = rowsOfParent;
+  }
+
+  /** The value for a selection's {@code i}th row is at {@code positions[i]} of the vector. */
+  static final class Values {
+    final Vector vector;
+    final int[] positions;
+
+    Values(Vector vector, int[] positions) {
+      this.vector = vector;
+      this.positions = positions;
+    }
+  }
+
+  Batch input() {
+    return input;
+  }
+
+  int rows() {
+    return input.rows();
+  }
+
+  /** Some ascending rows. They must not change while the new scope is in use. */
+  Scope narrow(int[] rows, int count) {
+    return count == rows() ? this : new Scope(input.select(rows, count), this, rows);
+  }
+
+  /** A node's values for some rows. What needs no computing is read where it lies. */
+  Values values(Node node, int[] rows, int count) {
+    return node instanceof Node.Input || node instanceof Constant
+        ? new Values(node.evaluate(this), rows)
+        : new Values(node.evaluate(narrow(rows, count)), Selections.all(count));
+  }
+
+  /** Evaluates a node, unless that has been done for these rows or for more. */
+  Vector once(Node node) {
+    Vector vector = recall(node).orElseGet(() -> node.evaluate(this));
+    known.put(node, vector);
+    return vector;
+  }
+
+  private Optional<Vector> recall(Node node) {
+    Vector vector = known.get(node);
+    return vector != null || parent == null
+        ? Optional.ofNullable(vector)
+        : parent.recall(node).map(wider -> wider.gather(rowsOfParent, rows()));
+  }
+}

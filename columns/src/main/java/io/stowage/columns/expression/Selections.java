@@ -1,0 +1,56 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Ascending row numbers, held at the start of an array. */
+final class Selections {
+  private static final int[] COUNTING = IntStream.range(0, 4 * Batch.TARGET_ROWS).toArray();
+
+  private Selections() {}
+
+  /** Every row. The array is shared: do not write to it. */
+  static int[] all(int count) {
+    return count <= COUNTING.length ? COUNTING : IntStream.range(0, count).toArray();
+  }
+
+  /** Every row, in an array of the caller's own. */
+  static int[] copyOfAll(int count) {
+    return Arrays.copyOf(all(count), count);
+  }
+
+  /** Writes the rows without some of them, possibly in place, and returns how many remain. */
+  static int subtract(int[] rows, int count, int[] removed, int removedCount, int[] remaining) {
+    if (count == removedCount) {
+      return 0;
+    }
+    boolean[] gone = new boolean[rows[count - 1] + 1];
+    for (int i = 0; i < removedCount; i++) {
+      gone[removed[i]] = true;
+    }
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      remaining[left] = row;
+      left += gone[row] ? 0 : 1;
+    }
+    return left;
+  }
+
+  /** 1 if the row is not NULL, and otherwise 0. */
+  static int present(boolean @Nullable [] nulls, int row) {
+    return nulls == null || !nulls[row] ? 1 : 0;
+  }
+
+  /** A BOOLEAN that is true at these rows. */
+  static LongVector toTruths(int[] rows, int count, int size) {
+    long[] truths = new long[size];
+    for (int i = 0; i < count; i++) {
+      truths[rows[i]] = 1;
+    }
+    return LongVector.of(truths);
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.function.Arguments;
+import io.stowage.columns.function.Kernel;
+import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import java.util.List;
+
+/** Calls a kernel for the rows where no argument is NULL. */
+final class StrictCall implements Node {
+  private final Kernel kernel;
+  private final List<Node> arguments;
+  private final DataType type;
+
+  /**
+   * Whether to let the kernel compute the arbitrary values under NULLs too, which is cheaper than
+   * leaving them out. It ends at the first error, which may have come from one of those.
+   */
+  private boolean speculating;
+
+  StrictCall(Kernel kernel, List<Node> arguments, DataType type, boolean cheapPerRow) {
+    this.kernel = kernel;
+    this.arguments = arguments;
+    this.type = type;
+    this.speculating = cheapPerRow;
+  }
+
+  @Override
+  public Vector evaluate(Scope scope) {
+    int size = scope.rows();
+    Vector[] values = new Vector[arguments.size()];
+    boolean[] nulls = null;
+    for (int a = 0; a < values.length; a++) {
+      Vector value = arguments.get(a).evaluate(scope);
+      nulls = Nulls.either(nulls, value.nulls(), size);
+      values[a] = value.withNulls(null);
+    }
+    if (nulls == null) {
+      return kernel.apply(new Arguments(values));
+    }
+    if (speculating) {
+      try {
+        return kernel.apply(new Arguments(values)).withNulls(nulls);
+      } catch (StowageException _) {
+        speculating = false;
+      }
+    }
+    return applyToPresent(values, nulls, size);
+  }
+
+  private Vector applyToPresent(Vector[] values, boolean[] nulls, int size) {
+    int[] present = new int[size];
+    int[] resultOfRow = new int[size];
+    int count = 0;
+    for (int row = 0; row < size; row++) {
+      int missing = nulls[row] ? -1 : 0;
+      present[count] = row;
+      resultOfRow[row] = count | missing;
+      count += 1 + missing;
+    }
+    if (count == 0) {
+      return Vector.allNull(type, size);
+    }
+    for (int a = 0; a < values.length; a++) {
+      values[a] = values[a].gather(present, count);
+    }
+    return kernel.apply(new Arguments(values)).gatherOrNull(resultOfRow, size);
+  }
+}

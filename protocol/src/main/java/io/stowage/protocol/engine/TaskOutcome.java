@@ -1,0 +1,10 @@
+package io.stowage.protocol.engine;
+
+import io.stowage.model.stage.TaskReport;
+
+/** How one run of a task ended. */
+public sealed interface TaskOutcome {
+  record Done(TaskReport report) implements TaskOutcome {}
+
+  record Failed(Fault fault) implements TaskOutcome {}
+}

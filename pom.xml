@@ -27,6 +27,7 @@
 
     <!-- The cluster -->
     <module>protocol</module>
+    <module>catalog</module>
 
     <!-- Ways in -->
 

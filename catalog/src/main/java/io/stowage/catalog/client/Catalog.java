@@ -1,0 +1,58 @@
+package io.stowage.catalog.client;
+
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Request;
+import io.stowage.model.table.Tables;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The catalog: {@code catalog.call(new Begin(...))}. Calls block, and are safe from any thread. */
+public interface Catalog {
+  /**
+   * Sends a request and returns its answer.
+   *
+   * @throws StowageException with STATEMENT_COMPLETION_UNKNOWN if a command may or may not have
+   *     been applied: send the same one again, and delete nothing. With CONNECTION_FAILURE if a
+   *     query went unanswered. With any other state if the request was rejected, and changed
+   *     nothing.
+   */
+  <R> R call(Request<R> request);
+
+  /** The tables of these names that exist, from one state of the catalog. */
+  default Tables tables(Collection<String> names) {
+    return Tables.of(call(new Query.ReadTables(List.copyOf(names))).tables());
+  }
+
+  default Topology topology() {
+    return call(new Query.ReadTopology(0)).orElseThrow();
+  }
+
+  /** Every table, read a page at a time as the stream is consumed. */
+  default Stream<TableSummary> allTables() {
+    return pages(
+        last ->
+            call(
+                new Query.ListTables(
+                    last.map(summary -> summary.table().name()).orElse(""), Query.MAX_PAGE)));
+  }
+
+  /** Every job in the history, read a page at a time as the stream is consumed. */
+  default Stream<Job> allJobs() {
+    return pages(
+        last -> call(new Query.ListJobs(last.map(Job::id).orElse(0L), Query.MAX_PAGE, false)));
+  }
+
+  private static <T> Stream<T> pages(Function<Optional<T>, List<T>> after) {
+    return Stream.iterate(
+            after.apply(Optional.empty()),
+            page -> !page.isEmpty(),
+            page -> after.apply(Optional.of(page.getLast())))
+        .flatMap(List::stream);
+  }
+}

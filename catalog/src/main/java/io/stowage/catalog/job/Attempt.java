@@ -1,0 +1,32 @@
+package io.stowage.catalog.job;
+
+import io.stowage.catalog.node.CoordinatorId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One try at running a job, on one snapshot.
+ *
+ * @param number catalog-wide, rising and never reused; it names the attempt's files
+ * @param turn the owner's own count of its tries at this job
+ * @param inputs the table versions that it pinned
+ */
+public record Attempt(
+    long number,
+    CoordinatorId owner,
+    int turn,
+    long begunAt,
+    Optional<String> target,
+    List<Input> inputs) {
+  public Attempt {
+    inputs = List.copyOf(inputs);
+  }
+
+  /** One version of a table. */
+  public record Input(String table, long dataVersion) {
+    @Override
+    public String toString() {
+      return table + "@" + dataVersion;
+    }
+  }
+}

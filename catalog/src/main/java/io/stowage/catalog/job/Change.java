@@ -1,0 +1,84 @@
+package io.stowage.catalog.job;
+
+import io.stowage.model.layout.Layout;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableStatistics;
+import java.util.List;
+
+/**
+ * What a commit does to its attempt's target. The catalog gives the versions, and counts rows and
+ * files itself.
+ */
+public sealed interface Change {
+  /**
+   * The files that the attempt wrote, each with the workers that have synced it. None for an empty
+   * table.
+   */
+  List<DataFile> files();
+
+  /**
+   * A whole table.
+   *
+   * @param statistics one for each field
+   */
+  record Contents(
+      List<Field> fields,
+      Layout layout,
+      List<List<Integer>> uniqueKeys,
+      List<FieldStatistics> statistics,
+      List<DataFile> files) {
+    public static Contents empty(List<Field> fields, Layout layout) {
+      return new Contents(
+          fields, layout, List.of(), TableStatistics.empty(fields.size()).fields(), List.of());
+    }
+  }
+
+  /** The target must not exist. */
+  record Create(Contents contents) implements Change {
+    @Override
+    public List<DataFile> files() {
+      return contents.files();
+    }
+  }
+
+  /**
+   * The target may exist. If the attempt read it, it must not have changed since, or another job's
+   * rows would be lost.
+   */
+  record Replace(Contents contents) implements Change {
+    @Override
+    public List<DataFile> files() {
+      return contents.files();
+    }
+  }
+
+  /**
+   * More rows for a target that still has this layout version.
+   *
+   * @param layout as written: the table's, but with the bounds chosen if its range scheme was open
+   * @param statistics of the new rows, one for each field
+   */
+  record Append(
+      long layoutVersion, Layout layout, List<FieldStatistics> statistics, List<DataFile> files)
+      implements Change {}
+
+  /**
+   * The same rows in a new layout, for a target that has not changed at all.
+   *
+   * @param kept the target's files that fit the new layout as they are
+   */
+  record Rewrite(
+      long layoutVersion, long dataVersion, Layout layout, List<FileId> kept, List<DataFile> files)
+      implements Change {}
+
+  /** The target must exist. */
+  record Drop() implements Change {
+    @Override
+    public List<DataFile> files() {
+      return List.of();
+    }
+  }
+}

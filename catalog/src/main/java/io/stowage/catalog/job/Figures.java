@@ -1,0 +1,20 @@
+package io.stowage.catalog.job;
+
+import io.stowage.model.stage.Counters;
+
+/** What a job cost: the measured columns of {@code system.jobs}. */
+public record Figures(
+    long queuedMs,
+    long planningMs,
+    long runningMs,
+    Counters counters,
+    long naiveBytes,
+    long retryBytes,
+    long resultBytes,
+    int exchanges,
+    int sorts,
+    long outputRows,
+    int replans,
+    int retries) {
+  public static final Figures NONE = new Figures(0, 0, 0, Counters.ZERO, 0, 0, 0, 0, 0, 0, 0, 0);
+}

@@ -1,0 +1,72 @@
+package io.stowage.catalog.job;
+
+import io.stowage.catalog.node.CoordinatorId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One row of {@code system.jobs}. Times are milliseconds since 1970, by the catalog's clock.
+ *
+ * @param submission its text is abridged once the job has ended
+ * @param owner the only coordinator that may run it
+ * @param attempt the latest
+ */
+public record Job(
+    long id,
+    Submission submission,
+    long submittedAt,
+    CoordinatorId owner,
+    Optional<Attempt> attempt,
+    Optional<Outcome> outcome) {
+  public JobState state() {
+    return outcome
+        .map(Outcome::state)
+        .orElseGet(() -> liveAttempt().isPresent() ? JobState.RUNNING : JobState.QUEUED);
+  }
+
+  /** The attempt that holds pins and may still commit. */
+  public Optional<Attempt> liveAttempt() {
+    return attempt.filter(latest -> !ended() && latest.owner().equals(owner));
+  }
+
+  public boolean ended() {
+    return outcome.isPresent();
+  }
+
+  /** Whether it was taken over from the coordinator that it was sent to. */
+  public boolean adopted() {
+    return !owner.equals(submission.coordinator());
+  }
+
+  public Optional<String> target() {
+    return attempt.flatMap(Attempt::target).or(submission::target);
+  }
+
+  public List<Attempt.Input> inputs() {
+    return attempt.map(Attempt::inputs).orElse(List.of());
+  }
+
+  public Figures figures() {
+    return outcome.map(Outcome::figures).orElse(Figures.NONE);
+  }
+
+  public Optional<Failure> failure() {
+    return outcome.flatMap(Outcome::failure);
+  }
+
+  public Job ownedBy(CoordinatorId heir) {
+    return new Job(id, submission, submittedAt, heir, attempt, outcome);
+  }
+
+  public Job running(Attempt next) {
+    return new Job(id, submission, submittedAt, owner, Optional.of(next), outcome);
+  }
+
+  public Job endedWith(Outcome end) {
+    return new Job(id, submission, submittedAt, owner, attempt, Optional.of(end));
+  }
+
+  public Job abridged(int chars) {
+    return new Job(id, submission.abridged(chars), submittedAt, owner, attempt, outcome);
+  }
+}

@@ -1,0 +1,16 @@
+package io.stowage.catalog.node;
+
+import io.stowage.protocol.rpc.Address;
+
+/**
+ * A coordinator in its latest incarnation.
+ *
+ * @param address where other nodes reach it
+ * @param token that of the registration, to know it again
+ */
+public record Coordinator(
+    CoordinatorId id, Address address, String machine, String token, boolean alive) {
+  public Coordinator dead() {
+    return new Coordinator(id, address, machine, token, false);
+  }
+}

@@ -1,0 +1,14 @@
+package io.stowage.catalog.node;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.rpc.Address;
+
+/**
+ * What a worker says of itself.
+ *
+ * @param machine workers of one machine fail together, so they never count as two copies
+ * @param rack empty if racks are not named
+ * @param memory the bytes that its operators may use
+ */
+public record WorkerSpec(
+    WorkerId id, Address address, String machine, String rack, int cores, long memory) {}

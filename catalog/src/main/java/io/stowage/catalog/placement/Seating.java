@@ -1,0 +1,206 @@
+package io.stowage.catalog.placement;
+
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * Seats workers in copysets. In falling order of weight: distinct machines, at least two racks,
+ * equal loads, and as few changes as those allow.
+ */
+final class Seating {
+  /** A worker, with the count of copysets it is in and of those it is first in. */
+  private static final class Member {
+    final WorkerSpec spec;
+    final int position;
+    int seats;
+    int leads;
+
+    Member(WorkerSpec spec, int position) {
+      this.spec = spec;
+      this.position = position;
+    }
+  }
+
+  private final List<Member> members = new ArrayList<>();
+  private final List<List<Member>> sets = new ArrayList<>();
+  private final int width;
+
+  private Seating(List<Copyset> homes, List<WorkerSpec> workers) {
+    Map<WorkerId, Member> byId = new HashMap<>();
+    for (WorkerSpec worker : interleave(workers)) {
+      members.add(new Member(worker, members.size()));
+      byId.put(worker.id(), members.getLast());
+    }
+    width =
+        (int)
+            Math.min(Copyset.COPIES, workers.stream().map(WorkerSpec::machine).distinct().count());
+    for (Copyset home : homes) {
+      List<Member> set = new ArrayList<>();
+      for (WorkerId id : home.members()) {
+        Member member = byId.get(id);
+        if (member != null && fits(member, set)) {
+          set.add(member);
+          member.seats++;
+        }
+      }
+      sets.add(set);
+    }
+  }
+
+  /** One copyset for each worker, led by it. */
+  static List<Copyset> ring(List<WorkerSpec> workers) {
+    return adjust(
+        interleave(workers).stream().map(worker -> new Copyset(List.of(worker.id()))).toList(),
+        workers);
+  }
+
+  static List<Copyset> adjust(List<Copyset> homes, List<WorkerSpec> workers) {
+    Seating seating = new Seating(homes, workers);
+    seating.sets.forEach(seating::fill);
+    seating.levelSeats();
+    seating.levelLeads();
+    return seating.sets.stream()
+        .map(set -> new Copyset(set.stream().map(member -> member.spec.id()).toList()))
+        .toList();
+  }
+
+  private void fill(List<Member> set) {
+    while (set.size() < width) {
+      Member best = bestFor(set);
+      set.add(best);
+      best.seats++;
+    }
+  }
+
+  /** Relieves the busiest workers first, so that none gives up a seat only to be given another. */
+  private void levelSeats() {
+    var loads = members.stream().mapToInt(member -> member.seats).summaryStatistics();
+    for (int level = loads.getMax(); level >= loads.getMin(); level--) {
+      for (List<Member> set : sets) {
+        relieve(set, level);
+      }
+    }
+  }
+
+  private void relieve(List<Member> set, int level) {
+    for (Member leaving : List.copyOf(set)) {
+      if (leaving.seats < level) {
+        continue;
+      }
+      List<Member> rest = new ArrayList<>(set);
+      rest.remove(leaving);
+      Member best = bestFor(rest);
+      int racksGained = Boolean.compare(spansRacks(best, rest), spansRacks(leaving, rest));
+      if (racksGained > 0 || (racksGained == 0 && best.seats + 1 < leaving.seats)) {
+        set.set(set.indexOf(leaving), best);
+        leaving.seats--;
+        best.seats++;
+      }
+    }
+  }
+
+  private Member bestFor(List<Member> set) {
+    int start = set.isEmpty() ? 0 : set.getFirst().position;
+    return members.stream()
+        .filter(member -> fits(member, set))
+        .min(
+            Comparator.<Member, Boolean>comparing(member -> !spansRacks(member, set))
+                .thenComparingInt(member -> member.seats)
+                .thenComparingInt(member -> Math.floorMod(member.position - start, members.size())))
+        .orElseThrow();
+  }
+
+  /** Changes only the order within copysets, and so moves no data. */
+  private void levelLeads() {
+    Map<Member, List<List<Member>>> setsOf = new HashMap<>();
+    for (List<Member> set : sets) {
+      set.getFirst().leads++;
+      set.forEach(member -> setsOf.computeIfAbsent(member, _ -> new ArrayList<>()).add(set));
+    }
+    for (boolean moved = true; moved; ) {
+      moved = false;
+      int most = members.stream().mapToInt(member -> member.leads).max().orElse(0);
+      for (Member member : members) {
+        moved |= member.leads + 1 < most && takeLead(member, setsOf);
+      }
+    }
+  }
+
+  /**
+   * Looks for a chain of copysets along which a lead can be handed to {@code taker} from a busier
+   * worker.
+   */
+  private static boolean takeLead(Member taker, Map<Member, List<List<Member>>> setsOf) {
+    record Handover(List<Member> set, Member to) {}
+    Map<Member, Handover> handovers = new HashMap<>();
+    Deque<Member> frontier = new ArrayDeque<>(List.of(taker));
+    while (!frontier.isEmpty()) {
+      Member receiver = frontier.remove();
+      for (List<Member> set : setsOf.getOrDefault(receiver, List.of())) {
+        Member giver = set.getFirst();
+        if (giver.equals(taker)
+            || handovers.putIfAbsent(giver, new Handover(set, receiver)) != null) {
+          continue;
+        }
+        if (giver.leads > taker.leads + 1) {
+          for (Handover step = handovers.get(giver);
+              step != null;
+              step = handovers.get(step.to())) {
+            Collections.swap(step.set(), 0, step.set().indexOf(step.to()));
+          }
+          giver.leads--;
+          taker.leads++;
+          return true;
+        }
+        frontier.add(giver);
+      }
+    }
+    return false;
+  }
+
+  private static boolean fits(Member member, List<Member> set) {
+    for (Member other : set) {
+      if (other.spec.machine().equals(member.spec.machine())) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private static boolean spansRacks(Member member, List<Member> set) {
+    for (Member other : set) {
+      if (!other.spec.rack().equals(member.spec.rack())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Orders workers so that neighbours are on different machines and racks. */
+  private static List<WorkerSpec> interleave(List<WorkerSpec> workers) {
+    List<WorkerSpec> byName =
+        workers.stream().sorted(Comparator.comparing(WorkerSpec::id)).toList();
+    return alternate(alternate(byName, WorkerSpec::machine), WorkerSpec::rack);
+  }
+
+  private static List<WorkerSpec> alternate(
+      List<WorkerSpec> workers, Function<WorkerSpec, String> group) {
+    Map<String, Integer> seen = new HashMap<>();
+    Map<WorkerSpec, Integer> rank = new HashMap<>();
+    workers.forEach(worker -> rank.put(worker, seen.merge(group.apply(worker), 1, Integer::sum)));
+    return workers.stream()
+        .sorted(
+            Comparator.<WorkerSpec>comparingInt(worker -> rank.getOrDefault(worker, 0))
+                .thenComparing(group))
+        .toList();
+  }
+}

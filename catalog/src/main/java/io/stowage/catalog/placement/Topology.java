@@ -1,0 +1,93 @@
+package io.stowage.catalog.placement;
+
+import io.stowage.catalog.node.Coordinator;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The nodes and the placement, as one value that can be cached.
+ *
+ * @param version rises with every change to the rest
+ * @param placement until a first table is written, what it would be if one were written now
+ */
+public record Topology(
+    long version,
+    SortedMap<WorkerId, Worker> workers,
+    List<Coordinator> coordinators,
+    Placement placement) {
+  public Topology {
+    workers = Collections.unmodifiableSortedMap(new TreeMap<>(workers));
+    coordinators = List.copyOf(coordinators);
+  }
+
+  public Optional<Worker> worker(WorkerId id) {
+    return Optional.ofNullable(workers.get(id));
+  }
+
+  /** The workers that take new work. */
+  public List<Worker> up() {
+    return workers.values().stream().filter(worker -> worker.state() == WorkerState.UP).toList();
+  }
+
+  public boolean serves(WorkerId id) {
+    return worker(id).filter(Worker::serves).isPresent();
+  }
+
+  /** The machines on which some of these workers serve. */
+  public SortedSet<String> liveMachines(Collection<WorkerId> holders) {
+    SortedSet<String> machines = new TreeSet<>();
+    for (WorkerId holder : holders) {
+      worker(holder)
+          .filter(Worker::serves)
+          .ifPresent(worker -> machines.add(worker.spec().machine()));
+    }
+    return machines;
+  }
+
+  /**
+   * Workers that are up, on machines other than those of {@code taken} and of each other: stand-ins
+   * for members that cannot be reached. The same {@code taken} gets the same ones, which keeps
+   * copysets few.
+   */
+  public List<WorkerId> spares(List<WorkerId> taken, int count) {
+    Set<String> machines = new HashSet<>();
+    taken.forEach(id -> worker(id).ifPresent(worker -> machines.add(worker.spec().machine())));
+    WorkerId start = taken.isEmpty() ? new WorkerId("") : taken.getFirst();
+    List<WorkerId> spares = new ArrayList<>();
+    for (var stretch : List.of(workers.tailMap(start), workers.headMap(start))) {
+      for (Iterator<Worker> next = stretch.values().iterator();
+          next.hasNext() && spares.size() < count; ) {
+        Worker worker = next.next();
+        if (worker.state() == WorkerState.UP && machines.add(worker.spec().machine())) {
+          spares.add(worker.id());
+        }
+      }
+    }
+    return spares;
+  }
+
+  /**
+   * What planning needs to know.
+   *
+   * @param jobsAtOnce how many jobs share a worker's memory
+   */
+  public Cluster cluster(int jobsAtOnce) {
+    List<Worker> up = up();
+    long memory = up.stream().mapToLong(worker -> worker.spec().memory()).min().orElse(0);
+    return new Cluster(Math.max(1, up.size()), placement.sliceBounds(), memory / jobsAtOnce);
+  }
+}

@@ -1,0 +1,28 @@
+package io.stowage.catalog.reply;
+
+import io.stowage.catalog.job.Job;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The answer to Begin. */
+public sealed interface Beginning {
+  /**
+   * The assumptions hold, and the inputs are pinned until the attempt ends.
+   *
+   * @param inputs by table name. Holders include workers that do not serve just now.
+   * @param target as it is now, if it exists
+   * @param topologyVersion a cached topology older than this should be read again
+   */
+  record Begun(
+      long attempt, Map<String, Manifest> inputs, Optional<Table> target, long topologyVersion)
+      implements Beginning {}
+
+  /** These tables changed or went since the plan was made. Nothing was begun. */
+  record Stale(List<String> tables) implements Beginning {}
+
+  /** The job has ended, has another owner, or has had a later turn. */
+  record Superseded(Job job) implements Beginning {}
+}

@@ -1,0 +1,14 @@
+package io.stowage.catalog.reply;
+
+import io.stowage.model.table.FileId;
+import java.util.List;
+
+/**
+ * What a worker may delete.
+ *
+ * @param dead files that nothing will ever need again, on any worker
+ * @param givenUp this worker's copies of files that live on elsewhere. It deletes them, and only
+ *     then reports them as discarded, quoting {@code asOf}. It never acts on this verdict after
+ *     that report.
+ */
+public record Garbage(long asOf, List<FileId> dead, List<FileId> givenUp) {}

@@ -1,0 +1,11 @@
+package io.stowage.catalog.reply;
+
+import java.util.Set;
+
+/** The attempts that may still commit, among those numbered up to {@code asOf}. */
+public record LiveAttempts(long asOf, Set<Long> numbers) {
+  /** Once true, true for ever. */
+  public boolean hasEnded(long attempt) {
+    return attempt <= asOf && !numbers.contains(attempt);
+  }
+}

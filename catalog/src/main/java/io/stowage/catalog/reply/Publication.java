@@ -1,0 +1,23 @@
+package io.stowage.catalog.reply;
+
+import io.stowage.catalog.job.Job;
+import io.stowage.model.table.FileId;
+import java.util.List;
+
+/** The answer to Commit. */
+public sealed interface Publication {
+  /** The change is visible and the job done, by this commit or an earlier sending of it. */
+  record Published(Job job) implements Publication {}
+
+  /** The target is not as the change expects. Plan and begin again. */
+  record Conflict(String reason) implements Publication {}
+
+  /**
+   * These files are not on two live machines. The attempt stays current: copy them, and commit
+   * again.
+   */
+  record ShortOfCopies(List<FileId> files) implements Publication {}
+
+  /** The attempt is no longer the job's, and never will be. */
+  record Fenced(Job job) implements Publication {}
+}

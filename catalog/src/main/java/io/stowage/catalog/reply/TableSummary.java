@@ -1,0 +1,12 @@
+package io.stowage.catalog.reply;
+
+import io.stowage.model.table.Table;
+
+/**
+ * A row of {@code system.tables}.
+ *
+ * @param bytes of one copy on disk
+ * @param minCopies the fewest live machines that hold any one file; for a table without files, as
+ *     many as a new file would get
+ */
+public record TableSummary(Table table, long bytes, int minCopies) {}

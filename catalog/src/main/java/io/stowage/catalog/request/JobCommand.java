@@ -1,0 +1,74 @@
+package io.stowage.catalog.request;
+
+import io.stowage.catalog.job.Change;
+import io.stowage.catalog.job.Failure;
+import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Intent;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.reply.Admission;
+import io.stowage.catalog.reply.Beginning;
+import io.stowage.catalog.reply.Publication;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The steps of a job's life. */
+public sealed interface JobCommand<R> extends Command<R> {
+  /**
+   * Records a job. A key that its user sent in the last 24 hours with another text is an error.
+   *
+   * @param intent if present, also begins the job, as turn 0, in the same log entry
+   */
+  record Submit(Submission submission, Optional<Intent> intent) implements JobCommand<Admission> {}
+
+  /** Records a job as refused, in one log entry, unless its key already has a job. */
+  record Refuse(Submission submission, Failure reason) implements JobCommand<Admission> {}
+
+  /**
+   * Verifies a plan's assumptions, pins its inputs together, and fences the job's earlier attempts.
+   *
+   * @param turn higher than in any other Begin that this owner sent for the job
+   */
+  record Begin(long job, CoordinatorId owner, int turn, Intent intent)
+      implements JobCommand<Beginning> {}
+
+  /**
+   * Publishes a change and marks the job done, in one step.
+   *
+   * <p>A holder counts if it serves, in an incarnation older than the attempt: then no other
+   * incarnation can have signed for the file.
+   *
+   * @param newcomers holders that registered during the attempt, each with the incarnation that
+   *     confirmed all the copies listed for it
+   */
+  record Commit(
+      long job, long attempt, Change change, Map<WorkerId, Long> newcomers, Figures figures)
+      implements JobCommand<Publication> {}
+
+  /**
+   * Marks as done a job that changes nothing, unless it has ended or has another owner. Answers
+   * with the job as it then is.
+   */
+  record Finish(long job, CoordinatorId owner, Figures figures) implements JobCommand<Job> {}
+
+  /**
+   * Ends a job, unless a Commit or another ending came first. Answers with the job as it then is,
+   * which may be done.
+   *
+   * @param owner if present, nothing happens unless the job is still this coordinator's
+   * @param state failed, cancelled or refused. A refused job's key may be used again.
+   */
+  record Abort(
+      long job, Optional<CoordinatorId> owner, JobState state, Failure failure, Figures figures)
+      implements JobCommand<Job> {}
+
+  /**
+   * Gives {@code heir} up to {@code limit} unfinished jobs of dead coordinators, and fences their
+   * attempts. Answers with all the unfinished jobs that it has adopted, now or before.
+   */
+  record TakeOver(CoordinatorId heir, int limit) implements JobCommand<List<Job>> {}
+}

@@ -1,0 +1,58 @@
+package io.stowage.catalog.request;
+
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.Garbage;
+import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.Repairs;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.reply.TablesRead;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A linearizable read: it sees every command that was answered before it was sent. */
+public sealed interface Query<R> extends Request<R> {
+  /** The most rows that one page of a listing has, whatever limit was asked for. */
+  int MAX_PAGE = 1000;
+
+  /** Tables for planning, without their files. */
+  record ReadTables(List<String> names) implements Query<TablesRead> {}
+
+  /** A table with its files and their present holders. Nothing is pinned. */
+  record ReadManifest(String table) implements Query<Optional<Manifest>> {}
+
+  /**
+   * A page of the tables whose names come after {@code after}, in order. The first page comes after
+   * "".
+   */
+  record ListTables(String after, int limit) implements Query<List<TableSummary>> {}
+
+  /** None if there is no such table. */
+  record ListPartitions(String table) implements Query<List<PartitionSummary>> {}
+
+  /** Finds a job that is unfinished or still in the history. */
+  record ReadJob(long id) implements Query<Optional<Job>> {}
+
+  /** A page of the jobs whose ids come after {@code after}, in order. */
+  record ListJobs(long after, int limit, boolean unfinishedOnly) implements Query<List<Job>> {}
+
+  /** The topology, unless it still has this version. No topology has version 0. */
+  record ReadTopology(long knownVersion) implements Query<Optional<Topology>> {}
+
+  /** How many live files each worker holds. A draining worker is empty when it is not listed. */
+  record CountHoldings() implements Query<Map<WorkerId, Long>> {}
+
+  /** Up to {@code limit} files to repair, of current tables and pinned snapshots alike. */
+  record FindRepairs(int limit) implements Query<Repairs> {}
+
+  /** Which of these files the worker may delete. Nothing, while collection is suspended. */
+  record FindGarbage(WorkerId worker, List<FileId> files) implements Query<Garbage> {}
+
+  /** Tells which attempts' exchange data may go. */
+  record ListLiveAttempts() implements Query<LiveAttempts> {}
+}

@@ -1,0 +1,120 @@
+package io.stowage.catalog.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.node.Coordinator;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.table.Lineage;
+import io.stowage.catalog.table.LineageFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The whole state at one point of the log. Immutable and cheap to take, so it can be written out
+ * while commands go on.
+ */
+public final class CatalogImage {
+  public static final CatalogImage EMPTY =
+      new CatalogImage(
+          new Head(1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY),
+          List.of(),
+          List.of(),
+          Map.of());
+
+  private static final int FORMAT = 1;
+
+  /** A restored catalog counts on from its clock times this, which no catalog outruns. */
+  private static final long NUMBERS_PER_MS = 1000;
+
+  /** The parts that are small enough to be encoded in one piece. */
+  record Head(
+      long counter, long clock, long lastJob, Roster.Image roster, CopyRules.Image copies) {}
+
+  final Head head;
+  final List<Job> jobs;
+  final List<JobBook.KeyUse> keys;
+  final Map<String, Lineage> lineages;
+
+  CatalogImage(
+      Head head, List<Job> jobs, List<JobBook.KeyUse> keys, Map<String, Lineage> lineages) {
+    this.head = head;
+    this.jobs = jobs;
+    this.keys = keys;
+    this.lineages = lineages;
+  }
+
+  /**
+   * This image as the start of a restored catalog. What happened after it is forgotten but may be
+   * on workers' disks, so numbering skips far ahead, every node must register again, and nothing is
+   * collected until an operator says so.
+   */
+  public CatalogImage restoredAt(long now) {
+    long skipped = Math.max(head.counter(), now * NUMBERS_PER_MS) + 1;
+    Roster.Image roster = head.roster();
+    var absent =
+        new Roster.Image(
+            skipped,
+            roster.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
+            roster.coordinators().stream().map(Coordinator::dead).toList(),
+            roster.placement());
+    // A copy that was given up may since have become one of the last.
+    var copies = new CopyRules.Image(true, List.of(), Map.of());
+    return new CatalogImage(
+        new Head(
+            skipped,
+            Math.max(head.clock(), now),
+            Math.max(head.lastJob(), skipped),
+            absent,
+            copies),
+        jobs,
+        keys,
+        lineages);
+  }
+
+  public void writeTo(OutputStream stream) throws IOException {
+    CodedOutputStream out = CodedOutputStream.newInstance(stream, 1 << 16);
+    out.writeUInt32NoTag(FORMAT);
+    out.writeByteArrayNoTag(Codec.encode(head));
+    writeAll(jobs, out);
+    writeAll(keys.stream().sorted(Comparator.comparingLong(use -> use.job().id())).toList(), out);
+    LineageFormat.write(lineages, out);
+    out.flush();
+  }
+
+  public static CatalogImage readFrom(InputStream stream) throws IOException {
+    CodedInputStream in = CodedInputStream.newInstance(stream, 1 << 16);
+    int format = in.readUInt32();
+    if (format != FORMAT) {
+      throw new IOException(
+          "the image has format %d, and this version reads only %d".formatted(format, FORMAT));
+    }
+    return new CatalogImage(
+        Codec.decode(in.readByteArray(), Head.class),
+        readAll(Job.class, in),
+        readAll(JobBook.KeyUse.class, in),
+        LineageFormat.read(in));
+  }
+
+  private static void writeAll(List<?> records, CodedOutputStream out) throws IOException {
+    out.writeUInt32NoTag(records.size());
+    for (Object each : records) {
+      out.writeByteArrayNoTag(Codec.encode(each));
+    }
+  }
+
+  private static <T> List<T> readAll(Class<T> type, CodedInputStream in) throws IOException {
+    List<T> records = new ArrayList<>();
+    for (int left = in.readUInt32(); left > 0; left--) {
+      in.resetSizeCounter();
+      records.add(Codec.decode(in.readByteArray(), type));
+    }
+    return records;
+  }
+}

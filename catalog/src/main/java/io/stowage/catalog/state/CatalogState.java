@@ -1,0 +1,175 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.Repairs;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.reply.TablesRead;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.table.Lineage;
+import io.stowage.catalog.table.RepairSurvey;
+import io.stowage.catalog.table.Summaries;
+import io.stowage.catalog.table.TableStore;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiPredicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog as a deterministic state machine. It reads no clock and does no I/O.
+ *
+ * <p>Commands take turns under one lock. A query holds it only to pick out immutable values, and
+ * does any long work on them afterwards.
+ */
+public final class CatalogState {
+  private static final int MAX_REPAIRS = 10_000;
+
+  private final Counter counter;
+  private final Roster roster;
+  private final TableStore tables;
+  private final JobBook book;
+  private final JobRules jobs;
+  private final CopyRules copies;
+  private long clock;
+  private @Nullable RepairSurvey survey;
+
+  public CatalogState() {
+    this(CatalogImage.EMPTY);
+  }
+
+  public CatalogState(CatalogImage image) {
+    counter = new Counter(image.head.counter());
+    clock = image.head.clock();
+    roster = new Roster(image.head.roster(), counter);
+    tables = new TableStore(image.lineages);
+    book = new JobBook(image.head.lastJob(), image.jobs, image.keys);
+    jobs = new JobRules(counter, roster, tables, book);
+    copies = new CopyRules(image.head.copies(), counter, roster, tables, jobs.liveAttempts());
+  }
+
+  public synchronized CatalogImage image() {
+    var head =
+        new CatalogImage.Head(counter.last(), clock, book.lastId(), roster.image(), copies.image());
+    return new CatalogImage(head, book.jobs(), book.keyUses(), new TreeMap<>(tables.lineages()));
+  }
+
+  /**
+   * Applies a command, or rejects it with a {@link StowageException}.
+   *
+   * @param millis the time at which it was accepted. The catalog's clock never goes back, even if
+   *     these do.
+   */
+  @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
+  public synchronized <R> R apply(Command<R> command, long millis) {
+    clock = Math.max(clock, millis);
+    Object reply =
+        switch ((Command<?>) command) {
+          case JobCommand<?> job -> jobs.apply(job, clock);
+          case NodeCommand<?> node -> applyToNodes(node);
+          case CopyCommand copy -> copies.apply(copy);
+        };
+    return (R) reply;
+  }
+
+  @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
+  public <R> R read(Query<R> query) {
+    return (R) prepare(query).get();
+  }
+
+  private Object applyToNodes(NodeCommand<?> command) {
+    return switch (command) {
+      case NodeCommand.RegisterWorker register -> roster.register(register, clock);
+      case NodeCommand.ReportInventory inventory -> admit(inventory);
+      case NodeCommand.DeclareWorkerDead dead -> roster.declareDead(dead, clock);
+      case NodeCommand.Drain drain -> roster.drain(drain, clock);
+      case NodeCommand.Rebalance rebalance -> roster.rebalance(rebalance, clock);
+      case NodeCommand.RegisterCoordinator register -> roster.register(register);
+      case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> roster.declareDead(id);
+    };
+  }
+
+  private Worker admit(NodeCommand.ReportInventory inventory) {
+    Worker worker = roster.worker(inventory.worker());
+    if (worker.incarnation() != inventory.incarnation() || worker.state() != WorkerState.JOINING) {
+      return worker;
+    }
+    copies.correct(worker.id(), inventory.files());
+    return roster.admit(worker, clock);
+  }
+
+  private synchronized Supplier<?> prepare(Query<?> query) {
+    return switch (query) {
+      case Query.ReadTables(List<String> names) ->
+          ready(
+              new TablesRead(
+                  names.stream().distinct().flatMap(name -> tables.table(name).stream()).toList(),
+                  roster.version()));
+      case Query.ReadManifest(String name) -> manifest(name);
+      case Query.ListTables(String after, int limit) -> summaries(after, limit);
+      case Query.ListPartitions(String name) -> partitions(name);
+      case Query.ReadJob(long id) -> ready(book.find(id));
+      case Query.ListJobs(long after, int limit, boolean unfinishedOnly) ->
+          ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));
+      case Query.ReadTopology(long known) ->
+          ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
+      case Query.CountHoldings() -> ready(tables.holdings());
+      case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
+      case Query.FindGarbage(WorkerId worker, List<FileId> files) ->
+          ready(copies.garbage(worker, files));
+      case Query.ListLiveAttempts() ->
+          ready(new LiveAttempts(counter.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
+    };
+  }
+
+  private Supplier<Optional<Manifest>> manifest(String name) {
+    Lineage lineage = tables.lineage(name);
+    return () -> lineage.current().map(lineage::manifest);
+  }
+
+  private Supplier<List<TableSummary>> summaries(String after, int limit) {
+    List<Lineage> page =
+        tables.lineages().tailMap(after, false).values().stream()
+            .filter(lineage -> lineage.current().isPresent())
+            .limit(Math.clamp(limit, 0, Query.MAX_PAGE))
+            .toList();
+    Topology topology = roster.topology();
+    return () -> page.stream().map(lineage -> Summaries.table(lineage, topology)).toList();
+  }
+
+  private Supplier<List<PartitionSummary>> partitions(String name) {
+    Supplier<Optional<Manifest>> manifest = manifest(name);
+    Topology topology = roster.topology();
+    return () ->
+        manifest.get().map(found -> Summaries.partitions(found, topology)).orElse(List.of());
+  }
+
+  private Supplier<Repairs> repairs(int limit) {
+    if (survey == null || survey.topologyVersion() != roster.version()) {
+      survey = new RepairSurvey(roster.topology());
+    }
+    RepairSurvey current = survey;
+    List<Lineage> lineages = List.copyOf(tables.lineages().values());
+    BiPredicate<WorkerId, FileId> barred = copies.barred();
+    long asOf = counter.last();
+    return () -> new Repairs(asOf, current.find(lineages, limit, barred));
+  }
+
+  private static Supplier<Object> ready(Object reply) {
+    return () -> reply;
+  }
+}

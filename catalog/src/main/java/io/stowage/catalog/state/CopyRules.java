@@ -1,0 +1,229 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.job.Attempt;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.Garbage;
+import io.stowage.catalog.request.Copies;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.table.TableStore;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Keeps the lists of holders true, and decides what workers may delete.
+ *
+ * <p>A dead file stays dead, so deleting it can race nothing. One copy of a live file is harder, as
+ * repair may want it back on that worker while the order to delete it is under way. So such a copy
+ * is first <em>given up</em>, and until the worker confirms that it is gone, it cannot become a
+ * holder again.
+ */
+final class CopyRules {
+  /** Beyond this many undeleted copies on one worker, no more of its surplus is given up. */
+  private static final int MAX_GIVEN_UP = 100_000;
+
+  /** A copy that stopped counting when the counter stood at {@code at}. */
+  record GivenUp(WorkerId worker, FileId file, long at) {}
+
+  /** These rules' state in a snapshot. */
+  record Image(boolean suspended, List<GivenUp> givenUp, Map<WorkerId, Long> lastDiscard) {
+    static final Image EMPTY = new Image(false, List.of(), Map.of());
+  }
+
+  private final Counter counter;
+  private final Roster roster;
+  private final TableStore tables;
+  private final SortedMap<Long, Attempt> liveAttempts;
+  private final Map<WorkerId, Map<FileId, GivenUp>> givenUp = new TreeMap<>();
+  private final Map<WorkerId, Long> lastDiscard;
+  private boolean suspended;
+
+  CopyRules(
+      Image image,
+      Counter counter,
+      Roster roster,
+      TableStore tables,
+      SortedMap<Long, Attempt> liveAttempts) {
+    this.counter = counter;
+    this.roster = roster;
+    this.tables = tables;
+    this.liveAttempts = liveAttempts;
+    image.givenUp().forEach(this::giveUp);
+    lastDiscard = new TreeMap<>(image.lastDiscard());
+    suspended = image.suspended();
+  }
+
+  Image image() {
+    return new Image(
+        suspended,
+        givenUp.values().stream().flatMap(copies -> copies.values().stream()).toList(),
+        new TreeMap<>(lastDiscard));
+  }
+
+  int apply(CopyCommand command) {
+    return switch (command) {
+      case CopyCommand.AddCopies(List<Copies> copies) ->
+          believed(copies).mapToInt(each -> add(each.worker(), each.files())).sum();
+      case CopyCommand.DropDamaged(List<Copies> copies) ->
+          believed(copies).mapToInt(each -> drop(each, others -> !others.isEmpty())).sum();
+      case CopyCommand.DropSurplus(List<Copies> copies) ->
+          believed(copies)
+              .filter(each -> givenUpBy(each.worker()).size() < MAX_GIVEN_UP)
+              .mapToInt(each -> drop(each, this::isFullSet))
+              .sum();
+      case CopyCommand.ConfirmDiscarded(Copies copies) -> confirmDiscarded(copies);
+      case CopyCommand.SuspendCollection(boolean suspend) -> {
+        suspended = suspend;
+        yield 0;
+      }
+    };
+  }
+
+  /**
+   * Makes a worker the holder of exactly the live files on its disk, but for copies that were given
+   * up.
+   */
+  void correct(WorkerId worker, List<FileId> inventory) {
+    Set<FileId> present = new HashSet<>(inventory);
+    givenUpBy(worker).keySet().retainAll(present);
+    present.removeIf(givenUpBy(worker)::containsKey);
+    add(worker, present);
+    tables.changeHolders(tables.missingFrom(worker, present), holders -> without(worker, holders));
+  }
+
+  Garbage garbage(WorkerId worker, List<FileId> files) {
+    if (suspended) {
+      return new Garbage(counter.last(), List.of(), List.of());
+    }
+    List<FileId> dead =
+        files.stream()
+            .filter(
+                file ->
+                    file.attempt() <= counter.last()
+                        && !liveAttempts.containsKey(file.attempt())
+                        && tables.tableOf(file).isEmpty())
+            .toList();
+    Map<String, Long> oldestReader = new HashMap<>();
+    liveAttempts
+        .values()
+        .forEach(
+            attempt ->
+                attempt
+                    .inputs()
+                    .forEach(input -> oldestReader.putIfAbsent(input.table(), attempt.number())));
+    // An attempt that began before a copy was given up may still be sent to read it.
+    List<FileId> unread =
+        givenUpBy(worker).values().stream()
+            .filter(
+                copy ->
+                    tables
+                        .tableOf(copy.file())
+                        .map(oldestReader::get)
+                        .filter(reader -> reader < copy.at())
+                        .isEmpty())
+            .map(GivenUp::file)
+            .toList();
+    return new Garbage(counter.last(), dead, unread);
+  }
+
+  /** Whether a worker has yet to discard a file, as of now. Safe to use without the lock. */
+  BiPredicate<WorkerId, FileId> barred() {
+    Map<WorkerId, Set<FileId>> files = new HashMap<>();
+    givenUp.forEach((worker, copies) -> files.put(worker, Set.copyOf(copies.keySet())));
+    return (worker, file) -> files.getOrDefault(worker, Set.of()).contains(file);
+  }
+
+  private Stream<Copies> believed(List<Copies> reports) {
+    return reports.stream()
+        .filter(
+            report ->
+                isCurrent(report)
+                    && report.asOf() >= lastDiscard.getOrDefault(report.worker(), 0L));
+  }
+
+  private boolean isCurrent(Copies report) {
+    return roster
+        .find(report.worker())
+        .filter(worker -> worker.serves() && worker.incarnation() == report.incarnation())
+        .isPresent();
+  }
+
+  private int add(WorkerId worker, Collection<FileId> files) {
+    Map<FileId, GivenUp> barred = givenUpBy(worker);
+    return tables
+        .changeHolders(
+            files.stream().filter(file -> !barred.containsKey(file)).toList(),
+            holders ->
+                holders.contains(worker)
+                    ? holders
+                    : Stream.concat(holders.stream(), Stream.of(worker)).toList())
+        .size();
+  }
+
+  private int drop(Copies copies, Predicate<List<WorkerId>> suffice) {
+    List<FileId> dropped =
+        tables.changeHolders(
+            copies.files(),
+            holders -> {
+              List<WorkerId> others = without(copies.worker(), holders);
+              return suffice.test(others) ? others : holders;
+            });
+    if (!dropped.isEmpty()) {
+      long at = counter.next();
+      dropped.forEach(file -> giveUp(new GivenUp(copies.worker(), file, at)));
+    }
+    return dropped.size();
+  }
+
+  private boolean isFullSet(List<WorkerId> holders) {
+    Topology topology = roster.topology();
+    int width =
+        topology.placement().homes().stream()
+            .findFirst()
+            .map(home -> home.members().size())
+            .orElse(Copyset.COPIES);
+    return topology.liveMachines(holders).size() >= Math.max(Copyset.SAFE_COPIES, width);
+  }
+
+  private int confirmDiscarded(Copies copies) {
+    if (!isCurrent(copies)) {
+      return 0;
+    }
+    Map<FileId, GivenUp> pending = givenUpBy(copies.worker());
+    int before = pending.size();
+    copies
+        .files()
+        .forEach(
+            file ->
+                pending.computeIfPresent(
+                    file, (_, copy) -> copy.at() <= copies.asOf() ? null : copy));
+    if (pending.size() < before) {
+      lastDiscard.put(copies.worker(), counter.next());
+    }
+    return before - pending.size();
+  }
+
+  private void giveUp(GivenUp copy) {
+    givenUp.computeIfAbsent(copy.worker(), _ -> new LinkedHashMap<>()).put(copy.file(), copy);
+  }
+
+  private Map<FileId, GivenUp> givenUpBy(WorkerId worker) {
+    return givenUp.getOrDefault(worker, new HashMap<>());
+  }
+
+  private static List<WorkerId> without(WorkerId worker, List<WorkerId> holders) {
+    return holders.stream().filter(holder -> !holder.equals(worker)).toList();
+  }
+}

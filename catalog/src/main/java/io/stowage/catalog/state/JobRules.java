@@ -1,0 +1,292 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.job.Attempt;
+import io.stowage.catalog.job.Failure;
+import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Intent;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.Outcome;
+import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.Admission;
+import io.stowage.catalog.reply.Beginning;
+import io.stowage.catalog.reply.Publication;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.table.Succession;
+import io.stowage.catalog.table.TableStore;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Assumption;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Manifest;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Takes jobs from Submit to their outcome. Every check comes before the first change, so a rejected
+ * command leaves no trace.
+ */
+final class JobRules {
+  private final Counter counter;
+  private final Roster roster;
+  private final TableStore tables;
+  private final JobBook book;
+  private final SortedMap<Long, Attempt> liveAttempts = new TreeMap<>();
+
+  JobRules(Counter counter, Roster roster, TableStore tables, JobBook book) {
+    this.counter = counter;
+    this.roster = roster;
+    this.tables = tables;
+    this.book = book;
+    book.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
+  }
+
+  /** A view, by number. */
+  SortedMap<Long, Attempt> liveAttempts() {
+    return Collections.unmodifiableSortedMap(liveAttempts);
+  }
+
+  Object apply(JobCommand<?> command, long now) {
+    return switch (command) {
+      case JobCommand.Submit(Submission submission, Optional<Intent> intent) ->
+          admit(
+              submission,
+              now,
+              job -> {
+                Optional<Beginning> beginning =
+                    intent.map(
+                        plan ->
+                            begin(
+                                new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),
+                                now));
+                return new Admission.Recorded(book.get(job.id()), beginning);
+              });
+      case JobCommand.Refuse(Submission submission, Failure reason) ->
+          admit(
+              submission,
+              now,
+              job ->
+                  new Admission.Recorded(
+                      end(
+                          job,
+                          new Outcome(JobState.REFUSED, now, Optional.of(reason), Figures.NONE)),
+                      Optional.empty()));
+      case JobCommand.Begin begin -> begin(begin, now);
+      case JobCommand.Commit commit -> commit(commit, now);
+      case JobCommand.Finish finish -> finish(finish, now);
+      case JobCommand.Abort abort -> abort(abort, now);
+      case JobCommand.TakeOver takeOver -> takeOver(takeOver);
+    };
+  }
+
+  private Admission admit(Submission submission, long now, Function<Job, Admission> then) {
+    Optional<Job> again = book.madeBy(submission);
+    if (again.isPresent()) {
+      return then.apply(again.get());
+    }
+    Optional<Job> first = book.holderOfKey(submission, now);
+    if (first.isPresent()) {
+      return new Admission.Repeated(first.get());
+    }
+    return roster.isAlive(submission.coordinator())
+        ? then.apply(book.add(submission, now))
+        : new Admission.Disowned();
+  }
+
+  private Beginning begin(JobCommand.Begin command, long now) {
+    Job job = book.get(command.job());
+    Optional<Attempt> live = job.liveAttempt();
+    if (job.ended()
+        || !job.owner().equals(command.owner())
+        || live.filter(attempt -> attempt.turn() > command.turn()).isPresent()) {
+      return new Beginning.Superseded(job);
+    }
+    if (live.isPresent() && live.get().turn() == command.turn()) {
+      return begun(live.get());
+    }
+    Intent intent = command.intent();
+    List<String> stale =
+        intent.assumptions().stream()
+            .filter(
+                assumption ->
+                    tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty())
+            .map(Assumption::table)
+            .distinct()
+            .toList();
+    if (!stale.isEmpty()) {
+      return new Beginning.Stale(stale);
+    }
+    if (intent.target().isPresent()) {
+      roster.fixPlacement();
+    }
+    List<Attempt.Input> inputs =
+        intent.assumptions().stream()
+            .map(Assumption::table)
+            .distinct()
+            .map(name -> new Attempt.Input(name, tables.table(name).orElseThrow().dataVersion()))
+            .toList();
+    Attempt attempt =
+        new Attempt(counter.next(), command.owner(), command.turn(), now, intent.target(), inputs);
+    open(attempt);
+    live.ifPresent(this::close);
+    book.update(job.running(attempt));
+    return begun(attempt);
+  }
+
+  private Beginning begun(Attempt attempt) {
+    Map<String, Manifest> inputs = new TreeMap<>();
+    attempt
+        .inputs()
+        .forEach(
+            input ->
+                inputs.put(input.table(), tables.manifest(input.table(), input.dataVersion())));
+    return new Beginning.Begun(
+        attempt.number(), inputs, attempt.target().flatMap(tables::table), roster.version());
+  }
+
+  private Publication commit(JobCommand.Commit command, long now) {
+    Job job = book.get(command.job());
+    Optional<Attempt> named = job.attempt().filter(latest -> latest.number() == command.attempt());
+    if (named.isPresent() && job.state() == JobState.DONE) {
+      return new Publication.Published(job);
+    }
+    if (named.isEmpty() || job.liveAttempt().isEmpty()) {
+      return new Publication.Fenced(job);
+    }
+    Attempt attempt = named.get();
+    if (attempt.target().isEmpty()
+        || command.change().files().stream()
+            .anyMatch(file -> file.id().attempt() != attempt.number())) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "job %d commits without a target, or with the files of another attempt"
+              .formatted(job.id()));
+    }
+    String target = attempt.target().get();
+    Optional<String> conflict =
+        Succession.conflict(command.change(), tables.table(target), attempt);
+    if (conflict.isPresent()) {
+      return new Publication.Conflict(conflict.get());
+    }
+    List<FileId> unsafe =
+        command.change().files().stream()
+            .filter(file -> machines(withValidReceipts(file, command)) < Copyset.SAFE_COPIES)
+            .map(DataFile::id)
+            .toList();
+    if (!unsafe.isEmpty()) {
+      return new Publication.ShortOfCopies(unsafe);
+    }
+    Optional<Manifest> next =
+        Succession.next(
+            target,
+            () -> tables.manifest(target).orElseThrow(),
+            command.change(),
+            counter.last() + 1);
+    counter.next();
+    next.ifPresentOrElse(
+        manifest ->
+            tables.publish(
+                manifest.table(),
+                attempt.number(),
+                manifest.files().stream()
+                    .map(
+                        file ->
+                            file.id().attempt() == attempt.number()
+                                ? withValidReceipts(file, command)
+                                : file)
+                    .toList()),
+        () -> tables.drop(target));
+    return new Publication.Published(
+        end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures())));
+  }
+
+  private DataFile withValidReceipts(DataFile file, JobCommand.Commit commit) {
+    return file.heldBy(
+        file.holders().stream()
+            .distinct()
+            .filter(
+                holder -> roster.find(holder).filter(worker -> vouches(worker, commit)).isPresent())
+            .toList());
+  }
+
+  private static boolean vouches(Worker worker, JobCommand.Commit commit) {
+    return worker.serves()
+        && (worker.incarnation() < commit.attempt()
+            || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
+  }
+
+  private long machines(DataFile file) {
+    return file.holders().stream()
+        .map(holder -> roster.worker(holder).spec().machine())
+        .distinct()
+        .count();
+  }
+
+  private Job finish(JobCommand.Finish command, long now) {
+    Job job = book.get(command.job());
+    return job.owner().equals(command.owner())
+        ? end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures()))
+        : job;
+  }
+
+  private Job abort(JobCommand.Abort command, long now) {
+    if (!EnumSet.of(JobState.FAILED, JobState.CANCELLED, JobState.REFUSED)
+        .contains(command.state())) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "job %d cannot be aborted as %s".formatted(command.job(), command.state()));
+    }
+    Job job = book.get(command.job());
+    boolean entitled = command.owner().map(job.owner()::equals).orElse(true);
+    return entitled
+        ? end(
+            job,
+            new Outcome(command.state(), now, Optional.of(command.failure()), command.figures()))
+        : job;
+  }
+
+  private List<Job> takeOver(JobCommand.TakeOver command) {
+    if (!roster.isAlive(command.heir())) {
+      return List.of();
+    }
+    for (Job orphan :
+        book.unfinished().stream()
+            .filter(job -> !roster.isAlive(job.owner()))
+            .limit(Math.max(0, command.limit()))
+            .toList()) {
+      orphan.liveAttempt().ifPresent(this::close);
+      book.update(orphan.ownedBy(command.heir()));
+    }
+    return book.unfinished().stream()
+        .filter(job -> job.adopted() && job.owner().equals(command.heir()))
+        .toList();
+  }
+
+  /** The first ending wins. */
+  private Job end(Job job, Outcome outcome) {
+    if (job.ended()) {
+      return job;
+    }
+    job.liveAttempt().ifPresent(this::close);
+    return book.update(job.endedWith(outcome));
+  }
+
+  private void open(Attempt attempt) {
+    liveAttempts.put(attempt.number(), attempt);
+    attempt.inputs().forEach(input -> tables.pin(input.dataVersion()));
+  }
+
+  private void close(Attempt attempt) {
+    liveAttempts.remove(attempt.number());
+    attempt.inputs().forEach(input -> tables.unpin(input.table(), input.dataVersion()));
+  }
+}

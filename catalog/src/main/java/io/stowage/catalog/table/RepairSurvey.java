@@ -1,0 +1,204 @@
+package io.stowage.catalog.table;
+
+import com.google.common.collect.MapMaker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.Repairs;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+
+/**
+ * Finds the files that are short of copies or away from home, under one topology. It remembers what
+ * it found of each lineage, so asking again costs only what has changed.
+ */
+public final class RepairSurvey {
+  private static final int SETTLED = Integer.MAX_VALUE;
+
+  /** What a file needs, which depends only on its holders and its home. */
+  private record Need(
+      List<WorkerId> sources, int copies, List<WorkerId> targets, List<WorkerId> surplus) {
+    boolean any() {
+      return !sources.isEmpty() && !(targets.isEmpty() && surplus.isEmpty());
+    }
+  }
+
+  private final Topology topology;
+  private final Set<WorkerId> placed;
+  private final Optional<List<WorkerId>> everyWorker;
+  private final Map<Lineage, Integer> fewestCopies = new MapMaker().weakKeys().makeMap();
+
+  public RepairSurvey(Topology topology) {
+    this.topology = topology;
+    this.placed = topology.placement().members();
+    this.everyWorker = Optional.of(List.copyOf(placed));
+  }
+
+  public long topologyVersion() {
+    return topology.version();
+  }
+
+  /**
+   * The most endangered files first.
+   *
+   * @param barred whether a worker must first discard its present copy of a file
+   */
+  public List<Repairs.Repair> find(
+      List<Lineage> lineages, int limit, BiPredicate<WorkerId, FileId> barred) {
+    record Ranked(Lineage lineage, int copies) {}
+    Map<List<?>, Need> needs = new HashMap<>();
+    List<Ranked> unsettled =
+        lineages.stream()
+            .map(
+                lineage ->
+                    new Ranked(
+                        lineage,
+                        fewestCopies.computeIfAbsent(
+                            lineage,
+                            _ ->
+                                repairs(lineage, needs).stream()
+                                    .mapToInt(Repairs.Repair::copies)
+                                    .min()
+                                    .orElse(SETTLED))))
+            .filter(ranked -> ranked.copies() != SETTLED)
+            .sorted(Comparator.comparingInt(Ranked::copies))
+            .toList();
+    List<Repairs.Repair> found = new ArrayList<>();
+    for (Ranked next : unsettled) {
+      if (found.size() == limit && (limit == 0 || found.getLast().copies() <= next.copies())) {
+        break;
+      }
+      repairs(next.lineage(), needs).stream()
+          .flatMap(repair -> without(barred, repair).stream())
+          .forEach(found::add);
+      found.sort(Comparator.comparingInt(Repairs.Repair::copies));
+      found.subList(Math.min(limit, found.size()), found.size()).clear();
+    }
+    return found;
+  }
+
+  private Optional<Repairs.Repair> without(
+      BiPredicate<WorkerId, FileId> barred, Repairs.Repair repair) {
+    DataFile file = repair.file();
+    List<WorkerId> targets =
+        repair.targets().stream().filter(target -> !barred.test(target, file.id())).toList();
+    if (targets.isEmpty() && repair.copies() < Copyset.SAFE_COPIES) {
+      List<WorkerId> taken =
+          Stream.concat(file.holders().stream(), repair.targets().stream()).toList();
+      targets =
+          topology.spares(taken, 1).stream()
+              .filter(spare -> !barred.test(spare, file.id()))
+              .toList();
+    }
+    return targets.isEmpty() && repair.surplus().isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Repairs.Repair(repair.table(), file, repair.copies(), targets, repair.surplus()));
+  }
+
+  /** A file of several versions belongs where the newest of them wants it. */
+  private List<Repairs.Repair> repairs(Lineage lineage, Map<List<?>, Need> needs) {
+    List<Repairs.Repair> repairs = new ArrayList<>();
+    List<Version> newer = new ArrayList<>();
+    for (Version version : lineage.versions()) {
+      version
+          .members()
+          .forEach(
+              (attempt, positions) -> {
+                FileGroup group = lineage.group(attempt);
+                positions.stream()
+                    .filter(i -> newer.stream().noneMatch(other -> other.has(attempt, i)))
+                    .forEach(
+                        i -> {
+                          Optional<List<WorkerId>> home =
+                              home(version.table().layout().spread(), group, i);
+                          Need need =
+                              needs.computeIfAbsent(
+                                  List.of(group.holders(i), home),
+                                  _ -> need(group.holders(i), home));
+                          if (need.any()) {
+                            repairs.add(
+                                new Repairs.Repair(
+                                    version.table().name(),
+                                    group.file(i).heldBy(need.sources()),
+                                    need.copies(),
+                                    need.targets(),
+                                    need.surplus()));
+                          }
+                        });
+              });
+      newer.add(version);
+    }
+    return repairs;
+  }
+
+  /** Empty for a file that may be anywhere. */
+  private Optional<List<WorkerId>> home(Spread spread, FileGroup group, int index) {
+    return switch (spread) {
+      case Spread.Partitioned(var _, var _, Scheme slices)
+          when topology.placement().binds(slices) -> {
+        int slice = group.file(index).interval().from().map(slices::partitionOf).orElse(0);
+        yield Optional.of(topology.placement().homeOfSlice(slices, slice).members());
+      }
+      case Spread.Partitioned _, Spread.Unpartitioned _ -> Optional.empty();
+      case Spread.Replicated _ -> everyWorker;
+    };
+  }
+
+  private Need need(List<WorkerId> holders, Optional<List<WorkerId>> fixedHome) {
+    List<WorkerId> home = fixedHome.orElseGet(() -> homeAround(holders));
+    List<WorkerId> sources = holders.stream().filter(topology::serves).toList();
+    List<WorkerId> targets =
+        new ArrayList<>(
+            home.stream()
+                .filter(member -> topology.serves(member) && !holders.contains(member))
+                .toList());
+    // An absent member is waited for until it loses its place, but never at the last copy.
+    List<WorkerId> expected = Stream.concat(sources.stream(), targets.stream()).toList();
+    targets.addAll(
+        topology.spares(expected, Copyset.SAFE_COPIES - topology.liveMachines(expected).size()));
+    boolean complete =
+        sources.containsAll(home) && topology.liveMachines(home).size() >= Copyset.SAFE_COPIES;
+    List<WorkerId> surplus =
+        complete ? sources.stream().filter(source -> !home.contains(source)).toList() : List.of();
+    return new Need(sources, topology.liveMachines(sources).size(), targets, surplus);
+  }
+
+  /** The holders that have a place, made up to a full copyset from the partners of the first. */
+  private List<WorkerId> homeAround(List<WorkerId> holders) {
+    List<WorkerId> staying =
+        holders.stream()
+            .filter(placed::contains)
+            .sorted(Comparator.comparing(holder -> !topology.serves(holder)))
+            .toList();
+    Stream<WorkerId> partners =
+        staying.stream()
+            .limit(1)
+            .flatMap(first -> topology.placement().homeOfWorker(first).stream())
+            .flatMap(home -> home.members().stream());
+    Set<String> machines = new HashSet<>();
+    List<WorkerId> home = new ArrayList<>();
+    Stream.concat(staying.stream(), partners)
+        .forEach(
+            worker -> {
+              if (home.size() < Copyset.COPIES
+                  && machines.add(topology.worker(worker).orElseThrow().spec().machine())) {
+                home.add(worker);
+              }
+            });
+    home.addAll(topology.spares(home, Copyset.COPIES - home.size()));
+    return home;
+  }
+}

@@ -1,0 +1,32 @@
+package io.stowage.catalog.table;
+
+import com.google.common.collect.Interner;
+import com.google.common.collect.Interners;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+
+/** One instance of each scheme and each list of holders, however many tables use it. */
+final class Shared {
+  private static final Interner<Scheme> SCHEMES = Interners.newWeakInterner();
+  private static final Interner<List<WorkerId>> HOLDERS = Interners.newWeakInterner();
+
+  private Shared() {}
+
+  static Scheme scheme(Scheme scheme) {
+    return SCHEMES.intern(scheme);
+  }
+
+  static List<WorkerId> holders(List<WorkerId> holders) {
+    return HOLDERS.intern(List.copyOf(holders));
+  }
+
+  static Layout layout(Layout layout) {
+    return layout.spread()
+            instanceof Spread.Partitioned(Scheme scheme, List<Integer> keys, Scheme slices)
+        ? new Layout(new Spread.Partitioned(scheme(scheme), keys, scheme(slices)), layout.order())
+        : layout;
+  }
+}

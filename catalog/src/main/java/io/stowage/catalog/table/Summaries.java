@@ -1,0 +1,60 @@
+package io.stowage.catalog.table;
+
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** The rows of {@code system.tables} and {@code system.partitions}. */
+public final class Summaries {
+  private Summaries() {}
+
+  public static TableSummary table(Lineage lineage, Topology topology) {
+    Version version = lineage.current().orElseThrow();
+    List<DataFile> files = lineage.files(version).toList();
+    int minCopies =
+        files.stream()
+            .map(DataFile::holders)
+            .distinct()
+            .mapToInt(holders -> topology.liveMachines(holders).size())
+            .min()
+            .orElseGet(() -> topology.spares(List.of(), Copyset.COPIES).size());
+    return new TableSummary(
+        version.table(), files.stream().mapToLong(DataFile::size).sum(), minCopies);
+  }
+
+  public static List<PartitionSummary> partitions(Manifest manifest, Topology topology) {
+    Spread spread = manifest.table().layout().spread();
+    Map<Integer, List<DataFile>> byPartition =
+        manifest.files().stream()
+            .collect(
+                Collectors.groupingBy(
+                    file ->
+                        spread instanceof Spread.Partitioned partitioned
+                            ? file.interval()
+                                .from()
+                                .map(partitioned.scheme()::partitionOf)
+                                .orElse(0)
+                            : file.partition()));
+    return IntStream.range(0, spread.partitions())
+        .mapToObj(index -> partition(index, byPartition.getOrDefault(index, List.of()), topology))
+        .toList();
+  }
+
+  private static PartitionSummary partition(int index, List<DataFile> files, Topology topology) {
+    List<WorkerId> holders = files.stream().flatMap(file -> file.holders().stream()).toList();
+    return new PartitionSummary(
+        index,
+        files.stream().mapToLong(DataFile::rows).sum(),
+        files.stream().mapToLong(DataFile::size).sum(),
+        List.copyOf(topology.liveMachines(holders)));
+  }
+}

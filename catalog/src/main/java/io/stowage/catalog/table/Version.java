@@ -1,0 +1,34 @@
+package io.stowage.catalog.table;
+
+import io.stowage.model.table.Table;
+import java.util.BitSet;
+import java.util.SortedMap;
+
+/**
+ * One version of a table, known by its data version.
+ *
+ * @param members for each attempt, the positions in its {@link FileGroup} of this version's files.
+ *     Never changed once here.
+ */
+public record Version(Table table, SortedMap<Long, BitSet> members) {
+  public Version {
+    table =
+        new Table(
+            table.name(),
+            table.fields(),
+            Shared.layout(table.layout()),
+            table.layoutVersion(),
+            table.dataVersion(),
+            table.uniqueKeys(),
+            table.statistics());
+  }
+
+  public long number() {
+    return table.dataVersion();
+  }
+
+  boolean has(long attempt, int index) {
+    BitSet positions = members.get(attempt);
+    return positions != null && index >= 0 && positions.get(index);
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Request;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * A catalog that checks, on every request of every test, what replication relies on: requests and
+ * replies survive encoding, a replica loaded from a snapshot answers and ends up the same, and a
+ * command sent twice changes nothing more.
+ */
+final class CheckedCatalog implements Catalog {
+  CatalogState state = new CatalogState();
+  long now = 1_000;
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R> R call(Request<R> original) {
+    Request<R> request = Codec.decode(Codec.encode(original), Request.class);
+    assertThat(request).isEqualTo(original);
+    CatalogState replica = new CatalogState(reloaded(state.image()));
+    R reply = run(state, request);
+    assertThat(run(replica, request)).isEqualTo(reply);
+    byte[] after = bytes(state.image());
+    assertThat(bytes(replica.image())).as("a replica's state").isEqualTo(after);
+    R again = run(state, request);
+    assertThat(bytes(state.image())).as("the state after a repeat").isEqualTo(after);
+    if (!(request instanceof CopyCommand)) {
+      assertThat(again).isEqualTo(reply);
+    }
+    assertThat(Codec.decodeReply(request, Codec.encodeReply(request, reply))).isEqualTo(reply);
+    return reply;
+  }
+
+  private <R> R run(CatalogState on, Request<R> request) {
+    return switch (request) {
+      case Command<R> command -> on.apply(command, now);
+      case Query<R> query -> on.read(query);
+    };
+  }
+
+  private static CatalogImage reloaded(CatalogImage image) {
+    try {
+      return CatalogImage.readFrom(new ByteArrayInputStream(bytes(image)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] bytes(CatalogImage image) {
+    try (var out = new ByteArrayOutputStream()) {
+      image.writeTo(out);
+      return out.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,150 @@
+package io.stowage.catalog.state;
+
+import static io.stowage.catalog.client.Scenario.FAILURE;
+import static io.stowage.catalog.client.Scenario.loose;
+import static io.stowage.catalog.client.Scenario.w;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.client.Scenario;
+import io.stowage.catalog.job.Change;
+import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Intent;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.reply.Admission;
+import io.stowage.catalog.reply.Beginning;
+import io.stowage.catalog.reply.Publication;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.Query;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+class JobsTest {
+  private final CheckedCatalog catalog = new CheckedCatalog();
+  private final Scenario s = new Scenario(catalog, 3);
+
+  @Test
+  void aKeyStandsForItsFirstJobFor24Hours() {
+    long id = recorded(submit("a", "k")).id();
+    assertThat(((Admission.Repeated) submit("a", "k")).job().id()).isEqualTo(id);
+    assertThatThrownBy(() -> submit("b", "k")).hasMessageContaining("different statement");
+
+    catalog.call(new JobCommand.Finish(id, s.coordinator, Figures.NONE));
+    catalog.now += JobBook.KEY_LIFE_MS;
+    assertThat(((Admission.Repeated) submit("a", "k")).job().state()).isEqualTo(JobState.DONE);
+    catalog.now++;
+    assertThat(recorded(submit("b", "k")).id()).isGreaterThan(id);
+  }
+
+  @Test
+  void aRefusedJobsKeyMayBeUsedAgain() {
+    Job refused =
+        recorded(catalog.call(new JobCommand.Refuse(s.submission("a", Optional.of("k")), FAILURE)));
+    assertThat(refused.state()).isEqualTo(JobState.REFUSED);
+    assertThat(recorded(submit("a", "k")).state()).isEqualTo(JobState.QUEUED);
+  }
+
+  @Test
+  void keysOutliveTheBoundedHistory() {
+    Scenario fast = new Scenario(new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH)), 0);
+    Supplier<Admission> keyed =
+        () ->
+            fast.catalog.call(
+                new JobCommand.Submit(fast.submission("a", Optional.of("k")), Optional.empty()));
+    long id = recorded(keyed.get()).id();
+    fast.cancel(id);
+    for (int i = 0; i < JobBook.MAX_HISTORY; i++) {
+      fast.catalog.call(new JobCommand.Refuse(fast.submission("b", Optional.empty()), FAILURE));
+    }
+
+    assertThat(fast.catalog.allJobs().map(Job::id).toList())
+        .hasSize(JobBook.MAX_HISTORY)
+        .doesNotContain(id)
+        .isSorted();
+    assertThat(((Admission.Repeated) keyed.get()).job().failure()).contains(FAILURE);
+  }
+
+  @Test
+  void aPlanGoesStaleEvenIfItsTableIsMadeAgainAlike() {
+    s.write("t", w(0), w(1));
+    Intent planned = s.intent("out", "t");
+    s.commit(s.start("t"), new Change.Drop());
+    s.write("t", w(0), w(1));
+
+    assertThat(s.begin(recorded(submit("a", "k")).id(), 1, planned))
+        .isEqualTo(new Beginning.Stale(List.of("t")));
+  }
+
+  @Test
+  void aLaterTurnFencesTheAttemptAndIsNotUndoneByALateBegin() {
+    Scenario.Running first = s.start("t");
+    var second = (Beginning.Begun) s.begin(first.job(), 1, s.intent("t"));
+
+    assertThat(s.begin(first.job(), 0, s.intent("t"))).isInstanceOf(Beginning.Superseded.class);
+    assertThat(s.commit(first, new Change.Create(loose()))).isInstanceOf(Publication.Fenced.class);
+    assertThat(
+            s.commit(
+                new Scenario.Running(first.job(), second.attempt(), second),
+                new Change.Create(loose())))
+        .isInstanceOf(Publication.Published.class);
+  }
+
+  @Test
+  void ofAbortAndCommitTheFirstWins() {
+    Scenario.Running aborted = s.start("a");
+    Scenario.Running committed = s.start("b");
+    s.cancel(aborted.job());
+    s.commit(committed, new Change.Create(loose()));
+
+    assertThat(s.commit(aborted, new Change.Create(loose())))
+        .isInstanceOf(Publication.Fenced.class);
+    assertThat(s.cancel(committed.job()).state()).isEqualTo(JobState.DONE);
+    assertThat(catalog.allTables().map(summary -> summary.table().name())).containsExactly("b");
+  }
+
+  @Test
+  void anHeirTakesOverOnlyFromTheDeadAndFencesThem() {
+    Scenario.Running job = s.start("t");
+    CoordinatorId heir = s.coordinator("c1");
+    assertThat(catalog.call(new JobCommand.TakeOver(heir, 10))).isEmpty();
+
+    catalog.call(new NodeCommand.DeclareCoordinatorDead(s.coordinator));
+    assertThat(catalog.call(new JobCommand.TakeOver(heir, 10)))
+        .extracting(Job::state)
+        .containsExactly(JobState.QUEUED);
+    assertThat(s.commit(job, new Change.Create(loose()))).isInstanceOf(Publication.Fenced.class);
+    assertThat(s.begin(job.job(), 5, s.intent("t"))).isInstanceOf(Beginning.Superseded.class);
+    assertThat(
+            catalog
+                .call(
+                    new JobCommand.Abort(
+                        job.job(),
+                        Optional.of(s.coordinator),
+                        JobState.FAILED,
+                        FAILURE,
+                        Figures.NONE))
+                .ended())
+        .isFalse();
+    assertThat(submit("a", "k")).isEqualTo(new Admission.Disowned());
+    assertThat(catalog.call(new Query.ListLiveAttempts()).hasEnded(job.attempt())).isTrue();
+    assertThat(catalog.call(new JobCommand.Begin(job.job(), heir, 0, s.intent("t"))))
+        .isInstanceOf(Beginning.Begun.class);
+  }
+
+  private Admission submit(String text, String key) {
+    return catalog.call(
+        new JobCommand.Submit(s.submission(text, Optional.of(key)), Optional.empty()));
+  }
+
+  private static Job recorded(Admission admission) {
+    return ((Admission.Recorded) admission).job();
+  }
+}

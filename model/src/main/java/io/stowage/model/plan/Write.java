@@ -2,33 +2,52 @@ package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.table.Field;
 import java.util.List;
 import java.util.Optional;
 
 /**
- * The root of a query whose rows go into a table.
+ * The root of a query whose rows go into a table. Whatever of its layout is not declared, the table
+ * records as the plan delivers it.
  *
  * @param columns one for each of {@code fields}, of the same type; may repeat
- * @param spread the declared spread; if empty, the table records the one that the plan delivers
- * @param order the order of each file, over any of the input's columns; if empty, and no spread is
- *     declared, the table records the one that the plan delivers
- * @param globallyOrdered whether the partitions, one after the other, must be in that order too.
- *     Only without a declared spread.
+ * @param spread the declared spread
+ * @param sortedBy the declared order of each file
+ * @param orderBy a top-level ORDER BY, over any of the input's columns, that the partitions keep
+ *     one after the other. Only if nothing is declared.
  */
 public record Write(
     String table,
     List<Field> fields,
     List<Column> columns,
     Optional<Spread> spread,
-    List<SortKey> order,
-    boolean globallyOrdered)
+    List<SortField> sortedBy,
+    List<SortKey> orderBy)
     implements LogicalOperator {
   public Write {
     fields = List.copyOf(fields);
     columns = List.copyOf(columns);
-    order = List.copyOf(order);
+    sortedBy = List.copyOf(sortedBy);
+    orderBy = List.copyOf(orderBy);
+  }
+
+  public boolean globallyOrdered() {
+    return !orderBy.isEmpty();
+  }
+
+  /** The order that each task's rows must have. */
+  public List<SortKey> order() {
+    return globallyOrdered()
+        ? orderBy
+        : sortedBy.stream()
+            .map(step -> new SortKey(columns.get(step.field()), step.direction()))
+            .toList();
+  }
+
+  public Write withSpread(Spread other) {
+    return new Write(table, fields, columns, Optional.of(other), sortedBy, orderBy);
   }
 
   @Override

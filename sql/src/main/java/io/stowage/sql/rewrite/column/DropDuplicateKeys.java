@@ -44,8 +44,8 @@ public final class DropDuplicateKeys {
                   write.fields(),
                   write.columns(),
                   write.spread(),
-                  after(List.of(), write.order()),
-                  write.globallyOrdered()));
+                  write.sortedBy(),
+                  after(List.of(), write.orderBy())));
       case Scan _, HeldScan _, Values _, Series _, Filter _, Project _, Expand _, UnionAll _ ->
           node;
     };

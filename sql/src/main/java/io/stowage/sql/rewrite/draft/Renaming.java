@@ -92,8 +92,8 @@ public final class Renaming {
               write.fields(),
               columns(write.columns()),
               write.spread(),
-              order(write.order()),
-              write.globallyOrdered());
+              write.sortedBy(),
+              order(write.orderBy()));
     };
   }
 

@@ -23,6 +23,8 @@ public final class TaskContext implements AutoCloseable {
   private long scannedRows;
   private long sortedRows;
   private long spilledBytes;
+  private long shuffledBytes;
+  private long wireBytes;
 
   public TaskContext(MemoryPool pool, Path spillFolder, Cancellation cancellation) {
     this.pool = pool;
@@ -77,9 +79,15 @@ public final class TaskContext implements AutoCloseable {
     spilledBytes += bytes;
   }
 
-  /** The work done so far. What crosses the network is counted by whoever moves it. */
+  /** Counts a delivery through an exchange: in the fixed measure, and as it was encoded. */
+  public void countReceived(long shuffled, long wire) {
+    shuffledBytes += shuffled;
+    wireBytes += wire;
+  }
+
+  /** The work done so far. Copies of output files are counted by whoever sends them. */
   public Counters counters() {
-    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0);
+    return new Counters(scannedRows, sortedRows, spilledBytes, shuffledBytes, wireBytes, 0);
   }
 
   @Override

@@ -1,0 +1,39 @@
+package io.stowage.execution.operator;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** An operator that is made only when it is first read, because making it takes time or a file. */
+public final class Deferred implements Operator {
+  private final List<Column> columns;
+  private final Supplier<Operator> maker;
+  private @Nullable Operator made;
+
+  public Deferred(List<Column> columns, Supplier<Operator> maker) {
+    this.columns = columns;
+    this.maker = maker;
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (made == null) {
+      made = maker.get();
+    }
+    return made.next();
+  }
+
+  @Override
+  public void close() {
+    if (made != null) {
+      made.close();
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Function;
+
+/** Reads one column by row number. It holds one page, so it is fast while it moves forward. */
+final class Cursor {
+  private final Pages pages;
+  private final Function<Batch, Vector> column;
+  private Vector vector = LongVector.of();
+  private long start;
+  private long end;
+
+  Cursor(Pages pages, Function<Batch, Vector> column) {
+    this.pages = pages;
+    this.column = column;
+  }
+
+  /** Turns to the page of a row, and says where in {@link #vector} that row is. */
+  int seek(long row) {
+    if (row >= end || row < start) {
+      turnTo(row);
+    }
+    return (int) (row - start);
+  }
+
+  Vector vector() {
+    return vector;
+  }
+
+  /** The number of the page's first row. */
+  long start() {
+    return start;
+  }
+
+  long end() {
+    return end;
+  }
+
+  /** The values at rows that never descend, with a NULL for each negative row. */
+  Vector gather(long[] rows, int count, DataType type) {
+    List<Vector> parts = new ArrayList<>();
+    int[] chosen = new int[count];
+    for (int i = 0; i < count; ) {
+      int taken = 0;
+      for (; i < count && rows[i] < end; i++) {
+        chosen[taken++] = rows[i] < 0 ? -1 : (int) (rows[i] - start);
+      }
+      if (taken > 0) {
+        parts.add(end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken));
+      }
+      if (i < count) {
+        turnTo(rows[i]);
+      }
+    }
+    return Vector.concat(parts);
+  }
+
+  private void turnTo(long row) {
+    Pages.Page page = Objects.requireNonNull(pages.at(row));
+    vector = column.apply(pages.load(page));
+    start = page.start();
+    end = page.end();
+  }
+}

@@ -1,0 +1,103 @@
+package io.stowage.execution.window;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/**
+ * The frame of each row of the current page, as row numbers {@code from} and up {@code to}. Neither
+ * ever decreases from one row to the next, so whatever follows them passes each row once.
+ */
+final class Frames {
+  /** Finds one side of each row's frame: its first row, or the row after its last. */
+  interface Edge {
+    void locate(Current page, long[] edges);
+
+    default long firstRowNeeded() {
+      return Long.MAX_VALUE;
+    }
+  }
+
+  private final Edge start;
+  private final Edge end;
+  private long[] from = new long[0];
+  private long[] to = new long[0];
+
+  Frames(Frame frame, List<SortKey> order, Pages pages, List<Column> columns) {
+    BiFunction<Optional<Literal>, Boolean, Edge> edge =
+        (distance, isEnd) -> {
+          if (distance.isEmpty()) {
+            return edgeOf(Current::partitions, isEnd);
+          }
+          Value value = distance.get().value();
+          if (frame.unit() == Frame.Unit.ROWS) {
+            return rowsAway(((Value.Whole) value).value(), isEnd);
+          }
+          return isZero(value)
+              ? edgeOf(Current::peers, isEnd)
+              : new RangeEdge(order.getFirst(), value, isEnd, pages, columns);
+        };
+    this.start = edge.apply(frame.start(), false);
+    this.end = edge.apply(frame.end(), true);
+  }
+
+  void advance(Current page) {
+    if (from.length < page.rows()) {
+      from = new long[page.rows()];
+      to = new long[page.rows()];
+    }
+    start.locate(page, from);
+    end.locate(page, to);
+    for (int i = 0; i < page.rows(); i++) {
+      to[i] = Math.max(to[i], from[i]);
+    }
+  }
+
+  long[] from() {
+    return from;
+  }
+
+  long[] to() {
+    return to;
+  }
+
+  long firstRowNeeded() {
+    return Math.min(start.firstRowNeeded(), end.firstRowNeeded());
+  }
+
+  private static Edge edgeOf(Function<Current, Groups> kind, boolean isEnd) {
+    return (page, edges) -> {
+      Groups groups = kind.apply(page);
+      long[] found = isEnd ? groups.ends(Groups.ALL_THE_WAY) : groups.starts();
+      System.arraycopy(found, 0, edges, 0, page.rows());
+    };
+  }
+
+  private static Edge rowsAway(long distance, boolean isEnd) {
+    long step = Math.clamp(distance, -Groups.ALL_THE_WAY, Groups.ALL_THE_WAY) + (isEnd ? 1 : 0);
+    return (page, edges) -> {
+      long[] starts = page.partitions().starts();
+      long[] ends = page.partitions().ends(Math.max(step - 1, 0));
+      long first = page.start() + step;
+      for (int i = 0; i < page.rows(); i++) {
+        edges[i] = Math.min(Math.max(first + i, starts[i]), ends[i]);
+      }
+    };
+  }
+
+  private static boolean isZero(Value distance) {
+    return switch (distance) {
+      case Value.Whole(long value) -> value == 0;
+      case Value.Real(double value) -> value == 0;
+      case Value.Exact(BigDecimal value) -> value.signum() == 0;
+      case Value.Null _, Value.Text _ -> false;
+    };
+  }
+}

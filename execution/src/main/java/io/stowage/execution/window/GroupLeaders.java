@@ -1,0 +1,65 @@
+package io.stowage.execution.window;
+
+import java.util.Arrays;
+
+/**
+ * For each group, the least few sort prefixes that it has seen. A row with a greater prefix than
+ * all of them has that many rows, or distinct values, strictly before it.
+ */
+final class GroupLeaders {
+  private final int places;
+  private final boolean distinct;
+
+  /** Each group's places, ascending. A free one holds the greatest prefix. */
+  private long[] prefixes = new long[0];
+
+  private long taken;
+
+  GroupLeaders(int places, boolean distinct) {
+    this.places = places;
+    this.distinct = distinct;
+  }
+
+  /** How many places are taken in all groups together. */
+  long taken() {
+    return taken;
+  }
+
+  /** The memory that this takes once it has room for so many groups. */
+  long bytesFor(int groups) {
+    return Long.BYTES * lengthFor(groups);
+  }
+
+  void grow(int groups) {
+    int before = prefixes.length;
+    if (lengthFor(groups) > before) {
+      prefixes = Arrays.copyOf(prefixes, Math.toIntExact(lengthFor(groups)));
+      Arrays.fill(prefixes, before, prefixes.length, Long.MAX_VALUE);
+    }
+  }
+
+  void offer(int group, long prefix) {
+    int first = group * places;
+    int last = first + places - 1;
+    if (prefix >= prefixes[last]
+        || (distinct && Arrays.binarySearch(prefixes, first, last, prefix) >= 0)) {
+      return;
+    }
+    taken += prefixes[last] == Long.MAX_VALUE ? 1 : 0;
+    int at = last;
+    for (; at > first && prefixes[at - 1] > prefix; at--) {
+      prefixes[at] = prefixes[at - 1];
+    }
+    prefixes[at] = prefix;
+  }
+
+  /** Whether a row may still be within the limit. */
+  boolean admits(int group, long prefix) {
+    return prefix <= prefixes[(group + 1) * places - 1];
+  }
+
+  private long lengthFor(int groups) {
+    long needed = (long) groups * places;
+    return needed <= prefixes.length ? prefixes.length : Math.max(needed, 2L * prefixes.length);
+  }
+}

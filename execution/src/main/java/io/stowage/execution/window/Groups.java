@@ -1,0 +1,84 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Batch;
+
+/** Where the partition, or the group of peers, of each row of the current page starts and ends. */
+final class Groups {
+  /** As far ahead as it takes. Adding a row number to it does not overflow. */
+  static final long ALL_THE_WAY = 1L << 61;
+
+  private final Pages pages;
+  private final Pages.Mark mark;
+  private long pageStart;
+  private int rows;
+  private long[] marks = new long[0];
+  private long[] starts = new long[0];
+  private long[] ends = new long[0];
+  private boolean hasEnds;
+
+  /** The group of the page's last row is known to reach this far. */
+  private long reach;
+
+  private boolean endsAtReach;
+
+  Groups(Pages pages, Pages.Mark mark) {
+    this.pages = pages;
+    this.mark = mark;
+  }
+
+  /** Moves on to the next page. */
+  void advance(Pages.Page page, Batch batch) {
+    long start = rows == 0 ? 0 : starts[rows - 1];
+    pageStart = page.start();
+    rows = page.rows();
+    marks = Pages.marksOf(batch);
+    hasEnds = false;
+    if (starts.length < rows) {
+      starts = new long[rows];
+      ends = new long[rows];
+    }
+    int bit = mark.bit;
+    for (int i = 0; i < rows; i++) {
+      start = Math.max(start, (pageStart + i) & -(long) Long.signum(marks[i] & bit));
+      starts[i] = start;
+    }
+    if (reach < page.end()) {
+      reach = page.end();
+      endsAtReach = false;
+    }
+  }
+
+  /** The first row of each row's group. */
+  long[] starts() {
+    return starts;
+  }
+
+  /**
+   * The row after each row's group. The last group is followed at least {@code ahead} rows beyond
+   * the page; if it goes on after that, it may seem to end there.
+   */
+  long[] ends(long ahead) {
+    long known = reach;
+    follow(pageStart + rows + Math.min(ahead, ALL_THE_WAY));
+    if (!hasEnds || reach != known) {
+      long end = reach;
+      int bit = mark.bit;
+      for (int i = rows - 1; i >= 0; i--) {
+        ends[i] = end;
+        end = (marks[i] & bit) != 0 ? pageStart + i : end;
+      }
+      hasEnds = true;
+    }
+    return ends;
+  }
+
+  private void follow(long limit) {
+    while (!endsAtReach && reach < limit) {
+      Pages.Page page = pages.at(reach);
+      if (page != null) {
+        reach = page.first(mark);
+      }
+      endsAtReach = page == null || reach < page.end();
+    }
+  }
+}

@@ -1,0 +1,46 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.WindowCall;
+import java.util.List;
+
+/** FIRST_VALUE, NTH_VALUE and LAST_VALUE. */
+final class NthValue implements WindowFunction {
+  private final WindowCall.Nth call;
+  private final Frames frames;
+  private final Cursor argument;
+  private long firstRowNeeded;
+
+  NthValue(WindowCall.Nth call, Frames frames, Pages pages, List<Column> columns) {
+    int position = Columns.position(call.argument(), columns);
+    this.call = call;
+    this.frames = frames;
+    this.argument = new Cursor(pages, batch -> batch.column(position));
+  }
+
+  @Override
+  public Vector evaluate(Current page) {
+    frames.advance(page);
+    long[] from = frames.from();
+    long[] to = frames.to();
+    long position = call.position();
+    long[] rows = new long[page.rows()];
+    for (int i = 0; i < rows.length; i++) {
+      long row = position < 0 ? to[i] - 1 : from[i] + position - 1;
+      rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
+    }
+    Vector values = argument.gather(rows, rows.length, call.output().type());
+    long last = rows[rows.length - 1];
+    // Once it has been found, the n-th row of a frame without a start stays in the cursor's hands.
+    boolean settled = call.frame().start().isEmpty() && position > 0 && last >= 0;
+    firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, from[rows.length - 1]);
+    return values;
+  }
+
+  @Override
+  public long firstRowNeeded() {
+    return Math.min(firstRowNeeded, frames.firstRowNeeded());
+  }
+}

@@ -1,0 +1,160 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.KeyChanges;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.DataType;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The input rows that a window may still need, numbered from zero. It reads ahead on demand, and
+ * keeps on disk the pages for which memory is refused.
+ */
+final class Pages implements Resource {
+  private static final Column MARKS = new Column(-1, "marks", DataType.BIGINT);
+
+  /** The page being answered and its neighbours are kept without asking. */
+  private static final int ALWAYS_RESIDENT = 3;
+
+  /** What begins at a row. */
+  enum Mark {
+    PARTITION(1),
+    PEERS(2);
+
+    final int bit;
+
+    Mark(int bit) {
+      this.bit = bit;
+    }
+  }
+
+  /**
+   * One batch of the input, with one more column that holds the bits of each row's marks.
+   *
+   * @param resident absent if the page is the {@code block}-th of the spill file
+   * @param firstPartition where in the page the first partition begins; its size if none does
+   * @param firstPeers likewise for a group of peers
+   */
+  record Page(
+      long start,
+      int rows,
+      @Nullable Batch resident,
+      long bytes,
+      int block,
+      int firstPartition,
+      int firstPeers) {
+    long end() {
+      return start + rows;
+    }
+
+    long first(Mark mark) {
+      return start + (mark == Mark.PARTITION ? firstPartition : firstPeers);
+    }
+  }
+
+  private final Operator input;
+  private final KeyChanges partitions;
+  private final KeyChanges peers;
+  private final Reservation memory;
+  private final SpillFile spilled;
+  private final NavigableMap<Long, Page> pages = new TreeMap<>();
+  private int pagesOnDisk;
+  private long rowsRead;
+
+  Pages(TaskContext context, Window plan, Operator input) {
+    this.input = input;
+    this.partitions = new KeyChanges(input.positionsOf(plan.keys()));
+    this.peers =
+        new KeyChanges(input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
+    this.memory = context.reserve();
+    this.spilled =
+        new SpillFile(context, Stream.concat(input.columns().stream(), Stream.of(MARKS)).toList());
+  }
+
+  /** The page of a row that has not been discarded; null if the input ends before that row. */
+  @Nullable Page at(long row) {
+    while (row >= rowsRead) {
+      Batch batch = input.next();
+      if (batch == null) {
+        return null;
+      }
+      append(batch);
+    }
+    return Objects.requireNonNull(pages.floorEntry(row), "the row was discarded").getValue();
+  }
+
+  Batch load(Page page) {
+    return page.resident() != null ? page.resident() : spilled.batch(page.block());
+  }
+
+  static long[] marksOf(Batch page) {
+    return ((LongVector) page.column(page.width() - 1)).values();
+  }
+
+  void discardBefore(long row) {
+    while (!pages.isEmpty() && pages.firstEntry().getValue().end() <= row) {
+      Page page = pages.pollFirstEntry().getValue();
+      memory.resize(memory.bytes() - page.bytes());
+      if (page.resident() == null && --pagesOnDisk == 0) {
+        spilled.close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    pages.clear();
+    memory.close();
+    spilled.close();
+  }
+
+  private void append(Batch batch) {
+    int rows = batch.rows();
+    long[] marks = new long[rows];
+    int firstPeers = mark(peers.starts(batch), Mark.PEERS.bit, marks);
+    int firstPartition = mark(partitions.starts(batch), Mark.PARTITION.bit | Mark.PEERS.bit, marks);
+    firstPeers = Math.min(firstPeers, firstPartition);
+
+    Batch marked = batch.beside(Batch.of(rows, LongVector.of(marks)));
+    long before = memory.bytes();
+    Batch resident = keep(marked);
+    int block = spilled.batches();
+    if (resident == null) {
+      spilled.append(marked);
+      pagesOnDisk++;
+    }
+    long bytes = memory.bytes() - before;
+    pages.put(
+        rowsRead, new Page(rowsRead, rows, resident, bytes, block, firstPartition, firstPeers));
+    rowsRead += rows;
+  }
+
+  private @Nullable Batch keep(Batch batch) {
+    if (pages.size() < ALWAYS_RESIDENT) {
+      // Such a batch often looks into a sort's rows, which the sort has accounted for.
+      return batch;
+    }
+    Batch compact = batch.compact();
+    return memory.tryGrow(compact.retainedBytes()) ? compact : null;
+  }
+
+  /** Returns the first row that it marks, or else the number of rows. */
+  private static int mark(int[] rows, int bits, long[] marks) {
+    for (int row : rows) {
+      marks[row] = bits;
+    }
+    return rows.length == 0 ? marks.length : rows[0];
+  }
+}

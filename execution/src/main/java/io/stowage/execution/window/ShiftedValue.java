@@ -1,0 +1,55 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/** LEAD and LAG. They keep, or read ahead, only as many rows as their offset. */
+final class ShiftedValue implements WindowFunction {
+  private final WindowCall.Shift call;
+  private final long offset;
+  private final List<Column> columns;
+  private final Cursor argument;
+  private long firstRowNeeded;
+
+  ShiftedValue(WindowCall.Shift call, Pages pages, List<Column> columns) {
+    int position = Columns.position(call.argument(), columns);
+    this.call = call;
+    this.offset = Math.clamp(call.offset(), -Groups.ALL_THE_WAY, Groups.ALL_THE_WAY);
+    this.columns = columns;
+    this.argument = new Cursor(pages, batch -> batch.column(position));
+  }
+
+  @Override
+  public Vector evaluate(Current page) {
+    long[] starts = page.partitions().starts();
+    long[] ends = page.partitions().ends(Math.max(offset, 0));
+    long[] rows = new long[page.rows()];
+    for (int i = 0; i < rows.length; i++) {
+      long row = page.start() + i + offset;
+      rows[i] = row >= starts[i] && row < ends[i] ? row : -1;
+    }
+    firstRowNeeded = Math.max(page.end() + offset, starts[rows.length - 1]);
+    Vector shifted = argument.gather(rows, rows.length, call.output().type());
+    return call.fallback() instanceof Literal literal && literal.value() instanceof Value.Null
+        ? shifted
+        : withFallback(shifted, rows, Columns.vector(call.fallback(), columns, page.batch()));
+  }
+
+  @Override
+  public long firstRowNeeded() {
+    return firstRowNeeded;
+  }
+
+  private static Vector withFallback(Vector shifted, long[] rows, Vector fallback) {
+    int[] chosen = new int[rows.length];
+    for (int i = 0; i < chosen.length; i++) {
+      chosen[i] = rows[i] < 0 ? chosen.length + i : i;
+    }
+    return Vector.concat(List.of(shifted, fallback)).gather(chosen, chosen.length);
+  }
+}

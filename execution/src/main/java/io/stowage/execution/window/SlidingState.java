@@ -1,0 +1,188 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.aggregate.Accumulator;
+import io.stowage.execution.aggregate.CallInput;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.WindowCall;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * An aggregate over the rows from {@code low} up to {@code high}, both of which only advance.
+ *
+ * <p>Accumulators can combine but not forget, so this is a queue made of two stacks. Each row of
+ * the <em>front</em>, up to {@code middle}, has the state of itself and the rest of the front. The
+ * rows after it have one state together. When the front runs out, a new one is built. A front stays
+ * within one block of rows, and whole blocks are queued the same way in turn, so a row costs a
+ * constant and a frame of any width takes one state per block.
+ */
+final class SlidingState {
+  private static final int BLOCK_BITS = 10;
+  private static final int BLOCK = 1 << BLOCK_BITS;
+
+  // The accumulator's groups: results, the front's rows, two totals, and then a group per block.
+  private static final int RESULTS = 0;
+  private static final int FRONT = RESULTS + BLOCK;
+  private static final int AFTER_FRONT = FRONT + BLOCK;
+  private static final int AFTER_FOLDED = AFTER_FRONT + 1;
+  private static final int BLOCKS = AFTER_FOLDED + 1;
+
+  private final Accumulator states;
+  private final boolean rowsLeave;
+  private final Cursor entering;
+  private final Cursor leaving;
+
+  private final List<Vector> results = new ArrayList<>();
+  private int pendingResults;
+  private long low;
+  private long middle;
+  private long high;
+
+  /** Blocks are counted from this row. */
+  private long origin;
+
+  private int blocks;
+
+  /** Each block before this has the state of itself and of all the others up to here. */
+  private int folded;
+
+  /** {@link #AFTER_FOLDED} covers the blocks from {@link #folded} up to this. */
+  private int summed;
+
+  SlidingState(WindowCall.Framed call, Pages pages, List<Column> columns) {
+    CallInput argument = new CallInput(call.aggregate(), columns);
+    this.states = Accumulator.of(call.aggregate());
+    this.rowsLeave = call.frame().start().isPresent();
+    this.entering = new Cursor(pages, argument::read);
+    this.leaving = new Cursor(pages, argument::read);
+
+    states.grow(BLOCKS);
+  }
+
+  void slideTo(long from, long to) {
+    if (from >= high) {
+      restartAt(from);
+    } else if (from > middle) {
+      buildFront(from);
+      sumAfterFront();
+    }
+    low = from;
+    while (high < to) {
+      enter(to);
+    }
+  }
+
+  /** Remembers the aggregate as it is now. */
+  void noteResult() {
+    if (pendingResults == BLOCK) {
+      flushResults();
+    }
+    int result = RESULTS + pendingResults++;
+    states.combine(result, AFTER_FRONT);
+    if (low < middle) {
+      states.combine(result, frontOf(low));
+    }
+  }
+
+  /** The results noted since the last call. */
+  Vector takeResults() {
+    flushResults();
+    Vector all = Vector.concat(results);
+    results.clear();
+
+    return all;
+  }
+
+  long bytes() {
+    return states.bytes();
+  }
+
+  long firstRowNeeded() {
+    return rowsLeave ? middle : high;
+  }
+
+  private void restartAt(long row) {
+    states.reset(AFTER_FRONT);
+    if (blocks > 0) {
+      states.reset(AFTER_FOLDED, BLOCKS + blocks);
+      blocks = 0;
+      folded = 0;
+      summed = 0;
+    }
+    origin = row;
+    middle = row;
+    high = row;
+  }
+
+  /** Adds the next rows, as far as they lie in one page and one block. */
+  private void enter(long limit) {
+    int first = entering.seek(high);
+    int block = blockOf(high);
+    int count = (int) (Math.min(Math.min(limit, entering.end()), startOf(block + 1)) - high);
+    states.addRange(entering.vector(), first, first + count, AFTER_FRONT);
+    if (rowsLeave && block > blockOf(low)) {
+      blocks = block + 1;
+      states.grow(BLOCKS + blocks);
+      states.addRange(entering.vector(), first, first + count, BLOCKS + block);
+    }
+    high += count;
+  }
+
+  private void buildFront(long from) {
+    middle = Math.min(high, startOf(blockOf(from) + 1));
+    int first = frontOf(from);
+    int last = frontOf(middle - 1);
+    states.reset(first, last + 1);
+    for (int group = first; group <= last; group++) {
+      int row = leaving.seek(from + group - first);
+      states.addRange(leaving.vector(), row, row + 1, group);
+    }
+    for (int group = last; group > first; group--) {
+      states.combine(group - 1, group);
+    }
+  }
+
+  private void sumAfterFront() {
+    states.reset(AFTER_FRONT);
+    if (middle == high) {
+      return;
+    }
+    int first = blockOf(middle);
+    int growing = blockOf(high - 1);
+    if (first >= folded) {
+      for (int block = growing - 1; block > first; block--) {
+        states.combine(BLOCKS + block - 1, BLOCKS + block);
+      }
+      states.reset(AFTER_FOLDED);
+      folded = growing;
+      summed = growing;
+    }
+    for (; summed < growing; summed++) {
+      states.combine(AFTER_FOLDED, BLOCKS + summed);
+    }
+    if (first < folded) {
+      states.combine(AFTER_FRONT, BLOCKS + first);
+    }
+    states.combine(AFTER_FRONT, AFTER_FOLDED);
+    states.combine(AFTER_FRONT, BLOCKS + growing);
+  }
+
+  private void flushResults() {
+    results.add(states.results(RESULTS, RESULTS + pendingResults));
+    states.reset(RESULTS, RESULTS + pendingResults);
+    pendingResults = 0;
+  }
+
+  private int blockOf(long row) {
+    return (int) ((row - origin) >>> BLOCK_BITS);
+  }
+
+  private long startOf(int block) {
+    return origin + ((long) block << BLOCK_BITS);
+  }
+
+  private int frontOf(long row) {
+    return FRONT + (int) ((row - origin) & (BLOCK - 1));
+  }
+}

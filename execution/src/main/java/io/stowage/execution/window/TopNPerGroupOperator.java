@@ -1,0 +1,178 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.compare.KeyPrefixes;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.TopNPerGroup;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drops rows that cannot be within a rank limit, without sorting: only the prefix of the first sort
+ * key is looked at, so rows that tie in it all pass. Candidates are held back while memory allows,
+ * since later rows may still beat them. It lets everything through once its groups outgrow memory,
+ * or prove too small to lose many rows.
+ */
+public final class TopNPerGroupOperator extends Pipe {
+  /** Taking a place shifts the ones behind it. */
+  private static final int LARGEST_LIMIT = 1 << 10;
+
+  private static final int ROWS_ON_TRIAL = 1 << 19;
+  private static final int ROWS_BETWEEN_SIFTS = 1 << 15;
+
+  /** Candidates have two more columns than the input. */
+  private static final int GROUP_FROM_END = 2;
+
+  private static final int PREFIX_FROM_END = 1;
+
+  private final TopNPerGroup plan;
+  private final int[] keys;
+  private final int[] passedOn;
+  private final Reservation groupMemory;
+  private final Reservation candidateMemory;
+  private final Deque<Batch> released = new ArrayDeque<>();
+  private final List<Batch> candidates = new ArrayList<>();
+  private @Nullable Standings standings;
+  private long rowsSeen;
+  private long rowsHeld;
+
+  private record Standings(GroupTable groups, GroupLeaders leaders) {}
+
+  public TopNPerGroupOperator(TaskContext context, TopNPerGroup plan, Operator input) {
+    super(input);
+    this.plan = plan;
+    this.keys = input.positionsOf(plan.keys());
+    this.passedOn = IntStream.range(0, columns().size()).toArray();
+    this.groupMemory = context.reserve();
+    this.candidateMemory = context.reserve();
+    if (plan.limit().limit() <= LARGEST_LIMIT) {
+      boolean distinct = plan.limit().kind() == WindowCall.Ranking.Kind.DENSE_RANK;
+      this.standings =
+          new Standings(
+              new GroupTable(Columns.types(plan.keys())),
+              new GroupLeaders((int) Math.max(plan.limit().limit(), 1), distinct));
+    }
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    while (released.isEmpty() && standings != null) {
+      Batch batch = input.next();
+      if (batch == null || !absorb(batch, standings)) {
+        sift(standings.leaders());
+        release();
+        standings = null;
+        groupMemory.close();
+      }
+    }
+    if (released.isEmpty()) {
+      candidateMemory.close();
+      return input.next();
+    }
+    return released.removeFirst();
+  }
+
+  @Override
+  public void close() {
+    standings = null;
+    candidates.clear();
+    released.clear();
+    groupMemory.close();
+    candidateMemory.close();
+    input.close();
+  }
+
+  /** Takes in a batch, and says whether it pays to go on. */
+  private boolean absorb(Batch batch, Standings now) {
+    GroupLeaders leaders = now.leaders();
+    int[] groups = now.groups().insert(batch.project(keys));
+    long bytes = now.groups().bytesWith(Batch.TARGET_ROWS) + leaders.bytesFor(now.groups().size());
+    if (bytes > GroupTable.LARGEST_BYTES || !groupMemory.tryResize(bytes)) {
+      released.add(batch);
+      return false;
+    }
+    leaders.grow(now.groups().size());
+    long[] prefixes = prefixes(batch);
+    long[] groupColumn = new long[batch.rows()];
+    for (int row = 0; row < groupColumn.length; row++) {
+      leaders.offer(groups[row], prefixes[row]);
+      groupColumn[row] = groups[row];
+    }
+    rowsSeen += batch.rows();
+    Batch extra = Batch.of(batch.rows(), LongVector.of(groupColumn), LongVector.of(prefixes));
+    boolean fits = hold(batch.beside(extra), leaders);
+    if (!fits || rowsHeld > 2 * leaders.taken() + ROWS_BETWEEN_SIFTS) {
+      long before = rowsHeld;
+      sift(leaders);
+      if (rowsHeld > before * 3 / 4) {
+        release();
+      }
+    }
+    return rowsSeen < ROWS_ON_TRIAL || leaders.taken() < rowsSeen * 3 / 4;
+  }
+
+  /** Without an order all rows are peers, and row numbers may go by arrival. */
+  private long[] prefixes(Batch batch) {
+    if (plan.order().isEmpty()) {
+      return plan.limit().kind() == WindowCall.Ranking.Kind.ROW_NUMBER
+          ? LongStream.range(rowsSeen, rowsSeen + batch.rows()).toArray()
+          : new long[batch.rows()];
+    }
+    SortKey first = plan.order().getFirst();
+    return new KeyPrefixes(first.column().type(), first.direction())
+        .of(Columns.vector(first.column(), columns(), batch));
+  }
+
+  /** Keeps the rows that may be within the limit, and says whether memory was granted for them. */
+  private boolean hold(Batch batch, GroupLeaders leaders) {
+    long[] groups = ((LongVector) batch.column(batch.width() - GROUP_FROM_END)).values();
+    long[] prefixes = ((LongVector) batch.column(batch.width() - PREFIX_FROM_END)).values();
+    int[] rows = new int[batch.rows()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += leaders.admits((int) groups[row], prefixes[row]) ? 1 : 0;
+    }
+    if (count == 0) {
+      return true;
+    }
+    Batch kept = (count == rows.length ? batch : batch.select(rows, count)).compact();
+    candidates.add(kept);
+    rowsHeld += count;
+    long total = candidateMemory.bytes() + kept.retainedBytes();
+    boolean granted = candidateMemory.tryResize(total);
+    candidateMemory.resize(total);
+    return granted;
+  }
+
+  /** Drops the candidates that later rows have beaten. */
+  private void sift(GroupLeaders leaders) {
+    Deque<Batch> earlier = new ArrayDeque<>(candidates);
+    candidates.clear();
+    candidateMemory.close();
+    rowsHeld = 0;
+    while (!earlier.isEmpty()) {
+      hold(earlier.removeFirst(), leaders);
+    }
+  }
+
+  private void release() {
+    candidates.forEach(batch -> released.add(batch.project(passedOn)));
+    candidates.clear();
+    rowsHeld = 0;
+    candidateMemory.close();
+  }
+}

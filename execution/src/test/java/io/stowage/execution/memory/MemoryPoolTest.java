@@ -1,0 +1,52 @@
+package io.stowage.execution.memory;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class MemoryPoolTest {
+  private final MemoryPool pool = new MemoryPool(900_000);
+
+  @Test
+  void eachReservationLeavesSomethingForTheNext() {
+    Reservation first = new Reservation(pool);
+    Reservation second = new Reservation(pool);
+    assertThat(first.tryGrow(600_001)).isFalse();
+    assertThat(first.tryGrow(600_000)).isTrue();
+    assertThat(second.tryGrow(200_001)).isFalse();
+    assertThat(second.tryGrow(200_000)).isTrue();
+    first.close();
+    assertThat(second.tryResize(600_000)).isTrue();
+    assertThat(pool.used()).isEqualTo(600_000);
+    assertThat(pool.peak()).isEqualTo(800_000);
+  }
+
+  @Test
+  void aFullPoolStillGrantsTheMinimum() {
+    new Reservation(pool).resize(2 * pool.capacity());
+    Reservation late = new Reservation(pool);
+    assertThat(late.tryGrow(pool.minimum())).isTrue();
+    assertThat(late.tryGrow(1)).isFalse();
+    assertThat(late.bytes()).isEqualTo(pool.minimum());
+  }
+
+  @Test
+  void racingReservationsStayWithinThePoolAndTheirMinimums() {
+    int tasks = 8;
+    IntStream.range(0, tasks)
+        .parallel()
+        .forEach(
+            _ -> {
+              try (Reservation memory = new Reservation(pool)) {
+                for (int i = 0; i < 100_000; i++) {
+                  if (!memory.tryGrow(1_000)) {
+                    memory.resize(0);
+                  }
+                }
+              }
+            });
+    assertThat(pool.peak()).isLessThanOrEqualTo(pool.capacity() + tasks * pool.minimum());
+    assertThat(pool.used()).isZero();
+  }
+}

@@ -1,0 +1,156 @@
+package io.stowage.execution.sort;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.sample.Sample;
+import io.stowage.execution.sample.Scratch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class SortTest {
+  @Property(tries = 200)
+  void sortsAsAComparatorDoesWhateverIsPresorted(@ForAll Random random) {
+    Sample sample = Sample.random(random, 4, rows(random));
+    List<SortKey> order = order(random, sample);
+    int presorted = random.nextBoolean() ? 0 : random.nextInt(order.size() + 1);
+    Operator input = sample.sorted(order.subList(0, presorted)).operator(random);
+    try (Scratch scratch = Scratch.any(random)) {
+      Sample sorted =
+          Sample.drain(SortOperator.of(scratch.context(), new Sort(order, presorted), input));
+      assertThat(sorted.rows()).isSortedAccordingTo(sample.comparator(order));
+      assertThat(sorted.counts()).isEqualTo(sample.counts());
+      assertThat(scratch.context().counters().sortedRows()).isEqualTo(sample.rows().size());
+    }
+  }
+
+  @Property(tries = 100)
+  void mergesAnyNumberOfRuns(@ForAll Random random) {
+    Sample sample = Sample.random(random, 4, rows(random));
+    List<SortKey> order = order(random, sample);
+    List<List<Value>> rows = (random.nextBoolean() ? sample : sample.sorted(order)).rows();
+    int count = Sample.pick(random, List.of(1, 2, 7, 150));
+    List<Operator> runs = new ArrayList<>();
+    for (int run = 0; run < count; run++) {
+      Sample part =
+          sample.with(rows.subList(rows.size() * run / count, rows.size() * (run + 1) / count));
+      runs.add(part.sorted(order).operator(random));
+    }
+    Collections.shuffle(runs, random);
+    try (Scratch scratch = Scratch.any(random)) {
+      Sample merged = Sample.drain(new MergeOperator(scratch.context(), order, runs));
+      assertThat(merged.rows()).isSortedAccordingTo(sample.comparator(order));
+      assertThat(merged.counts()).isEqualTo(sample.counts());
+    }
+  }
+
+  @Test
+  void passesOnTheVeryBatchesOfRunsThatDoNotOverlap() {
+    List<Column> columns = List.of(Sample.column(0, DataType.BIGINT));
+    Batch low = Batch.of(3, LongVector.of(1, 2, 3));
+    Batch high = Batch.of(2, LongVector.of(3, 9));
+    List<Operator> runs =
+        List.of(Operator.of(columns, List.of(high)), Operator.of(columns, List.of(low)));
+    try (Scratch scratch = new Scratch(1 << 20);
+        Operator merge =
+            new MergeOperator(
+                scratch.context(), List.of(SortKey.ascending(columns.getFirst())), runs)) {
+      assertThat(merge.next()).isSameAs(low);
+      assertThat(merge.next()).isSameAs(high);
+    }
+  }
+
+  @Property(tries = 150)
+  void topNReturnsRowsThatTieWithTheFirstOfASort(@ForAll Random random) {
+    Sample sample = Sample.random(random, 4, rows(random));
+    List<SortKey> order = order(random, sample);
+    long count = Sample.pick(random, List.of(0L, 1L, 10L, 700L, Limit.ALL));
+    try (Scratch scratch = Scratch.any(random)) {
+      Sample top =
+          Sample.drain(
+              new TopNOperator(scratch.context(), new TopN(order, count), sample.operator(random)));
+      List<List<Value>> expected = sample.sorted(order).rows().stream().limit(count).toList();
+      assertThat(top.rows()).usingElementComparator(sample.comparator(order)).isEqualTo(expected);
+      Map<List<Value>, Long> available = sample.counts();
+      top.counts()
+          .forEach(
+              (row, times) ->
+                  assertThat(available.getOrDefault(row, 0L)).isGreaterThanOrEqualTo(times));
+    }
+  }
+
+  @Test
+  void textsThatArePrefixesOfEachOtherDoNotExhaustTheStack() {
+    List<Value> texts =
+        IntStream.range(0, 3000)
+            .<Value>mapToObj(i -> new Value.Text("a".repeat(7 * (3000 - i))))
+            .toList();
+    RowSorter sorter =
+        new RowSorter(Batch.of(3000, Vector.of(DataType.TEXT, texts)), List.of(Direction.ASC));
+    sorter.sort(0, 3000);
+    assertThat(sorter.rows()).isEqualTo(IntStream.range(0, 3000).map(i -> 2999 - i).toArray());
+  }
+
+  @Test
+  void sortsFortyTimesItsMemory() {
+    assertSortsShuffledNumbers(0);
+  }
+
+  @Test
+  void sortsOneSegmentOfFortyTimesItsMemory() {
+    assertSortsShuffledNumbers(1);
+  }
+
+  private static void assertSortsShuffledNumbers(int presorted) {
+    int rows = 1 << 21;
+    long memory = 2L * Long.BYTES * rows / 40;
+    List<Column> columns =
+        List.of(Sample.column(0, DataType.BIGINT), Sample.column(1, DataType.BIGINT));
+    List<Batch> batches = new ArrayList<>();
+    for (long first = 0; first < rows; first += 1024) {
+      long[] shuffled =
+          LongStream.range(first, first + 1024).map(i -> i * 1_000_003 % rows).toArray();
+      batches.add(Batch.of(1024, LongVector.of(new long[1024]), LongVector.of(shuffled)));
+    }
+    Sort plan = new Sort(columns.stream().map(SortKey::ascending).toList(), presorted);
+    try (Scratch scratch = new Scratch(memory);
+        Operator sort = SortOperator.of(scratch.context(), plan, Operator.of(columns, batches))) {
+      long next = 0;
+      for (Batch batch = sort.next(); batch != null; next += batch.rows(), batch = sort.next()) {
+        long[] values = Arrays.copyOf(((LongVector) batch.column(1)).values(), batch.rows());
+        assertThat(values).isEqualTo(LongStream.range(next, next + batch.rows()).toArray());
+      }
+      assertThat(next).isEqualTo(rows);
+      assertThat(scratch.context().counters().spilledBytes()).isPositive();
+      assertThat(scratch.pool().peak()).isLessThanOrEqualTo(memory);
+    }
+  }
+
+  private static int rows(Random random) {
+    return random.nextInt(Sample.pick(random, List.of(5, 300, 9000)));
+  }
+
+  private static List<SortKey> order(Random random, Sample sample) {
+    return Sample.anyOrder(random, sample.columns().subList(0, 1 + random.nextInt(3)));
+  }
+}

@@ -1,0 +1,218 @@
+package io.stowage.execution.window;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.rowwise.GeneratedRows;
+import io.stowage.execution.sample.Sample;
+import io.stowage.execution.sample.Scratch;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowCall.Ranking.Kind;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.Window;
+import io.stowage.model.stage.Source;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class WindowTest {
+  private static final int ROWS_CHECKED = 60;
+
+  @Property(tries = 300)
+  void agreesWithTheDefinitions(@ForAll Random random) {
+    Sample sample = sample(random);
+    List<Column> keys = sample.columns().subList(0, random.nextInt(2));
+    List<SortKey> order =
+        Sample.anyOrder(
+            random, sample.columns().subList(1, Sample.pick(random, List.of(1, 2, 2, 2, 3))));
+    RandomCalls draw = new RandomCalls(random, sample.columns(), order);
+    List<WindowCall> calls =
+        IntStream.range(10, 11 + random.nextInt(3)).mapToObj(draw::next).toList();
+    List<SortKey> grouping = Sample.anyOrder(random, keys);
+    Sample input = sample.sorted(order).sorted(grouping);
+
+    List<List<Value>> output;
+    try (Scratch scratch = Scratch.any(random)) {
+      Window plan = new Window(keys, order, calls, Optional.empty());
+      output =
+          Sample.drain(new WindowOperator(scratch.context(), plan, input.operator(random))).rows();
+    }
+
+    assertThat(output.stream().map(row -> row.subList(0, 4)).toList()).isEqualTo(input.rows());
+    Comparator<List<Value>> byKeys = input.comparator(grouping);
+    for (int checked = 0; checked < Math.min(ROWS_CHECKED, output.size()); checked++) {
+      int row = output.size() <= ROWS_CHECKED ? checked : random.nextInt(output.size());
+      List<Value> own = input.rows().get(row);
+      int start = (int) input.rows().stream().filter(r -> byKeys.compare(r, own) < 0).count();
+      int end = (int) input.rows().stream().filter(r -> byKeys.compare(r, own) <= 0).count();
+      PlainWindow plain = new PlainWindow(input.with(input.rows().subList(start, end)), order);
+      for (int c = 0; c < calls.size(); c++) {
+        assertThat(output.get(row).get(4 + c))
+            .as("%s in row %d", calls.get(c), row)
+            .usingComparator(Value::compare)
+            .isEqualTo(plain.value(calls.get(c), row - start));
+      }
+    }
+  }
+
+  @Property(tries = 100)
+  void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
+    Sample sample = sample(random);
+    List<Column> keys = sample.columns().subList(0, random.nextInt(2));
+    List<SortKey> order =
+        Sample.anyOrder(random, sample.columns().subList(1, 1 + random.nextInt(3)));
+    Window.RankLimit limit =
+        new Window.RankLimit(
+            Sample.pick(random, List.of(Kind.ROW_NUMBER, Kind.RANK, Kind.DENSE_RANK)),
+            Sample.pick(random, List.of(1, 3, 50, 2000)));
+    try (Scratch scratch = Scratch.any(random)) {
+      TopNPerGroup plan = new TopNPerGroup(keys, order, limit);
+      Sample kept =
+          Sample.drain(new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
+      List<SortKey> both =
+          Stream.concat(keys.stream().map(SortKey::ascending), order.stream()).toList();
+      assertThat(withinLimit(kept.sorted(both), plan, scratch))
+          .usingElementComparator(sample.comparator(both))
+          .isEqualTo(withinLimit(sample.sorted(both), plan, scratch));
+      Map<List<Value>, Long> available = sample.counts();
+      kept.counts()
+          .forEach(
+              (row, times) ->
+                  assertThat(available.getOrDefault(row, 0L)).isGreaterThanOrEqualTo(times));
+    }
+  }
+
+  @Test
+  void topNPerGroupDropsRowsEvenIfTheBestComeLast() {
+    Column number = Sample.column(0, DataType.BIGINT);
+    Operator rising = GeneratedRows.of(new Series(number, 0, 1, 200_000), new Source.Stretch(0, 1));
+    TopNPerGroup plan =
+        new TopNPerGroup(
+            List.of(),
+            List.of(new SortKey(number, Direction.DESC)),
+            new Window.RankLimit(Kind.RANK, 2));
+    try (Scratch scratch = new Scratch(1 << 20)) {
+      assertThat(Sample.drain(new TopNPerGroupOperator(scratch.context(), plan, rising)).rows())
+          .containsExactly(List.of(new Value.Whole(199_998)), List.of(new Value.Whole(199_999)));
+    }
+  }
+
+  @Test
+  void answersOnePartitionOfTenTimesItsMemory() {
+    int rows = 1 << 21;
+    int back = 700_001;
+    long memory = (long) Long.BYTES * rows / 10;
+    Column number = Sample.column(0, DataType.BIGINT);
+    Frame trailing =
+        new Frame(Frame.Unit.RANGE, Optional.of(Literal.bigint(-back)), Frame.CURRENT_ROW);
+    Frame rest = new Frame(Frame.Unit.ROWS, Frame.CURRENT_ROW, Optional.empty());
+    List<WindowCall> calls =
+        List.of(
+            framed(1, AggregateFunction.MIN, number, trailing),
+            framed(2, AggregateFunction.COUNT, number, trailing),
+            framed(3, AggregateFunction.COUNT, number, rest));
+    try (Scratch scratch = new Scratch(memory);
+        Operator window = overSeries(number, rows, calls, scratch)) {
+      long first = 0;
+      for (Batch batch = window.next();
+          batch != null;
+          first += batch.rows(), batch = window.next()) {
+        assertColumn(batch, 1, first, row -> Math.max(row - back, 0));
+        assertColumn(batch, 2, first, row -> Math.min(row, back) + 1);
+        assertColumn(batch, 3, first, row -> rows - row);
+      }
+      assertThat(first).isEqualTo(rows);
+      assertThat(scratch.context().counters().spilledBytes()).isPositive();
+      assertThat(scratch.pool().peak()).isLessThanOrEqualTo(memory);
+    }
+  }
+
+  @Test
+  void rankingsRunningTotalsAndNearNeighboursNeverSpill() {
+    Column number = Sample.column(0, DataType.BIGINT);
+    List<WindowCall> calls =
+        List.of(
+            new WindowCall.Ranking(Sample.column(1, DataType.BIGINT), Kind.RANK),
+            framed(2, AggregateFunction.COUNT, number, Frame.UP_TO_PEERS),
+            new WindowCall.Shift(Sample.column(3, DataType.BIGINT), number, -5, number),
+            new WindowCall.Nth(Sample.column(4, DataType.BIGINT), number, 1, Frame.UP_TO_PEERS));
+    try (Scratch scratch = new Scratch(1 << 10);
+        Operator window = overSeries(number, 100_000, calls, scratch)) {
+      long first = 0;
+      for (Batch batch = window.next();
+          batch != null;
+          first += batch.rows(), batch = window.next()) {
+        assertColumn(batch, 1, first, row -> row + 1);
+        assertColumn(batch, 2, first, row -> row + 1);
+        assertColumn(batch, 3, first, row -> row < 5 ? row : row - 5);
+        assertColumn(batch, 4, first, _ -> 0);
+      }
+      assertThat(first).isEqualTo(100_000);
+      assertThat(scratch.context().counters().spilledBytes()).isZero();
+    }
+  }
+
+  private static Sample sample(Random random) {
+    List<DataType> types = new ArrayList<>();
+    Stream.generate(() -> Sample.pick(random, Sample.TYPES)).limit(3).forEach(types::add);
+    types.add(DataType.BOOLEAN);
+    return Sample.random(
+        random, types, random.nextInt(Sample.pick(random, List.of(20, 200, 7000))));
+  }
+
+  private static List<List<Value>> withinLimit(Sample sorted, TopNPerGroup plan, Scratch scratch) {
+    WindowCall rank =
+        new WindowCall.Ranking(Sample.column(9, DataType.BIGINT), plan.limit().kind());
+    Window window = new Window(plan.keys(), plan.order(), List.of(rank), Optional.empty());
+    return Sample.drain(
+            new WindowOperator(scratch.context(), window, sorted.operator(new Random(0))))
+        .rows()
+        .stream()
+        .filter(row -> ((Value.Whole) row.getLast()).value() <= plan.limit().limit())
+        .toList();
+  }
+
+  private static WindowCall framed(
+      int id, AggregateFunction function, Column argument, Frame frame) {
+    Column output = Sample.column(id, DataType.BIGINT);
+    return new WindowCall.Framed(
+        new AggregateCall(output, function, Optional.of(argument), Optional.empty()), frame);
+  }
+
+  private static Operator overSeries(
+      Column number, int rows, List<WindowCall> calls, Scratch scratch) {
+    return new WindowOperator(
+        scratch.context(),
+        new Window(List.of(), List.of(SortKey.ascending(number)), calls, Optional.empty()),
+        GeneratedRows.of(new Series(number, 0, 1, rows), new Source.Stretch(0, 1)));
+  }
+
+  private static void assertColumn(
+      Batch batch, int column, long first, LongUnaryOperator expected) {
+    assertThat(Arrays.copyOf(((LongVector) batch.column(column)).values(), batch.rows()))
+        .isEqualTo(LongStream.range(first, first + batch.rows()).map(expected).toArray());
+  }
+}

@@ -1,0 +1,118 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
+import io.stowage.model.expr.Column;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins build rows that no hash can split, such as those of one hot key: a tableful at a time, each
+ * against all probe rows. One bit for each probe row remembers whether it has ever matched.
+ */
+final class BlockJoin implements Operator {
+  private final Roles roles;
+  private final BuildLoader build;
+  private final SpillFile probe;
+  private final Matcher matcher;
+  private final List<BitSet> matched = new ArrayList<>();
+  private BiConsumer<Batch, Candidates> finder;
+  private boolean lastBlock;
+
+  /** The next probe batch for the current block, and the rows of the one that is being matched. */
+  private int position;
+
+  private int rowsInHand;
+
+  /** The next probe batch whose rows may be returned alone, after the last block. */
+  private int settled;
+
+  /** The loader holds the first block. */
+  BlockJoin(TaskContext context, Roles roles, BuildLoader build, SpillFile probe) {
+    this.roles = roles;
+    this.build = build;
+    this.probe = probe;
+    this.matcher = new Matcher(context, roles, roles.keyCount(), Solo.NONE);
+    this.finder = startBlock();
+    Stream.generate(BitSet::new).limit(probe.batches()).forEach(matched::add);
+  }
+
+  @Override
+  public List<Column> columns() {
+    return roles.join().output();
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    while (true) {
+      Batch rows = nextOfBlock();
+      if (rows != null) {
+        return rows;
+      }
+      if (lastBlock) {
+        return nextOfProbe();
+      }
+      lastBlock = build.load();
+      finder = startBlock();
+    }
+  }
+
+  private BiConsumer<Batch, Candidates> startBlock() {
+    BuildTable table = build.table();
+    matcher.setBuild(table.rows(), 0, table.rows().rows());
+    position = 0;
+    return table.finder();
+  }
+
+  private @Nullable Batch nextOfBlock() {
+    while (true) {
+      Batch rows = matcher.next();
+      if (rows != null) {
+        return rows;
+      }
+      rememberMatches();
+      if (position == probe.batches()) {
+        return matcher.nextOfBuild();
+      }
+      Batch batch = probe.batch(position++);
+      rowsInHand = batch.rows();
+      finder.accept(batch, matcher.candidates());
+      matcher.setProbe(batch, 0, rowsInHand);
+    }
+  }
+
+  private void rememberMatches() {
+    for (int row = 0; row < rowsInHand; row++) {
+      if (matcher.probeMatched()[row]) {
+        matched.get(position - 1).set(row);
+      }
+    }
+    rowsInHand = 0;
+  }
+
+  private @Nullable Batch nextOfProbe() {
+    while (roles.probeSolo() != Solo.NONE && settled < probe.batches()) {
+      BitSet bits = matched.get(settled);
+      Batch batch = probe.batch(settled++);
+      if (roles.probeSolo() == Solo.UNMATCHED) {
+        bits.flip(0, batch.rows());
+      }
+      if (!bits.isEmpty()) {
+        return matcher.probeRowsAlone(batch, bits.stream().toArray(), bits.cardinality());
+      }
+    }
+    return null;
+  }
+
+  @Override
+  public void close() {
+    Resource.closeAll(List.of(build, probe));
+  }
+}

@@ -1,0 +1,120 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.hash.KeyIndex;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Operator;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Side;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads build rows for as long as there is memory to make a table of them. */
+final class BuildLoader implements Operator {
+  private final Join join;
+  private final boolean needsUnmatchable;
+  private final Operator input;
+  private final Reservation memory;
+  private final Deque<Batch> loaded = new ArrayDeque<>();
+
+  /** The batch for which memory was refused. */
+  private @Nullable Batch refused;
+
+  /** Reads the batches of a {@link JoinInput}. */
+  BuildLoader(Join join, Side side, Operator input, Reservation memory) {
+    this.join = join;
+    this.needsUnmatchable = join.kind().keepsUnmatched(side);
+    this.input = input;
+    this.memory = memory;
+  }
+
+  /** Gives up the last table's memory, loads at least one batch, and says whether that was all. */
+  boolean load() {
+    memory.close();
+    for (Batch batch = read(); batch != null; batch = read()) {
+      Batch compact = batch.compact();
+      long total = memory.bytes() + bytesToBuild(compact);
+      if (loaded.isEmpty()) {
+        memory.resize(total);
+      } else if (total > GroupTable.LARGEST_BYTES || !memory.tryResize(total)) {
+        refused = compact;
+        return false;
+      }
+      loaded.add(compact);
+    }
+    input.close();
+    return true;
+  }
+
+  /** Makes a table of what has been loaded. */
+  BuildTable table() {
+    BuildTable table = new BuildTable(columns(), join.keys().size(), List.copyOf(loaded));
+    loaded.clear();
+    memory.resize(table.bytes());
+    return table;
+  }
+
+  @Override
+  public List<Column> columns() {
+    return input.columns();
+  }
+
+  /** Instead of a table: what has been loaded, and then the rest of the input. */
+  @Override
+  public @Nullable Batch next() {
+    if (!loaded.isEmpty()) {
+      return loaded.removeFirst();
+    }
+    memory.close();
+    return read();
+  }
+
+  private @Nullable Batch read() {
+    if (refused != null) {
+      Batch batch = refused;
+      refused = null;
+      return batch;
+    }
+    for (Batch batch = input.next(); batch != null; batch = input.next()) {
+      boolean[] unmatchable = needsUnmatchable ? null : JoinInput.unmatchable(join, batch);
+      if (unmatchable == null) {
+        return batch;
+      }
+      int[] matchable = new int[batch.rows()];
+      int count = Solo.UNMATCHED.choose(unmatchable, 0, batch.rows(), matchable);
+      if (count > 0) {
+        return batch.select(matchable, count);
+      }
+    }
+    return null;
+  }
+
+  /** The batch, its copy in the table, where text is written out row by row, and the index. */
+  private long bytesToBuild(Batch batch) {
+    long bytes =
+        batch.retainedBytes()
+            + (long) Integer.BYTES * batch.rows()
+            + KeyIndex.bytesFor(JoinInput.keys(batch, join.keys().size()));
+    for (Vector column : batch.columns()) {
+      bytes +=
+          column instanceof TextVector text
+              ? text.totalLength() + (long) Integer.BYTES * text.size()
+              : column.retainedBytes();
+    }
+    return bytes;
+  }
+
+  @Override
+  public void close() {
+    loaded.clear();
+    refused = null;
+    memory.close();
+    input.close();
+  }
+}

@@ -1,0 +1,88 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.route.Split;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.hash.KeyIndex;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Build rows in memory, with equal keys adjacent. It is only read, by any number of threads. */
+final class BuildTable {
+  private final int keyCount;
+  private final Batch rows;
+  private final @Nullable KeyIndex index;
+
+  /** Where each key's rows start, after a first entry for absent keys. Empty if keys are unique. */
+  private final int[] starts;
+
+  private final long bytes;
+
+  /** Indexes batches of a {@link JoinInput}. */
+  BuildTable(List<Column> columns, int keyCount, List<Batch> batches) {
+    this.keyCount = keyCount;
+    List<DataType> types = Columns.types(columns);
+    if (batches.isEmpty()) {
+      rows = Batch.allNull(types, 0);
+      index = null;
+      starts = new int[0];
+      bytes = 0;
+      return;
+    }
+    Batch all = Batch.concat(batches);
+    int[] ids = new int[all.rows()];
+    index = new KeyIndex(types.subList(0, keyCount), JoinInput.keys(all, keyCount), ids);
+    if (index.size() == all.rows()) {
+      rows = all;
+      starts = new int[0];
+    } else {
+      Split byKey = Split.of(ids, index.size());
+      rows = all.select(byKey.rows(), all.rows());
+      starts = new int[index.size() + 2];
+      for (int id = 0; id < index.size(); id++) {
+        starts[id + 2] = byKey.end(id);
+      }
+    }
+    bytes =
+        all.retainedBytes()
+            + index.bytes()
+            + (starts.length == 0 ? 0 : (long) Integer.BYTES * (starts.length + all.rows()));
+  }
+
+  Batch rows() {
+    return rows;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Finds the candidates of probe batches, for one thread. */
+  BiConsumer<Batch, Candidates> finder() {
+    KeyIndex.Lookup lookup = index == null ? null : index.lookup();
+    return (probe, candidates) -> {
+      candidates.reserve(probe.rows());
+      candidates.atMostOne = starts.length == 0;
+      if (lookup == null) {
+        Arrays.fill(candidates.first, Candidates.NONE);
+        return;
+      }
+      lookup.find(JoinInput.keys(probe, keyCount), candidates.first);
+      if (!candidates.atMostOne) {
+        toRanges(candidates.first, candidates.count, probe.rows());
+      }
+    };
+  }
+
+  private void toRanges(int[] first, int[] count, int probeRows) {
+    for (int row = 0; row < probeRows; row++) {
+      int id = first[row];
+      count[row] = starts[id + 2] - starts[id + 1];
+      first[row] = starts[id + 1] | (id >> 31);
+    }
+  }
+}

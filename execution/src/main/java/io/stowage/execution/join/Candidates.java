@@ -1,0 +1,36 @@
+package io.stowage.execution.join;
+
+import io.stowage.execution.hash.KeyIndex;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * For each row of a probe batch, the adjacent build rows that it may match. Reused batch by batch.
+ */
+final class Candidates {
+  static final int NONE = KeyIndex.ABSENT;
+
+  /** The first build row, or {@link #NONE}. */
+  int[] first = new int[0];
+
+  /** How many there are. Not filled in if {@link #atMostOne}. */
+  int[] count = new int[0];
+
+  boolean atMostOne;
+
+  void reserve(int rows) {
+    if (first.length < rows) {
+      first = new int[rows];
+      count = new int[rows];
+    }
+  }
+
+  void strike(boolean @Nullable [] unmatchable, int from, int to) {
+    if (unmatchable != null) {
+      for (int row = from; row < to; row++) {
+        int struck = unmatchable[row] ? -1 : 0;
+        first[row] |= struck;
+        count[row] &= ~struck;
+      }
+    }
+  }
+}

@@ -1,0 +1,172 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns candidates into a join's rows, for every kind of join and however they were found. Rows
+ * come in the probe's order, in batches of bounded size whatever the fan-out.
+ */
+final class Matcher {
+  private final TaskContext context;
+  private final Roles roles;
+  private final Condition condition;
+  private final int[] output;
+  private final Solo probeSolo;
+  private final Solo buildSolo;
+  private final Candidates candidates = new Candidates();
+  private final Pairs pairs = new Pairs();
+  private final int[] scratch = new int[Batch.TARGET_ROWS + 1];
+
+  private Batch probe = Batch.of(0);
+  private boolean[] probeMatched = new boolean[0];
+  private int probeEnd;
+
+  private Batch build = Batch.of(0);
+  private boolean[] buildMatched = new boolean[0];
+  private int buildRow;
+  private int buildEnd;
+
+  /**
+   * A matcher with no rows yet.
+   *
+   * @param comparedKeys in how many of the first keys candidates are known to agree
+   * @param probeSolo the roles', or none if the probe rows will meet further build rows
+   */
+  Matcher(TaskContext context, Roles roles, int comparedKeys, Solo probeSolo) {
+    this.context = context;
+    this.roles = roles;
+    this.condition = new Condition(roles, comparedKeys);
+    this.output = roles.positionsInPair(roles.join().output());
+    this.probeSolo = probeSolo;
+    this.buildSolo = roles.buildSolo();
+  }
+
+  /** Candidates will be among the rows from {@code from} up to {@code to}. */
+  void setBuild(Batch rows, int from, int to) {
+    build = rows;
+    buildMatched = new boolean[buildSolo == Solo.NONE ? 0 : to];
+    buildRow = from;
+    buildEnd = to;
+  }
+
+  /** To be filled in before {@link #setProbe}. */
+  Candidates candidates() {
+    return candidates;
+  }
+
+  void setProbe(Batch rows, int from, int to) {
+    candidates.strike(JoinInput.unmatchable(roles.join(), rows), from, to);
+    if (probeMatched.length < to) {
+      probeMatched = new boolean[rows.rows()];
+    }
+    Arrays.fill(probeMatched, from, to, false);
+    probe = rows;
+    probeEnd = to;
+    pairs.start(from);
+  }
+
+  /** Which probe rows found a match, if the join's kind cares. */
+  boolean[] probeMatched() {
+    return probeMatched;
+  }
+
+  /** The next rows for the current probe rows, or null when they are done. */
+  @Nullable Batch next() {
+    while (pairs.row < probeEnd) {
+      context.checkCancelled();
+      int from = pairs.row;
+      if (roles.returnsPairs() || !condition.alwaysHolds()) {
+        matchPairs();
+      } else {
+        matchByCandidates(Math.min(probeEnd, from + Batch.TARGET_ROWS));
+      }
+      int alone = probeSolo.choose(probeMatched, from, pairs.row, scratch);
+      Batch rows = roles.returnsPairs() ? pairsWith(alone) : probeRowsAlone(probe, scratch, alone);
+      if (rows != null) {
+        return rows;
+      }
+    }
+    return null;
+  }
+
+  /** After the last probe row: the next build rows that are returned alone, or null. */
+  @Nullable Batch nextOfBuild() {
+    while (buildSolo != Solo.NONE && buildRow < buildEnd) {
+      int from = buildRow;
+      buildRow = Math.min(buildEnd, from + Batch.TARGET_ROWS);
+      int count = buildSolo.choose(buildMatched, from, buildRow, scratch);
+      if (count > 0) {
+        return nulls(roles.probeColumns(), count)
+            .beside(build.select(scratch, count))
+            .project(output);
+      }
+    }
+    return null;
+  }
+
+  /** The join's rows for these probe rows without partners, or null if there are none. */
+  @Nullable Batch probeRowsAlone(Batch rows, int[] chosen, int count) {
+    if (count == 0) {
+      return null;
+    }
+    Batch alone = count == rows.rows() ? rows : rows.select(chosen, count);
+    return (roles.returnsPairs() ? alone.beside(nulls(roles.buildColumns(), count)) : alone)
+        .project(output);
+  }
+
+  private void matchPairs() {
+    pairs.fill(candidates, probeEnd);
+    condition.filter(pairs, probe, build, scratch);
+    if (buildSolo != Solo.NONE) {
+      mark(buildMatched, pairs.build, pairs.size);
+    }
+    if (roles.probeSolo() != Solo.NONE) {
+      mark(probeMatched, pairs.probe, pairs.size);
+      if (!roles.returnsPairs() && pairs.row < probeEnd && probeMatched[pairs.row]) {
+        pairs.skipRow();
+      }
+    }
+  }
+
+  /** Where every candidate matches and no pair is returned, pairs need not be listed. */
+  private void matchByCandidates(int to) {
+    int[] first = candidates.first;
+    if (buildSolo == Solo.NONE) {
+      for (int row = pairs.row; row < to; row++) {
+        probeMatched[row] = first[row] >= 0;
+      }
+    } else {
+      for (int row = pairs.row; row < to; row++) {
+        if (first[row] >= 0 && !buildMatched[first[row]]) {
+          int count = candidates.atMostOne ? 1 : candidates.count[row];
+          Arrays.fill(buildMatched, first[row], first[row] + count, true);
+        }
+      }
+    }
+    pairs.start(to);
+  }
+
+  private @Nullable Batch pairsWith(int alone) {
+    if (pairs.size == 0) {
+      return probeRowsAlone(probe, scratch, alone);
+    }
+    pairs.interleave(scratch, alone);
+    return pairs.rows(probe, build, alone > 0).project(output);
+  }
+
+  private static void mark(boolean[] matched, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      matched[rows[i]] = true;
+    }
+  }
+
+  private static Batch nulls(List<Column> columns, int rows) {
+    return Batch.allNull(Columns.types(columns), rows);
+  }
+}

@@ -1,0 +1,41 @@
+package io.stowage.execution.join;
+
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Side;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A join in terms of the side that streams, the probe, and the side that is looked into, the build.
+ *
+ * @param probeColumns those of its {@link JoinInput}
+ * @param buildColumns likewise
+ */
+record Roles(Join join, Side build, List<Column> probeColumns, List<Column> buildColumns) {
+  int keyCount() {
+    return join.keys().size();
+  }
+
+  boolean returnsPairs() {
+    return !join.kind().isFilter();
+  }
+
+  Solo probeSolo() {
+    return Solo.of(join.kind(), build.other());
+  }
+
+  Solo buildSolo() {
+    return Solo.of(join.kind(), build);
+  }
+
+  /** Where these columns are in probe rows {@linkplain Batch#beside beside} build rows. */
+  int[] positionsInPair(List<Column> wanted) {
+    return Columns.positions(wanted, pairColumns());
+  }
+
+  List<Column> pairColumns() {
+    return Stream.concat(probeColumns.stream(), buildColumns.stream()).toList();
+  }
+}

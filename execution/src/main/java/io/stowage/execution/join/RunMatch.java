@@ -1,0 +1,110 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.model.type.Direction;
+import java.util.List;
+
+/** Walks the runs of two sorted batches side by side, to find each probe run's build run. */
+final class RunMatch {
+  private final RowOrder order;
+  private final Candidates ofRuns = new Candidates();
+
+  /**
+   * The next runs on each side. The build's stays on a match, since the next batch may repeat it.
+   */
+  int probeRun;
+
+  int buildRun;
+
+  RunMatch(List<Direction> directions) {
+    order = new RowOrder(directions);
+  }
+
+  /** Goes on until the probe's runs end, or the build's reach {@code buildEnd}. */
+  void walk(Runs probe, Runs build, int buildEnd, Candidates candidates) {
+    int from = probeRun;
+    candidates.reserve(probe.rows.rows());
+    candidates.atMostOne = build.areSingleRows();
+    ofRuns.reserve(probe.count);
+    Candidates found = probe.areSingleRows() ? candidates : ofRuns;
+    if (probe.keys.width() == 1
+        && probe.keys.column(0) instanceof LongVector probeKeys
+        && probeKeys.nulls() == null
+        && build.keys.column(0) instanceof LongVector buildKeys
+        && buildKeys.nulls() == null) {
+      walkLongs(probe, probeKeys.values(), build, buildKeys.values(), buildEnd, found);
+    } else {
+      walkAny(probe, build, buildEnd, found);
+    }
+    if (!probe.areSingleRows()) {
+      spread(ofRuns.first, probe, from, candidates.first);
+      if (!candidates.atMostOne) {
+        spread(ofRuns.count, probe, from, candidates.count);
+      }
+    }
+  }
+
+  /** Passes the probe's runs up to and including a key. */
+  void skipThrough(Runs probe, Batch key) {
+    RowComparator comparator = order.between(probe.keys, key);
+    while (probeRun < probe.count && comparator.compare(probe.starts[probeRun], 0) <= 0) {
+      probeRun++;
+    }
+  }
+
+  private void walkLongs(
+      Runs probe, long[] probeKeys, Runs build, long[] buildKeys, int buildEnd, Candidates found) {
+    long flip = order.directions().getFirst().descending() ? -1 : 0;
+    int[] probeStarts = probe.starts;
+    int[] buildStarts = build.starts;
+    int[] first = found.first;
+    int[] count = found.count;
+    long last = buildKeys[buildStarts[buildEnd - 1]] ^ flip;
+    int at = buildRun;
+    long buildKey = buildKeys[buildStarts[at]] ^ flip;
+    int run = probeRun;
+    for (; run < probe.count; run++) {
+      long key = probeKeys[probeStarts[run]] ^ flip;
+      if (key > last) {
+        at = buildEnd;
+        break;
+      }
+      while (buildKey < key) {
+        buildKey = buildKeys[buildStarts[++at]] ^ flip;
+      }
+      int differs = buildKey == key ? 0 : -1;
+      first[run] = buildStarts[at] | differs;
+      count[run] = (buildStarts[at + 1] - buildStarts[at]) & ~differs;
+    }
+    probeRun = run;
+    buildRun = at;
+  }
+
+  private void walkAny(Runs probe, Runs build, int buildEnd, Candidates found) {
+    RowComparator comparator = order.between(probe.keys, build.keys);
+    while (probeRun < probe.count && buildRun < buildEnd) {
+      int start = build.starts[buildRun];
+      int comparison = comparator.compare(probe.starts[probeRun], start);
+      if (comparison > 0) {
+        buildRun++;
+      } else {
+        found.first[probeRun] = comparison == 0 ? start : Candidates.NONE;
+        found.count[probeRun++] = comparison == 0 ? build.starts[buildRun + 1] - start : 0;
+      }
+    }
+  }
+
+  /** Gives each row of the runs just walked its run's value. */
+  private void spread(int[] ofRun, Runs probe, int fromRun, int[] ofRow) {
+    boolean[] changes = probe.changes;
+    int run = fromRun - 1;
+    int end = probe.starts[probeRun];
+    for (int row = probe.starts[fromRun]; row < end; row++) {
+      run += changes[row] ? 1 : 0;
+      ofRow[row] = ofRun[run];
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.stowage.execution.join;
+
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Side;
+
+/** Which of one side's rows a join returns without a partner. */
+enum Solo {
+  NONE,
+  MATCHED,
+  UNMATCHED;
+
+  static Solo of(JoinKind kind, Side side) {
+    if (kind.keepsUnmatched(side)) {
+      return UNMATCHED;
+    }
+    return kind.tracksMatchesOf(side) ? MATCHED : NONE;
+  }
+
+  /** Writes the rows in a range that are returned, and says how many they are. */
+  int choose(boolean[] matched, int from, int to, int[] chosen) {
+    int count = 0;
+    if (this != NONE) {
+      boolean unwanted = this == UNMATCHED;
+      for (int row = from; row < to; row++) {
+        chosen[count] = row;
+        count += matched[row] ^ unwanted ? 1 : 0;
+      }
+    }
+    return count;
+  }
+}

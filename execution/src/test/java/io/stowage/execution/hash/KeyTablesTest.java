@@ -1,0 +1,73 @@
+package io.stowage.execution.hash;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Samples;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.LongStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import org.junit.jupiter.api.Test;
+
+class KeyTablesTest {
+  @Property(tries = 400)
+  void groupsAreNumberedByFirstAppearanceWhileRangesChange(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<DataType> types = samples.types(4);
+    GroupTable table = new GroupTable(types);
+    Map<List<Value>, Integer> expected = new LinkedHashMap<>();
+    List<List<Value>> first = samples.rows(types, 1 + samples.below(200));
+    for (int batch = 0; batch < 8; batch++) {
+      List<List<Value>> rows = batch % 3 == 0 ? first : samples.rows(types, 1 + samples.below(200));
+      int[] ids = table.insert(samples.batch(types, rows));
+      assertThat(Arrays.copyOf(ids, rows.size())).isEqualTo(number(rows, expected));
+    }
+    assertThat(table.keys(0, table.size()).toRows(types)).isEqualTo(List.copyOf(expected.keySet()));
+  }
+
+  @Property(tries = 600)
+  void anIndexFindsItsKeysAndNoOthers(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<DataType> types = samples.types(3);
+    List<List<Value>> rows = samples.rows(types, 1 + samples.below(700));
+    Map<List<Value>, Integer> expected = new HashMap<>();
+    int[] ids = new int[rows.size()];
+    KeyIndex.Lookup lookup = new KeyIndex(types, samples.batch(types, rows), ids).lookup();
+    assertThat(ids).isEqualTo(number(rows, expected));
+    for (List<List<Value>> probe : List.of(samples.rows(types, 300), rows)) {
+      int[] found = new int[probe.size()];
+      lookup.find(samples.batch(types, probe), found);
+      assertThat(found)
+          .isEqualTo(
+              probe.stream()
+                  .mapToInt(row -> expected.getOrDefault(Rig.key(row), KeyIndex.ABSENT))
+                  .toArray());
+    }
+  }
+
+  @Test
+  void keysMayRunOffInEitherDirectionAtAnyDensity() {
+    for (long step : new long[] {1, -1, 7, -1000, Long.MAX_VALUE / 100_000}) {
+      GroupTable table = new GroupTable(List.of(DataType.BIGINT));
+      for (int from = 0; from < 200_000; from += 1000) {
+        long[] keys = LongStream.range(from, from + 1000).map(i -> i * step).toArray();
+        assertThat(table.insert(Batch.of(1000, LongVector.of(keys)))[999]).isEqualTo(from + 999);
+      }
+      assertThat(table.insert(Batch.of(1, LongVector.of(5 * step)))[0]).isEqualTo(5);
+    }
+  }
+
+  private static int[] number(List<List<Value>> rows, Map<List<Value>, Integer> ids) {
+    return rows.stream()
+        .mapToInt(row -> ids.computeIfAbsent(Rig.key(row), _ -> ids.size()))
+        .toArray();
+  }
+}

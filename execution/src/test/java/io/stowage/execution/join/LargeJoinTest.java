@@ -1,0 +1,112 @@
+package io.stowage.execution.join;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.execution.hash.Rig;
+import io.stowage.execution.operator.Operator;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.Side;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class LargeJoinTest {
+  private static final int ROWS = 700_000;
+
+  /** A tenth of one input. */
+  private static final long MEMORY = 2L * Long.BYTES * ROWS / 10;
+
+  private static final List<Column> LEFT = List.of(bigint(0), bigint(1));
+  private static final List<Column> RIGHT = List.of(bigint(2), bigint(3));
+  private static final Join JOIN =
+      new Join(
+          JoinKind.INNER,
+          List.of(new Join.Key(LEFT.get(0), RIGHT.get(0), false)),
+          Literal.TRUE,
+          List.of(LEFT.get(1), RIGHT.get(1)));
+
+  @Test
+  void aBuildSideOfTenTimesTheMemoryKeepsTheProbesOrder() {
+    try (Rig rig = new Rig(MEMORY)) {
+      Operator left = Rig.series(LEFT, ROWS, i -> (ROWS - 1 - i) * 1001, i -> i);
+      Operator right = Rig.series(RIGHT, ROWS, i -> i * 1001, i -> i);
+      List<long[]> result =
+          read(
+              new HashJoinOperator(
+                  rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+      assertThat(Arrays.mismatch(result.get(0), LongStream.range(0, ROWS).toArray())).isNegative();
+      assertThat(
+              Arrays.mismatch(
+                  result.get(1), LongStream.range(0, ROWS).map(i -> ROWS - 1 - i).toArray()))
+          .isNegative();
+      assertThat(rig.spilledBytes()).isPositive();
+      assertThat(rig.context().pool().peak()).isLessThan(MEMORY * 3 / 2);
+    }
+  }
+
+  @Test
+  void oneKeyOfTenTimesTheMemoryJoinsByHashAndByMerge() {
+    for (boolean merge : List.of(false, true)) {
+      try (Rig rig = new Rig(MEMORY)) {
+        Operator left = Rig.series(LEFT, 6, i -> i / 2, i -> i);
+        Operator right = Rig.series(RIGHT, ROWS, _ -> 1, i -> i);
+        List<long[]> result =
+            read(
+                merge
+                    ? new MergeJoinOperator(
+                        rig.context(), new MergeJoin(JOIN, List.of(Direction.ASC)), left, right)
+                    : new HashJoinOperator(
+                        rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+        assertThat(
+                Arrays.mismatch(
+                    result.get(0), LongStream.range(0, 2 * ROWS).map(i -> 2 + i / ROWS).toArray()))
+            .isNegative();
+        Arrays.sort(result.get(1), 0, ROWS);
+        Arrays.sort(result.get(1), ROWS, 2 * ROWS);
+        assertThat(
+                Arrays.mismatch(
+                    result.get(1), LongStream.range(0, 2 * ROWS).map(i -> i % ROWS).toArray()))
+            .isNegative();
+        assertThat(rig.spilledBytes()).isPositive();
+        assertThat(rig.context().pool().peak()).isLessThan(MEMORY * 3 / 2);
+      }
+    }
+  }
+
+  @Test
+  void anEmptyBuildSideLeavesTheProbeUnread() {
+    try (Rig rig = new Rig(MEMORY)) {
+      Operator left = Rig.series(LEFT, 1, i -> i, i -> i);
+      Operator right = Operator.of(RIGHT, List.of());
+      assertThat(
+              Rig.rows(
+                  new HashJoinOperator(
+                      rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, false)))
+          .isEmpty();
+      assertThat(left.next()).isNotNull();
+    }
+  }
+
+  private static List<long[]> read(Operator join) {
+    List<Batch> batches = new ArrayList<>();
+    Rig.drain(join, batches::add);
+    return Batch.concat(batches).columns().stream()
+        .map(column -> Arrays.copyOf(((LongVector) column).values(), column.size()))
+        .toList();
+  }
+
+  private static Column bigint(int id) {
+    return new Column(id, "c", DataType.BIGINT);
+  }
+}

@@ -1,0 +1,102 @@
+package io.stowage.storage.read;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Expr;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Scans one row group, page by page. Each condition is first put to a page's bounds, and a column
+ * is decoded only when a condition needs it or some row has passed them all.
+ */
+final class GroupScan {
+  private final ScanSpec spec;
+  private final List<ChunkReader> chunks;
+  private int page = -1;
+  private final @Nullable Vector[] decoded;
+
+  /** There must be a chunk for each of the scan's columns, and at least one. */
+  GroupScan(ScanSpec spec, List<ChunkReader> chunks) {
+    this.spec = spec;
+    this.chunks = chunks;
+    this.decoded = new Vector[chunks.size()];
+  }
+
+  /** Moves to the next page that may have rows for the filter; false if there is none. */
+  boolean advance() {
+    while (++page < chunks.getFirst().pages().size()) {
+      if (outcomes(spec.scan().filter()).mayBeTrue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  int pageRows() {
+    return chunks.getFirst().pages().get(page).rows();
+  }
+
+  /** The page's rows that pass the filter, or null if none does. */
+  @Nullable Batch read() {
+    try {
+      return filter();
+    } finally {
+      Arrays.fill(decoded, null);
+    }
+  }
+
+  private @Nullable Batch filter() {
+    int rows = pageRows();
+    int[] survivors = null;
+    for (ScanSpec.Condition condition : spec.conditions()) {
+      if (outcomes(condition.expression()).alwaysTrue()) {
+        continue;
+      }
+      Batch inputs = Batch.of(rows, condition.inputs().stream().map(this::column).toList());
+      survivors = narrow(condition, inputs, survivors);
+      if (survivors != null && survivors.length == 0) {
+        return null;
+      }
+    }
+    Vector[] columns = new Vector[chunks.size()];
+    Arrays.setAll(columns, this::column);
+    Batch all = Batch.of(rows, columns);
+    return survivors == null ? all : all.select(survivors, survivors.length);
+  }
+
+  /** Those of the {@code candidates} that meet a condition, where null stands for all rows. */
+  private int @Nullable [] narrow(
+      ScanSpec.Condition condition, Batch inputs, int @Nullable [] candidates) {
+    Batch tried = candidates == null ? inputs : inputs.select(candidates, candidates.length);
+    int[] passed = spec.space().selection(tried.rows());
+    int count = condition.filter().select(tried, passed);
+    if (count == tried.rows()) {
+      return candidates;
+    }
+    int[] survivors = Arrays.copyOf(passed, count);
+    for (int i = 0; candidates != null && i < count; i++) {
+      survivors[i] = candidates[survivors[i]];
+    }
+    return survivors;
+  }
+
+  private Vector column(int position) {
+    Vector vector = decoded[position];
+    if (vector == null) {
+      vector = chunks.get(position).read(page);
+      decoded[position] = vector;
+    }
+    return vector;
+  }
+
+  private Outcomes outcomes(Expr condition) {
+    return Outcomes.of(
+        condition, column -> chunks.get(spec.positionOf(column)).pages().get(page).bounds());
+  }
+
+  long retainedBytes() {
+    return chunks.stream().mapToLong(ChunkReader::retainedBytes).sum();
+  }
+}

@@ -1,0 +1,86 @@
+package io.stowage.storage.read;
+
+import io.stowage.model.table.FileId;
+import io.stowage.storage.encoding.ByteSource;
+import io.stowage.storage.encoding.Words;
+import io.stowage.storage.format.FileIndex;
+import io.stowage.storage.store.OpenFile;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import org.jspecify.annotations.Nullable;
+
+/** The indexes of the files that were scanned last, up to a limit on their size. */
+final class IndexCache {
+  /** Guesses the length of a file's tail, so that one read mostly finds all of it. */
+  private static final int TAIL_BYTES = 1 << 13;
+
+  /** About the heap that one field's bounds take in one row group. */
+  private static final int BOUNDS_BYTES = 128;
+
+  private final long capacity;
+  private final SequencedMap<Key, FileIndex> indexes = new LinkedHashMap<>(16, 0.75f, true);
+  private long weight;
+
+  private record Key(FileId id, int checksum) {}
+
+  IndexCache(long capacity) {
+    this.capacity = capacity;
+  }
+
+  FileIndex indexOf(OpenFile file, Window window) {
+    Key key = new Key(file.file().id(), file.file().checksum());
+    FileIndex index = cached(key);
+    if (index == null) {
+      index = load(file, window);
+      remember(key, index);
+    }
+    return index;
+  }
+
+  private synchronized @Nullable FileIndex cached(Key key) {
+    return indexes.get(key);
+  }
+
+  private synchronized void remember(Key key, FileIndex index) {
+    if (indexes.putIfAbsent(key, index) == null) {
+      weight += weightOf(index);
+    }
+    while (weight > capacity) {
+      weight -= weightOf(indexes.pollFirstEntry().getValue());
+    }
+  }
+
+  private static long weightOf(FileIndex index) {
+    return (index.groups().size() + 1L) * (index.stamp().types().size() + 2) * BOUNDS_BYTES;
+  }
+
+  private static FileIndex load(OpenFile file, Window window) {
+    long size = file.file().size();
+    int guess = (int) Math.min(size, TAIL_BYTES);
+    window.fetch(size - guess, guess, size);
+    long footer = startOfPart(file, window, size);
+    long index = startOfPart(file, window, footer);
+    ByteSource tail = window.fetch(index, (int) (size - index), size);
+    int from = tail.position();
+    int hole = from + (int) (footer - index) - Integer.BYTES;
+    if (Words.getInt(tail.array(), hole)
+        != FileIndex.checksumOf(tail.array(), from, hole, from + (int) (size - index))) {
+      throw file.corrupt("its footer fails its checksum");
+    }
+    FileIndex parsed = FileIndex.read(file.file().id(), tail);
+    if (!parsed.stamp().file().equals(file.file().id().toString())) {
+      throw file.corrupt("it holds the bytes of file " + parsed.stamp().file());
+    }
+    return parsed;
+  }
+
+  /** Where the footer or index starts whose seal ends at {@code end}. No checksum vouches yet. */
+  private static long startOfPart(OpenFile file, Window window, long end) {
+    long seal = end - FileIndex.SEAL_BYTES;
+    int length = seal < 0 ? -1 : window.fetch(seal, Integer.BYTES, end).takeInt();
+    if (length < 0 || length > Math.min(seal, FileIndex.MAX_PART_BYTES)) {
+      throw file.corrupt("its footer has an impossible length");
+    }
+    return seal - length;
+  }
+}

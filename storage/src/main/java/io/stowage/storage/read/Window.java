@@ -1,0 +1,52 @@
+package io.stowage.storage.read;
+
+import io.stowage.storage.encoding.ByteSource;
+import io.stowage.storage.format.Extent;
+import io.stowage.storage.store.OpenFile;
+import java.nio.ByteBuffer;
+
+/** A stretch of a file in memory, which moves on when asked for bytes that it lacks. */
+final class Window {
+  private final OpenFile file;
+  private final int readAhead;
+  private byte[] bytes = new byte[0];
+  private long start;
+  private int length;
+
+  Window(OpenFile file, int readAhead) {
+    this.file = file;
+    this.readAhead = readAhead;
+  }
+
+  /**
+   * The {@code count} bytes at {@code position}, valid until the next call. If they must be read,
+   * some more come with them, but none from {@code limit} on.
+   */
+  ByteSource fetch(long position, int count, long limit) {
+    if (position < start || position + count > start + length) {
+      int wanted = Math.max(count, (int) Math.min(readAhead, limit - position));
+      if (bytes.length < wanted + ByteSource.SLACK) {
+        bytes = new byte[wanted + ByteSource.SLACK];
+      }
+      length = 0;
+      file.read(position, ByteBuffer.wrap(bytes, 0, wanted));
+      start = position;
+      length = wanted;
+    }
+    return new ByteSource(bytes, (int) (position - start));
+  }
+
+  /** As {@link #fetch}, for bytes that must match their checksum. */
+  ByteSource verified(Extent extent, long limit) {
+    ByteSource source = fetch(extent.position(), extent.length(), limit);
+    if (Extent.checksumOf(bytes, source.position(), extent.length()) != extent.checksum()) {
+      throw file.corrupt(
+          "the %d bytes at %d fail their checksum".formatted(extent.length(), extent.position()));
+    }
+    return source;
+  }
+
+  long retainedBytes() {
+    return bytes.length;
+  }
+}

@@ -42,6 +42,7 @@
 
     <calcite.version>1.42.0</calcite.version>
     <grpc.version>1.85.1</grpc.version>
+    <jmh.version>1.37</jmh.version>
     <protobuf.version>4.36.2</protobuf.version>
     <ratis.version>3.3.0</ratis.version>
 
@@ -281,6 +282,11 @@
         <groupId>org.jspecify</groupId>
         <artifactId>jspecify</artifactId>
         <version>1.0.1</version>
+      </dependency>
+      <dependency>
+        <groupId>org.openjdk.jmh</groupId>
+        <artifactId>jmh-core</artifactId>
+        <version>${jmh.version}</version>
       </dependency>
       <dependency>
         <groupId>org.postgresql</groupId>

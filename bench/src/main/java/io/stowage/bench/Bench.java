@@ -1,6 +1,7 @@
 package io.stowage.bench;
 
 import io.stowage.bench.freight.Freight;
+import io.stowage.bench.kernels.KernelBenchmarks;
 import io.stowage.bench.tpch.Tpch;
 import java.io.IOException;
 import java.sql.SQLException;
@@ -13,7 +14,8 @@ import picocli.CommandLine.ScopeType;
 /** {@code ./stowage bench}. It exits with 0 only if every job published the right answer. */
 @Command(
     name = "stowage bench",
-    description = "Times a workload and checks every answer against DuckDB.")
+    description = "Times a workload and checks every answer against DuckDB.",
+    subcommands = KernelBenchmarks.class)
 public final class Bench {
   @Option(
       names = {"-h", "--help"},

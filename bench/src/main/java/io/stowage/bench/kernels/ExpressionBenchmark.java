@@ -1,0 +1,174 @@
+package io.stowage.bench.kernels;
+
+import static io.stowage.bench.kernels.LineItems.COLUMNS;
+import static io.stowage.bench.kernels.LineItems.COMMENT;
+import static io.stowage.bench.kernels.LineItems.DISCOUNT;
+import static io.stowage.bench.kernels.LineItems.MODE;
+import static io.stowage.bench.kernels.LineItems.PRICE;
+import static io.stowage.bench.kernels.LineItems.QUANTITY;
+import static io.stowage.bench.kernels.LineItems.ROWS;
+import static io.stowage.bench.kernels.LineItems.SHIPPED;
+import static io.stowage.bench.kernels.LineItems.TAX;
+import static io.stowage.model.expr.ScalarFunction.ADD;
+import static io.stowage.model.expr.ScalarFunction.AND;
+import static io.stowage.model.expr.ScalarFunction.CASE;
+import static io.stowage.model.expr.ScalarFunction.DIVIDE;
+import static io.stowage.model.expr.ScalarFunction.EXTRACT;
+import static io.stowage.model.expr.ScalarFunction.GREATER_OR_EQUAL;
+import static io.stowage.model.expr.ScalarFunction.IN;
+import static io.stowage.model.expr.ScalarFunction.LESS;
+import static io.stowage.model.expr.ScalarFunction.LESS_OR_EQUAL;
+import static io.stowage.model.expr.ScalarFunction.LIKE;
+import static io.stowage.model.expr.ScalarFunction.MULTIPLY;
+import static io.stowage.model.expr.ScalarFunction.SUBSTRING;
+import static io.stowage.model.expr.ScalarFunction.SUBTRACT;
+
+import io.stowage.columns.expression.Projection;
+import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.List;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.State;
+
+/** Filters and projections, each also on the vector form that it is meant to avoid. */
+@State(Scope.Thread)
+@OperationsPerInvocation(LineItems.ROWS)
+public class ExpressionBenchmark {
+  private static final Expr IN_1994_AT_A_DISCOUNT =
+      Call.predicate(
+          AND,
+          Call.predicate(GREATER_OR_EQUAL, SHIPPED, date("1994-01-01")),
+          Call.predicate(LESS, SHIPPED, date("1995-01-01")),
+          Call.predicate(GREATER_OR_EQUAL, DISCOUNT, decimal("0.05")),
+          Call.predicate(LESS_OR_EQUAL, DISCOUNT, decimal("0.07")),
+          Call.predicate(LESS, QUANTITY, decimal("24")));
+  private static final Expr CHARGE =
+      Call.of(
+          MULTIPLY,
+          DataType.decimal(38, 6),
+          Call.of(
+              MULTIPLY,
+              DataType.decimal(31, 4),
+              PRICE,
+              Call.of(SUBTRACT, DataType.decimal(16, 2), decimal("1"), DISCOUNT)),
+          Call.of(ADD, DataType.decimal(16, 2), decimal("1"), TAX));
+
+  private final LineItems items = new LineItems();
+  private final LineItems flatModes =
+      items.map(batch -> Batch.concat(List.of(batch, batch.slice(0, 0))));
+  private final LineItems hugePrices = items.map(ExpressionBenchmark::withHugePrices);
+  private final int[] rows = new int[ROWS];
+
+  private final RowFilter fiveConjuncts = filter(IN_1994_AT_A_DISCOUNT);
+  private final RowFilter half = filter(Call.predicate(LESS, QUANTITY, decimal("26")));
+  private final RowFilter modeIn =
+      filter(Call.predicate(IN, MODE, Literal.text("MAIL"), Literal.text("SHIP")));
+  private final RowFilter like =
+      filter(Call.predicate(LIKE, COMMENT, Literal.text("%special%requests%"), Literal.text("")));
+  private final Projection charge = project(CHARGE);
+  private final Projection unitPrice =
+      project(Call.of(DIVIDE, DataType.decimal(38, 14), PRICE, QUANTITY));
+  private final Projection year =
+      project(Call.of(EXTRACT, DataType.BIGINT, Literal.text("year"), SHIPPED));
+  private final Projection substring =
+      project(Call.of(SUBSTRING, DataType.TEXT, COMMENT, Literal.bigint(2), Literal.bigint(4)));
+  private final Projection choice =
+      project(Call.of(CASE, PRICE.type(), Call.predicate(LESS, TAX, DISCOUNT), PRICE, QUANTITY));
+
+  @Benchmark
+  public int filterFiveConjuncts() {
+    return fiveConjuncts.select(items.next(), rows);
+  }
+
+  @Benchmark
+  public Vector filterHalfAndReadOneColumn() {
+    return half.apply(items.next()).column(PRICE.id());
+  }
+
+  @Benchmark
+  public Batch filterHalfAndCopyAllColumns() {
+    return half.apply(items.next()).compact();
+  }
+
+  @Benchmark
+  public int inListOnDictionary() {
+    return modeIn.select(items.next(), rows);
+  }
+
+  @Benchmark
+  public int inListOnFlatText() {
+    return modeIn.select(flatModes.next(), rows);
+  }
+
+  @Benchmark
+  public int likeTwoInfixes() {
+    return like.select(items.next(), rows);
+  }
+
+  @Benchmark
+  public Batch chargeIn64Bits() {
+    return charge.apply(items.next());
+  }
+
+  @Benchmark
+  public Batch chargeIn128Bits() {
+    return charge.apply(hugePrices.next());
+  }
+
+  @Benchmark
+  public Batch divideDecimals() {
+    return unitPrice.apply(items.next());
+  }
+
+  @Benchmark
+  public Batch extractYear() {
+    return year.apply(items.next());
+  }
+
+  @Benchmark
+  public Batch substring() {
+    return substring.apply(items.next());
+  }
+
+  @Benchmark
+  public Batch caseOfColumns() {
+    return choice.apply(items.next());
+  }
+
+  /** Prices of up to 18 digits, whose products leave 64 bits. */
+  private static Batch withHugePrices(Batch batch) {
+    List<Vector> columns = new ArrayList<>(batch.columns());
+    long[] prices = ((LongVector) columns.get(PRICE.id())).values();
+    columns.set(PRICE.id(), LongVector.generate(ROWS, i -> prices[i] << 36));
+    return Batch.of(ROWS, columns);
+  }
+
+  private static RowFilter filter(Expr predicate) {
+    return RowFilter.compile(predicate, COLUMNS);
+  }
+
+  private static Projection project(Expr expression) {
+    return Projection.compile(List.of(expression), COLUMNS);
+  }
+
+  private static Literal date(String text) {
+    return new Literal(ValueText.parse(DataType.DATE, text), DataType.DATE);
+  }
+
+  private static Literal decimal(String text) {
+    BigDecimal value = new BigDecimal(text);
+    return new Literal(new Value.Exact(value), DataType.decimal(10, value.scale()));
+  }
+}

@@ -1,0 +1,18 @@
+package io.stowage.storage.foreign;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Rows from outside, as batches. Bad input is a {@link StowageException} that says where it is. */
+public interface ForeignRows extends AutoCloseable {
+  List<Field> fields();
+
+  /** The next rows, at least one, or null at the end. */
+  @Nullable Batch next();
+
+  @Override
+  void close();
+}

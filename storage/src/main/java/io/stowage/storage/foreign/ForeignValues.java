@@ -1,0 +1,119 @@
+package io.stowage.storage.foreign;
+
+import dev.hardwood.Validity;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextBuilder;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorBuilder;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.Words;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.UUID;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the batch that one of Hardwood's readers stands at into a vector. */
+final class ForeignValues {
+  private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
+
+  private ForeignValues() {}
+
+  static Vector booleans(ColumnReader reader) {
+    boolean[] source = reader.getBooleans();
+    long[] values = new long[reader.getRecordCount()];
+    Arrays.setAll(values, row -> source[row] ? 1 : 0);
+    return new LongVector(values, nullsOf(reader), values.length);
+  }
+
+  static LongVector integers(ColumnReader reader) {
+    int rows = reader.getRecordCount();
+    long[] values =
+        reader.getColumnSchema().type() == PhysicalType.INT64
+            ? Arrays.copyOf(reader.getLongs(), rows)
+            : Arrays.stream(reader.getInts(), 0, rows).asLongStream().toArray();
+    return new LongVector(values, nullsOf(reader), rows);
+  }
+
+  /** As {@link #integers}, with a change to each one that is not NULL. */
+  static Vector map(ColumnReader reader, LongUnaryOperator change) {
+    LongVector vector = integers(reader);
+    long[] values = vector.values();
+    Arrays.setAll(values, row -> vector.isNull(row) ? 0 : change.applyAsLong(values[row]));
+    return vector;
+  }
+
+  static Vector unsignedLongs(ColumnReader reader) {
+    LongVector low = integers(reader);
+    return new WideVector(new long[low.size()], low.values(), low.nulls(), low.size()).narrow();
+  }
+
+  static Vector reals(ColumnReader reader) {
+    double[] values = new double[reader.getRecordCount()];
+    if (reader.getColumnSchema().type() == PhysicalType.DOUBLE) {
+      System.arraycopy(reader.getDoubles(), 0, values, 0, values.length);
+    } else {
+      float[] source = reader.getFloats();
+      Arrays.setAll(values, row -> source[row]);
+    }
+    return new DoubleVector(values, nullsOf(reader), values.length);
+  }
+
+  static Vector texts(ColumnReader reader) {
+    Validity validity = reader.getLeafValidity();
+    byte[] bytes = reader.getBinaryValues();
+    int[] starts = reader.getBinaryStarts();
+    int[] ends = reader.getBinaryEnds();
+    TextBuilder builder = new TextBuilder(reader.getRecordCount());
+    for (int row = 0; row < reader.getRecordCount(); row++) {
+      if (validity.isNull(row)) {
+        builder.appendNull();
+      } else {
+        Utf8.check(bytes, starts[row], ends[row]);
+        builder.append(bytes, starts[row], ends[row]);
+      }
+    }
+    return builder.build();
+  }
+
+  static Vector binaries(ColumnReader reader, DataType type, Function<byte[], Value> meaning) {
+    Validity validity = reader.getLeafValidity();
+    byte[][] values = reader.getBinaries();
+    VectorBuilder builder = VectorBuilder.of(type, reader.getRecordCount());
+    for (int row = 0; row < reader.getRecordCount(); row++) {
+      builder.append(validity.isNull(row) ? Value.NULL : meaning.apply(values[row]));
+    }
+    return builder.build();
+  }
+
+  static Value uuid(byte[] bytes) {
+    ByteBuffer halves = ByteBuffer.wrap(bytes);
+    return new Value.Text(new UUID(halves.getLong(), halves.getLong()).toString());
+  }
+
+  /** INT96, as Spark and Hive write it: the nanosecond of a Julian day. */
+  static Value legacyTimestamp(byte[] bytes) {
+    long day = Words.getInt(bytes, Long.BYTES) - JULIAN_DAY_OF_EPOCH;
+    return new Value.Whole(
+        TimeUnit.DAYS.toMicros(day) + Math.floorDiv(Words.getLong(bytes, 0), 1000));
+  }
+
+  private static boolean @Nullable [] nullsOf(ColumnReader reader) {
+    Validity validity = reader.getLeafValidity();
+    if (!validity.hasNulls()) {
+      return null;
+    }
+    boolean[] nulls = new boolean[reader.getRecordCount()];
+    for (int row = 0; row < nulls.length; row++) {
+      nulls[row] = validity.isNull(row);
+    }
+    return nulls;
+  }
+}

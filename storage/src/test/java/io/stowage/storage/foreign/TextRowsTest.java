@@ -1,0 +1,129 @@
+package io.stowage.storage.foreign;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import io.stowage.storage.fixture.RandomRows;
+import io.stowage.storage.fixture.TestStore;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class TextRowsTest {
+  private static final Dialect CSV = Dialect.Csv.standard(false);
+  private static final List<DataType> TYPES = List.of(DataType.INTEGER, DataType.TEXT);
+
+  @TempDir Path folder;
+
+  @Test
+  void onlyAnUnquotedEmptyCellIsNull() {
+    assertThat(read(CSV, TYPES, "1,\n,\"\"\r\n\"3\",\"a,\"\"b\"\"\nc\"\n 4 , é"))
+        .containsExactly("1|NULL", "NULL|", "3|a,\"b\"\nc", "4| é");
+  }
+
+  @Test
+  void anEmptyLineIsARowAndABackslashDotEndsTheData() {
+    assertThat(read(CSV, List.of(DataType.TEXT), "a\n\n\"\\.\"\n\\.\nb\n"))
+        .containsExactly("a", "NULL", "\\.");
+  }
+
+  @Test
+  void followsCopysOptions() {
+    Dialect dialect = new Dialect.Csv(';', '\'', "none", true, Set.of("f1"), Set.of("f0"));
+    assertThat(read(dialect, TYPES, "n;name\n'none';none\n2;'a;b'\n"))
+        .containsExactly("NULL|none", "2|a;b");
+  }
+
+  @Test
+  void readsCopysTextFormat() {
+    assertThat(
+            read(
+                new Dialect.Escaped('\t', "\\N", false),
+                TYPES,
+                "1\t\\N\n\\N\t\\\\N\r\n3\ta\\tb\\\t\\101\\x42$\n4\t\n\\.\n"))
+        .containsExactly("1|NULL", "NULL|\\N", "3|a\tb\tAB$", "4|");
+  }
+
+  @Test
+  void errorsNameTheLine() {
+    String start = "1,\"two\nlines\"\n";
+    assertRefused(
+        start + "x,a\n", SqlState.INVALID_TEXT_REPRESENTATION, "COPY t, line 3, column f0");
+    assertRefused(
+        start + "2\n", SqlState.BAD_COPY_FILE_FORMAT, "line 3: missing data for column \"f1\"");
+    assertRefused(start + "2,a,b\n", SqlState.BAD_COPY_FILE_FORMAT, "line 3: extra data");
+    assertRefused(start + "2,\"a\nb", SqlState.BAD_COPY_FILE_FORMAT, "line 3");
+    assertRefused(start + "2,a\0\n", SqlState.CHARACTER_NOT_IN_REPERTOIRE, "line 3, column f1");
+  }
+
+  @Test
+  void refusesBytesThatAreNotUtf8() {
+    assertThatThrownBy(() -> read(CSV, TYPES, "1,a\n2,é\n".getBytes(StandardCharsets.ISO_8859_1)))
+        .hasMessageContaining("line 2, column f1: invalid byte sequence");
+  }
+
+  @Test
+  void infersTheNarrowestTypeThatSuitsEveryRowOfEveryFile() throws IOException {
+    String header = "flag,n,big,x,zip,day,at,,é\n";
+    Path first =
+        Files.writeString(
+            folder.resolve("a.csv"),
+            "\uFEFF" + header + "true,1,1,1,1234,2024-01-01,2024-01-01,,1\n");
+    Path second =
+        Files.writeString(
+            folder.resolve("b.csv"),
+            header
+                + "F,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
+    assertThat(TypeInference.fieldsOf(List.of(first, second), Dialect.Csv.standard(true)))
+        .extracting(field -> field.name() + " " + field.type())
+        .containsExactly(
+            "flag BOOLEAN",
+            "n BIGINT",
+            "big DECIMAL(38,0)",
+            "x DOUBLE",
+            "zip TEXT",
+            "day DATE",
+            "at TIMESTAMP",
+            "column8 TEXT",
+            "é TEXT");
+  }
+
+  private static void assertRefused(String input, SqlState state, String message) {
+    assertThatThrownBy(() -> read(CSV, TYPES, input))
+        .hasMessageContaining(message)
+        .hasFieldOrPropertyWithValue("state", state);
+  }
+
+  private static List<String> read(Dialect dialect, List<DataType> types, String input) {
+    return read(dialect, types, input.getBytes(StandardCharsets.UTF_8));
+  }
+
+  private static List<String> read(Dialect dialect, List<DataType> types, byte[] input) {
+    try (TextRows rows =
+        TextRows.of("COPY t", new ByteArrayInputStream(input), dialect, RandomRows.fields(types))) {
+      return TestStore.drain(rows::next, types).stream()
+          .map(
+              row ->
+                  IntStream.range(0, row.size())
+                      .mapToObj(
+                          c ->
+                              row.get(c).equals(Value.NULL)
+                                  ? "NULL"
+                                  : ValueText.format(types.get(c), row.get(c)))
+                      .collect(Collectors.joining("|")))
+          .toList();
+    }
+  }
+}

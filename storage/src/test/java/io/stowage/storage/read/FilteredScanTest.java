@@ -1,0 +1,142 @@
+package io.stowage.storage.read;
+
+import static io.stowage.storage.fixture.RandomRows.TYPES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.fixture.RandomRows;
+import io.stowage.storage.fixture.TestStore;
+import java.io.IOException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+
+class FilteredScanTest {
+  private static final List<ScalarFunction> COMPARISONS =
+      List.of(
+          ScalarFunction.EQUAL,
+          ScalarFunction.NOT_EQUAL,
+          ScalarFunction.LESS,
+          ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.GREATER,
+          ScalarFunction.GREATER_OR_EQUAL,
+          ScalarFunction.NOT_DISTINCT);
+  private static final List<DataType> NUMBERS = List.of(DataType.BIGINT);
+  private static final Column NUMBER = TestStore.columns(NUMBERS).getFirst();
+  private static final Batch RISING =
+      Batch.of(300_000, LongVector.of(LongStream.range(0, 300_000).toArray()));
+
+  /** Rows are told apart by a number, so that only that column need be compared. */
+  @Property(tries = 25, shrinking = ShrinkingMode.OFF)
+  void skippingNeverChangesTheAnswer(@ForAll long seed) throws IOException {
+    Random random = new Random(seed);
+    int rows = 1 + random.nextInt(25_000);
+    List<DataType> types = Stream.concat(NUMBERS.stream(), TYPES.stream()).toList();
+    Batch all = RISING.slice(0, rows).beside(RandomRows.batch(random, TYPES, rows));
+    List<Column> columns = TestStore.columns(types);
+    try (TestStore store = new TestStore()) {
+      DataFile file = store.write(types, List.of(all));
+      for (int i = 0; i < 120; i++) {
+        Expr filter = condition(random, columns, all, 2);
+        int[] passed = new int[rows];
+        int count = RowFilter.compile(filter, columns).select(all, passed);
+        try (FileScan scan = store.scan(TestStore.spec(TestStore.shape(types), filter), file)) {
+          assertThat(
+                  Arrays.mismatch(
+                      numbers(scan), Arrays.stream(passed, 0, count).asLongStream().toArray()))
+              .as("%s", filter)
+              .isNegative();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLookUpScansOnePage() throws IOException {
+    try (TestStore store = new TestStore()) {
+      Expr filter = Call.predicate(ScalarFunction.EQUAL, NUMBER, Literal.bigint(200_000));
+      DataFile file = store.write(NUMBERS, List.of(RISING));
+      try (FileScan scan = store.scan(TestStore.spec(TestStore.shape(NUMBERS), filter), file)) {
+        assertThat(numbers(scan)).containsExactly(200_000);
+        assertThat(scan.scannedRows()).isEqualTo(Batch.TARGET_ROWS);
+      }
+    }
+  }
+
+  @Test
+  void aScanThatStopsEarlyHasReadOnePage() throws IOException {
+    try (TestStore store = new TestStore();
+        FileScan scan =
+            store.scan(
+                TestStore.spec(TestStore.shape(NUMBERS), Literal.TRUE),
+                store.write(NUMBERS, List.of(RISING)))) {
+      scan.next();
+      assertThat(scan.scannedRows()).isEqualTo(Batch.TARGET_ROWS);
+    }
+  }
+
+  @Test
+  void aScanOfNoColumnsCountsRows() throws IOException {
+    try (TestStore store = new TestStore()) {
+      DataFile file = store.write(NUMBERS, List.of(RISING));
+      for (Literal filter : List.of(Literal.TRUE, Literal.FALSE)) {
+        try (FileScan scan =
+            store.scan(
+                new ScanSpec(TestStore.shape(NUMBERS), new Scan("t", List.of(), List.of(), filter)),
+                file)) {
+          assertThat(TestStore.drain(scan::next, List.of()).size())
+              .isEqualTo(filter.equals(Literal.TRUE) ? RISING.rows() : 0);
+        }
+      }
+    }
+  }
+
+  private static long[] numbers(FileScan scan) {
+    LongStream.Builder numbers = LongStream.builder();
+    for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+      Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.rows()).forEach(numbers);
+    }
+    return numbers.build().toArray();
+  }
+
+  private static Expr condition(Random random, List<Column> columns, Batch all, int depth) {
+    Column column = columns.get(random.nextInt(columns.size()));
+    Supplier<Expr> literal =
+        () ->
+            new Literal(
+                all.column(column.id()).value(random.nextInt(all.rows()), column.type()),
+                column.type());
+    Supplier<Expr> inner = () -> condition(random, columns, all, depth - 1);
+    ScalarFunction comparison = COMPARISONS.get(random.nextInt(COMPARISONS.size()));
+    return switch (random.nextInt(depth == 0 ? 7 : 11)) {
+      case 0, 1 -> Call.predicate(comparison, column, literal.get());
+      case 2 -> Call.predicate(comparison, literal.get(), column);
+      case 3 ->
+          Call.predicate(
+              random.nextBoolean() ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL, column);
+      case 4 -> Call.predicate(ScalarFunction.IN, column, literal.get(), literal.get());
+      case 5 -> columns.get(1);
+      case 6 -> Call.predicate(comparison, columns.get(2), columns.get(3));
+      case 7, 8 -> Call.predicate(ScalarFunction.NOT, inner.get());
+      case 9 -> Call.predicate(ScalarFunction.AND, inner.get(), inner.get());
+      default -> Call.predicate(ScalarFunction.OR, inner.get(), inner.get());
+    };
+  }
+}

@@ -22,6 +22,10 @@
     </dependency>
     <dependency>
       <groupId>io.stowage</groupId>
+      <artifactId>stowage-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
       <artifactId>stowage-columns</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -14,7 +14,7 @@ import java.util.Set;
  * The surroundings of one task's operators, used by the task's thread only. Closing it releases
  * whatever they have not released themselves, so an error at any point leaks nothing.
  */
-public final class TaskContext implements AutoCloseable {
+public final class TaskContext implements Resource {
   private final MemoryPool pool;
   private final Path spillFolder;
   private final Cancellation cancellation;

@@ -1,0 +1,35 @@
+package io.stowage.execution.rowwise;
+
+import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
+import io.stowage.model.plan.Filter;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps the rows for which a condition is true. Columns are gathered only when they are read. */
+public final class FilterOperator extends Pipe {
+  private final UnaryOperator<Batch> filter;
+
+  public FilterOperator(Filter plan, Operator input) {
+    this(RowFilter.compile(plan.condition(), input.columns())::apply, input);
+  }
+
+  /** Keeps the rows that a function selects of each batch. */
+  public FilterOperator(UnaryOperator<Batch> filter, Operator input) {
+    super(input);
+    this.filter = filter;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    for (Batch batch = input.next(); batch != null; batch = input.next()) {
+      Batch kept = filter.apply(batch);
+      if (kept.rows() > 0) {
+        return kept;
+      }
+    }
+    return null;
+  }
+}

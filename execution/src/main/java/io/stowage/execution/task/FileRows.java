@@ -1,0 +1,68 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.DataFile;
+import io.stowage.storage.read.FileScan;
+import io.stowage.storage.read.ScanSpec;
+import io.stowage.storage.read.TableReader;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The rows of one file, which is open from the first read to the last. */
+final class FileRows implements Operator {
+  private final TaskContext context;
+  private final Supplier<FileScan> opener;
+  private final List<Column> columns;
+  private final Reservation memory;
+  private @Nullable FileScan open;
+  private boolean closed;
+
+  FileRows(TaskContext context, TableReader reader, ScanSpec spec, DataFile file, Scan scan) {
+    this.context = context;
+    this.opener = () -> reader.open(spec, file);
+    this.columns = scan.columns();
+    this.memory = context.reserve();
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (closed) {
+      return null;
+    }
+    context.checkCancelled();
+    if (open == null) {
+      open = opener.get();
+      context.own(this);
+    }
+    long scannedBefore = open.scannedRows();
+    Batch batch = open.next();
+    context.countScanned(open.scannedRows() - scannedBefore);
+    memory.resize(open.retainedBytes());
+    if (batch == null) {
+      close();
+    }
+    return batch;
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    memory.close();
+    if (open != null) {
+      context.disown(this);
+      open.close();
+      open = null;
+    }
+  }
+}

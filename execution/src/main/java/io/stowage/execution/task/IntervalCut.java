@@ -1,0 +1,62 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.route.IntervalFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Nulls;
+import io.stowage.execution.operator.Columns;
+import io.stowage.model.expr.Column;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.property.Distribution;
+import java.util.List;
+
+/**
+ * Keeps one task's rows of a file or piece that several tasks read. Where an outer join has padded
+ * the keys, a row with a NULL key may be routed outside its piece, to no task that reads it. Such
+ * rows go to the task in whose interval the piece starts.
+ */
+public final class IntervalCut {
+  private final Distribution.Partitioned spread;
+  private final List<Column> columns;
+  private final IntervalFilter filter;
+  private final boolean takesStrays;
+
+  /**
+   * A cut for one partition of a stage.
+   *
+   * @param whole the interval of the file or piece, whose rows have {@code columns}
+   */
+  public IntervalCut(
+      Distribution.Partitioned spread,
+      Interval whole,
+      Scheme cuts,
+      int partition,
+      List<Column> columns) {
+    this.spread = spread;
+    this.columns = columns;
+    this.filter = new IntervalFilter(cuts.routing(), cuts.interval(partition));
+    this.takesStrays = whole.from().map(cuts::partitionOf).orElse(0) == partition;
+  }
+
+  public Batch apply(Batch batch) {
+    Batch keys = Columns.vectors(spread.keys(), columns, batch);
+    boolean[] strays = null;
+    for (int k = 0; k < keys.width() && !spread.nullsTogether(); k++) {
+      strays = Nulls.either(strays, keys.column(k).nulls(), keys.rows());
+    }
+    if (strays == null) {
+      return filter.apply(batch, keys);
+    }
+    int[] rows = new int[batch.rows()];
+    boolean[] inside = new boolean[batch.rows()];
+    for (int i = filter.select(keys, rows) - 1; i >= 0; i--) {
+      inside[rows[i]] = true;
+    }
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += (strays[row] ? takesStrays : inside[row]) ? 1 : 0;
+    }
+    return batch.select(rows, count);
+  }
+}

@@ -1,0 +1,62 @@
+package io.stowage.columns.expression;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Samples;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
+
+class RandomExpressionTest {
+  @Property(tries = 4000)
+  void computesAndFailsAsTheReferenceDoes(@ForAll long seed, @ForAll boolean predicate) {
+    Samples samples = new Samples(seed);
+    RandomExpressions expressions = new RandomExpressions(samples);
+    List<DataType> types = expressions.columns.stream().map(Column::type).toList();
+    Expr expr = expressions.of(predicate ? DataType.BOOLEAN : expressions.anyType(), 4);
+    Projection projection = Projection.compile(List.of(expr), expressions.columns);
+
+    for (int round = 0; round < 2; round++) {
+      List<List<Value>> valid = new ArrayList<>();
+      List<Value> expected = new ArrayList<>();
+      for (List<Value> row : samples.rows(types, 24)) {
+        try {
+          expected.add(new Reference(row).evaluate(expr));
+          valid.add(row);
+        } catch (StowageException error) {
+          assertThatThrownBy(() -> projection.apply(Batch.ofRows(types, List.of(row))), "%s", expr)
+              .hasFieldOrPropertyWithValue("state", error.state());
+        }
+      }
+      Batch batch = samples.batch(types, valid);
+      Batch result = projection.apply(batch);
+      assertThat(result.toRows(List.of(expr.type())).stream().map(List::getFirst).toList())
+          .as("%s", expr)
+          .isEqualTo(expected);
+      if (expr.type().width() <= Long.BYTES) {
+        assertThat(result.column(0)).isNotInstanceOf(WideVector.class);
+      }
+      if (predicate) {
+        int[] rows = new int[valid.size()];
+        int count = RowFilter.compile(expr, expressions.columns).select(batch, rows);
+        assertThat(Arrays.copyOf(rows, count))
+            .as("%s", expr)
+            .isEqualTo(
+                IntStream.range(0, rows.length)
+                    .filter(row -> expected.get(row).equals(Value.TRUE))
+                    .toArray());
+      }
+    }
+  }
+}

@@ -57,6 +57,11 @@ public final class KeyHash {
     for (; at + Long.BYTES <= to; at += Long.BYTES) {
       hash = combine(hash, (long) WORDS.get(bytes, at));
     }
+    if (to >= Long.BYTES) {
+      // The same tail as below, without a loop whose length cannot be predicted.
+      long lastEight = Long.reverseBytes((long) WORDS.get(bytes, to - Long.BYTES));
+      return combine(hash, lastEight & ~(-1L << (Byte.SIZE * (to - at))));
+    }
     long tail = 0;
     for (; at < to; at++) {
       tail = tail << 8 | (bytes[at] & 0xFF);

@@ -128,6 +128,19 @@ public class ExpressionBenchmark {
   }
 
   @Benchmark
+  public BigDecimal[] chargeInBigDecimal() {
+    Batch batch = items.next();
+    BigDecimal[] charges = new BigDecimal[ROWS];
+    for (int row = 0; row < ROWS; row++) {
+      charges[row] =
+          money(batch, PRICE, row)
+              .multiply(BigDecimal.ONE.subtract(money(batch, DISCOUNT, row)))
+              .multiply(BigDecimal.ONE.add(money(batch, TAX, row)));
+    }
+    return charges;
+  }
+
+  @Benchmark
   public Batch divideDecimals() {
     return unitPrice.apply(items.next());
   }
@@ -153,6 +166,10 @@ public class ExpressionBenchmark {
     long[] prices = ((LongVector) columns.get(PRICE.id())).values();
     columns.set(PRICE.id(), LongVector.generate(ROWS, i -> prices[i] << 36));
     return Batch.of(ROWS, columns);
+  }
+
+  private static BigDecimal money(Batch batch, Column column, int row) {
+    return BigDecimal.valueOf(((LongVector) batch.column(column.id())).values()[row], 2);
   }
 
   private static RowFilter filter(Expr predicate) {

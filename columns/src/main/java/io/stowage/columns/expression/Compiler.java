@@ -16,11 +16,13 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Direction;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /** Turns expressions that are evaluated together into nodes and conditions. */
 final class Compiler {
@@ -108,8 +110,13 @@ final class Compiler {
       case LEAST -> Choices.first(arguments(call), Direction.ASC);
       case ONLY_ROW -> NullTolerant.onlyRow(node(call.argument(0)), node(call.argument(1)));
       case KEY_HASH -> NullTolerant.keyHash(arguments(call));
-      default -> new StrictCall(Kernels.of(call), arguments(call), call.type(), isCheap(call));
+      case ADD, SUBTRACT -> strict(withLiteralsAtScale(call));
+      default -> strict(call);
     };
+  }
+
+  private Node strict(Call call) {
+    return new StrictCall(Kernels.of(call), arguments(call), call.type(), isCheap(call));
   }
 
   private List<Node> arguments(Call call) {
@@ -182,6 +189,20 @@ final class Compiler {
     if (expr instanceof Call call && occurrences.merge(call, 1, Integer::sum) == 1) {
       call.arguments().forEach(this::countOccurrences);
     }
+  }
+
+  /** Spares {@code 1 - discount} the rescaling of its 1 in every batch. */
+  private static Call withLiteralsAtScale(Call sum) {
+    int scale = Math.max(sum.argument(0).type().scale(), sum.argument(1).type().scale());
+    UnaryOperator<Expr> rescale =
+        term ->
+            term instanceof Literal(Value.Exact(BigDecimal value), DataType _)
+                    && value.setScale(scale).precision() <= DataType.MAX_PRECISION
+                ? new Literal(
+                    new Value.Exact(value.setScale(scale)),
+                    DataType.decimal(DataType.MAX_PRECISION, scale))
+                : term;
+    return new Call(sum.function(), sum.arguments().stream().map(rescale).toList(), sum.type());
   }
 
   private static boolean isNullTest(Call call) {

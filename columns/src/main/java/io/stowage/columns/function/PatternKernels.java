@@ -4,7 +4,6 @@ import io.stowage.columns.text.LikePattern;
 import io.stowage.columns.text.Regex;
 import io.stowage.columns.text.Utf8;
 import io.stowage.columns.time.TimePattern;
-import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
@@ -17,13 +16,12 @@ final class PatternKernels {
 
   static Kernel like() {
     LastPattern<LikePattern> patterns = new LastPattern<>(2, LikePattern::new);
-    return in -> {
-      long[] matches = new long[in.rows()];
-      for (int row = 0; row < matches.length; row++) {
-        matches[row] = patterns.at(in, row).matches(in.text(0, row)) ? 1 : 0;
-      }
-      return LongVector.of(matches);
-    };
+    Kernel rowByRow =
+        TextKernels.counting((in, row) -> patterns.at(in, row).matches(in.text(0, row)) ? 1 : 0);
+    return in ->
+        in.texts(1).entries().count() == 1 && in.texts(2).entries().count() == 1
+            ? patterns.at(in, 0).matchAll(in.texts(0))
+            : rowByRow.apply(in);
   }
 
   static Kernel regexLike() {

@@ -34,11 +34,15 @@ final class Narrow {
 
   static Optional<Vector> multiply(long[] a, long[] b, int size) {
     long[] products = new long[size];
-    long overflow = 0;
     for (int i = 0; i < size; i++) {
-      long product = a[i] * b[i];
-      overflow |= Math.multiplyHigh(a[i], b[i]) ^ (product >> 63);
-      products[i] = product;
+      products[i] = a[i] * b[i];
+    }
+    long overflow = 0;
+    // Unlike the exact check, this bound runs on the processor's vector units.
+    if (bits(a, size) + bits(b, size) >= Long.SIZE - 1) {
+      for (int i = 0; i < size; i++) {
+        overflow |= Math.multiplyHigh(a[i], b[i]) ^ (products[i] >> 63);
+      }
     }
     return unless(overflow != 0, products);
   }
@@ -86,6 +90,15 @@ final class Narrow {
       outside |= ((value - least) & value) | ((most - value) & ~value);
     }
     return outside >= 0;
+  }
+
+  /** No magnitude exceeds two to this power. */
+  private static int bits(long[] values, int size) {
+    long any = 0;
+    for (int i = 0; i < size; i++) {
+      any |= values[i] ^ (values[i] >> 63);
+    }
+    return Long.SIZE - Long.numberOfLeadingZeros(any);
   }
 
   private static Optional<Vector> unless(boolean overflow, long[] values) {

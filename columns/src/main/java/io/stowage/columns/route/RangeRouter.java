@@ -38,29 +38,40 @@ final class RangeRouter implements Router {
 
   @Override
   public int[] partitions(Batch keys) {
-    int[] partitions = new int[keys.rows()];
     if (prefixes.length == 0) {
-      return partitions;
+      return new int[keys.rows()];
     }
     long[] rowPrefixes = firstKey.of(keys.column(0));
+    int[] partitions = prefixesUpTo(rowPrefixes);
     RowComparator[] byKey = new RowComparator[directions.size()];
     Arrays.setAll(
         byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
     for (int row = 0; row < partitions.length; row++) {
-      int atMost = prefixesUpTo(rowPrefixes[row]);
+      int atMost = partitions[row];
       boolean tied = atMost > 0 && prefixes[atMost - 1] == rowPrefixes[row];
       partitions[row] = tied ? boundsReached(byKey, row, atMost) : atMost;
     }
     return partitions;
   }
 
-  /** A binary search whose steps are conditional moves, since they cannot be predicted. */
-  private int prefixesUpTo(long prefix) {
-    int base = 0;
-    for (int span = prefixes.length; span > 1; span -= span / 2) {
-      base += prefixes[base + span / 2] <= prefix ? span / 2 : 0;
+  /**
+   * A binary search for every row, one level at a time. No step is a branch, which could not be
+   * predicted, and none waits for the step before it.
+   */
+  private int[] prefixesUpTo(long[] sought) {
+    int[] counts = new int[sought.length];
+    for (int span = prefixes.length + 1; span > 1; span -= span / 2) {
+      int half = span / 2;
+      for (int row = 0; row < counts.length; row++) {
+        counts[row] += half & ~onesIfLess(sought[row], prefixes[counts[row] + half - 1]);
+      }
     }
-    return base + (prefixes[base] <= prefix ? 1 : 0);
+    return counts;
+  }
+
+  private static int onesIfLess(long a, long b) {
+    long difference = a - b;
+    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >> 63);
   }
 
   private int boundsReached(RowComparator[] byKey, int row, int atMost) {

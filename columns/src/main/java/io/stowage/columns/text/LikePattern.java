@@ -1,8 +1,13 @@
 package io.stowage.columns.text;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -12,6 +17,9 @@ import java.util.List;
  */
 public final class LikePattern {
   private final Segment[] segments;
+
+  /** The longest literal between two {@code %}, one character for each byte; or empty. */
+  private final String clue;
 
   /** The escape is one character, or empty for none. */
   public LikePattern(String pattern, String escape) {
@@ -44,6 +52,36 @@ public final class LikePattern {
     literals.add(Utf8.of(literal.toString()));
     cut.add(new Segment(literals));
     segments = cut.toArray(Segment[]::new);
+    clue =
+        cut.stream()
+            .limit(cut.size() - 1L)
+            .skip(1)
+            .flatMap(segment -> Arrays.stream(segment.literals))
+            .map(part -> bytewise(part.bytes, part.from, part.to))
+            .max(Comparator.comparingInt(String::length))
+            .orElse("");
+  }
+
+  /**
+   * Matches every row. If the rows lie end to end, only those are tried in which one search of the
+   * whole buffer finds the clue; the JVM does that with vector instructions.
+   */
+  public LongVector matchAll(TextVector text) {
+    if (clue.isEmpty() || text.codes() != null) {
+      return LongVector.generate(text.size(), row -> matches(Utf8.at(text, row)) ? 1 : 0);
+    }
+    long[] matches = new long[text.size()];
+    int[] offsets = text.entries().offsets();
+    int base = offsets[0];
+    String all = bytewise(text.bytes(), base, offsets[text.size()]);
+    int row = 0;
+    for (int at = all.indexOf(clue); at >= 0; at = all.indexOf(clue, offsets[++row] - base)) {
+      while (offsets[row + 1] - base <= at) {
+        row++;
+      }
+      matches[row] = matches(Utf8.at(text, row)) ? 1 : 0;
+    }
+    return LongVector.of(matches);
   }
 
   public boolean matches(Utf8 text) {
@@ -56,6 +94,10 @@ public final class LikePattern {
       at = segments[s].endOfFirstMatch(text, at);
     }
     return at >= 0 && segments[last].matchesEnd(text, at);
+  }
+
+  private static String bytewise(byte[] bytes, int from, int to) {
+    return new String(bytes, from, to - from, StandardCharsets.ISO_8859_1);
   }
 
   private static StowageException badEscape(String message) {

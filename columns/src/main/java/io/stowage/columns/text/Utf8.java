@@ -76,7 +76,13 @@ public final class Utf8 {
   /** The position so many characters on, or the end. */
   int after(int position, long count) {
     int at = position;
-    for (long left = count; left > 0 && at < to; left--) {
+    long left = count;
+    while (left > 0 && at < to && isAsciiWord(at)) {
+      int step = (int) Math.min(left, Math.min(to - at, Long.BYTES));
+      at += step;
+      left -= step;
+    }
+    for (; left > 0 && at < to; left--) {
       do {
         at++;
       } while (at < to && isContinuation(bytes[at]));
@@ -127,6 +133,11 @@ public final class Utf8 {
       }
     }
     return -1;
+  }
+
+  private boolean isAsciiWord(int position) {
+    return position <= bytes.length - Long.BYTES
+        && ((long) WORDS.get(bytes, position) & HIGH_BITS) == 0;
   }
 
   private static boolean isContinuation(byte octet) {

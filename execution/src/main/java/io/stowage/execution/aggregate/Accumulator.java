@@ -33,7 +33,10 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
   public abstract void grow(int groups);
 
   /** Adds each row to its group. */
-  public abstract void add(Vector values, int[] groups);
+  public final void add(Vector values, int[] groups) {
+    prefetch(groups, values.size());
+    addRows(values, groups);
+  }
 
   /** Adds the rows from {@code from} up to {@code to} to one group. */
   public abstract void addRange(Vector values, int from, int to, int group);
@@ -53,6 +56,11 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
 
   public abstract long bytes();
 
+  abstract void addRows(Vector values, int[] groups);
+
+  /** Brings the states of these rows' groups into the cache. */
+  void prefetch(int[] groups, int rows) {}
+
   /** These groups as values of the call's {@link AggregateCall#stateType}. */
   Vector states(int from, int to) {
     return results(from, to);
@@ -60,7 +68,7 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
 
   /** Adds each state that is not NULL to its group. */
   void merge(Vector states, int[] groups) {
-    add(states, groups);
+    addRows(states, groups);
   }
 
   /** What the states of the first groups, which are all that have rows, weigh at most. */

@@ -72,6 +72,7 @@ final class Accumulators {
   /** Adds what {@link #states} returned. */
   void merge(Batch states, int[] groups) {
     for (int c = 0; c < accumulators.size(); c++) {
+      accumulators.get(c).prefetch(groups, states.rows());
       accumulators.get(c).merge(states.column(c), groups);
     }
   }

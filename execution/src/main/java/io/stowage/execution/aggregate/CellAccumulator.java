@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Nulls;
+import io.stowage.execution.hash.Prefetch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,11 @@ abstract sealed class CellAccumulator extends Accumulator
   @Override
   public long bytes() {
     return (long) Long.BYTES * cells.length;
+  }
+
+  @Override
+  final void prefetch(int[] groups, int rows) {
+    Prefetch.of(cells, cellsPerGroup, groups, 0, rows);
   }
 
   @Override

@@ -11,7 +11,7 @@ final class Count extends CellAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     long[] counts = cells;
     boolean[] nulls = values.nulls();
     int rows = values.size();

@@ -10,7 +10,7 @@ final class DoubleSum extends PackedAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     double[] doubles = ((DoubleVector) values).values();
     boolean[] nulls = values.nulls();
     int rows = values.size();

@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.execution.hash.Prefetch;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -41,6 +42,10 @@ final class ExactSums {
       pairs = Arrays.copyOf(pairs, 2 * Accumulator.grown(capacity, sums));
       reset(capacity, pairs.length / 2);
     }
+  }
+
+  void prefetch(int sumsPerGroup, int[] groups, int rows) {
+    Prefetch.of(pairs, 2 * sumsPerGroup, groups, 0, rows);
   }
 
   void add(int sum, double value) {

@@ -24,7 +24,7 @@ final class Extremum extends CellAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     boolean[] nulls = values.nulls();
     int rows = values.size();
     if (values instanceof DoubleVector doubles) {

@@ -70,6 +70,11 @@ abstract sealed class PackedAccumulator extends Accumulator permits DoubleSum, V
   }
 
   @Override
+  final void prefetch(int[] groups, int rows) {
+    sums.prefetch(sumsPerGroup, groups, rows);
+  }
+
+  @Override
   final Vector states(int from, int to) {
     TextBuilder states = new TextBuilder(to - from, (long) ExactSums.PAIR_BYTES * (to - from));
     ByteBuffer state =

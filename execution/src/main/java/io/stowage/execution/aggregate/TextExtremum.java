@@ -27,7 +27,7 @@ final class TextExtremum extends Accumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     for (int row = 0; row < values.size(); row++) {
       offerRow((TextVector) values, row, groups[row]);
     }

@@ -33,7 +33,7 @@ final class Variance extends PackedAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     for (int row = 0; row < values.size(); row++) {
       addRow((DoubleVector) values, row, SUMS * groups[row]);
     }

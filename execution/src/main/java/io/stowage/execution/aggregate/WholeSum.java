@@ -37,7 +37,7 @@ final class WholeSum extends CellAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     if (values instanceof WideVector wide) {
       for (int row = 0; row < wide.size(); row++) {
         addWide(wide, row, groups[row]);

@@ -15,7 +15,7 @@ final class WideExtremum extends CellAccumulator {
   }
 
   @Override
-  public void add(Vector values, int[] groups) {
+  void addRows(Vector values, int[] groups) {
     for (int row = 0; row < values.size(); row++) {
       offerRow(values, row, groups[row]);
     }

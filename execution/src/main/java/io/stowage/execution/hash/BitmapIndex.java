@@ -33,7 +33,14 @@ final class BitmapIndex implements Index {
   public void find(long[][] words, int rows, int[] ids) {
     long[] keys = words[0];
     for (int row = 0; row < rows; row++) {
-      ids[row] = slots[slotOf(keys[row])] - 1;
+      ids[row] = (int) (keys[row] >>> 6);
+    }
+    Prefetch.of(bitmap, 1, ids, 0, rows);
+    for (int row = 0; row < rows; row++) {
+      ids[row] = slotOf(keys[row]);
+    }
+    for (int row = 0; row < rows; row++) {
+      ids[row] = slots[ids[row]] - 1;
     }
   }
 

@@ -22,15 +22,16 @@ final class DirectIndex implements Index {
   public int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     long[] keys = words[0];
     int mask = slots.length - 1;
+    find(words, rows, ids);
     for (int row = 0; row < rows; row++) {
-      int slot = (int) keys[row] & mask;
-      int entry = slots[slot];
-      if (entry == 0) {
-        stored[0][size] = slot;
-        entry = ++size;
-        slots[slot] = entry;
+      if (ids[row] == ABSENT) {
+        int slot = (int) keys[row] & mask;
+        if (slots[slot] == 0) {
+          stored[0][size] = slot;
+          slots[slot] = ++size;
+        }
+        ids[row] = slots[slot] - 1;
       }
-      ids[row] = entry - 1;
     }
     return size;
   }

@@ -2,17 +2,12 @@ package io.stowage.execution.hash;
 
 /**
  * Linear probing, at most half full, with each key beside its id so that a lookup is one cache
- * miss.
- *
- * <p>Rows go through in two passes. The first looks at each row's first slot, with no branch on
- * what it finds there, so the processor runs ahead and fetches many slots at once. The second
- * settles the rest, now from the cache.
+ * miss. Rows go through in strides: all are hashed, their first slots prefetched, and then they
+ * probe.
  */
 abstract sealed class HashedIndex implements Index permits OneWordIndex, ManyWordIndex {
-  /** Few enough rows that their slots are still cached in the second pass. */
-  private static final int STRIDE = 512;
-
-  static final int UNDECIDED = -2;
+  /** Few enough rows that their slots stay cached until they are probed. */
+  static final int STRIDE = 512;
 
   /** For each slot its id plus one, or zero if it is empty, and then its key. */
   final long[] slots;
@@ -32,27 +27,31 @@ abstract sealed class HashedIndex implements Index permits OneWordIndex, ManyWor
   @Override
   public final void find(long[][] words, int rows, int[] ids) {
     for (int from = 0; from < rows; from += STRIDE) {
-      findStride(words, from, Math.min(from + STRIDE, rows), ids);
+      int to = Math.min(from + STRIDE, rows);
+      hash(words, from, to, ids);
+      Prefetch.of(slots, 1, ids, from, to);
+      findHashed(words, from, to, ids);
     }
   }
 
   @Override
   public final int insert(long[][] words, int rows, int[] ids, long[][] stored, int size) {
     for (int from = 0; from < rows; from += STRIDE) {
-      size = insertStride(words, from, Math.min(from + STRIDE, rows), ids, stored, size);
+      int to = Math.min(from + STRIDE, rows);
+      hash(words, from, to, ids);
+      Prefetch.of(slots, 1, ids, from, to);
+      size = insertHashed(words, from, to, ids, stored, size);
     }
     return size;
   }
 
-  abstract void findStride(long[][] words, int from, int to, int[] ids);
+  /** Writes where in {@link #slots} each row starts to probe. */
+  abstract void hash(long[][] words, int from, int to, int[] homes);
 
-  abstract int insertStride(long[][] words, int from, int to, int[] ids, long[][] stored, int size);
+  /** Replaces what {@link #hash} wrote by ids. */
+  abstract void findHashed(long[][] words, int from, int to, int[] ids);
 
-  /** What a slot says about a key, from which its own differs in the bits of {@code difference}. */
-  static int verdict(int entry, long difference) {
-    int collides = (int) ((difference | -difference) >> 63) & (-entry >> 31);
-    return ((entry - 1) & ~collides) | (UNDECIDED & collides);
-  }
+  abstract int insertHashed(long[][] words, int from, int to, int[] ids, long[][] stored, int size);
 
   @Override
   public final boolean holds(int keys) {

@@ -75,12 +75,12 @@ final class TextKey implements KeyColumn {
   private long[] idsByRow(TextVector text) {
     long[] ids = new long[text.size()];
     int[] hashes = new int[text.size()];
-    for (int from = 0; from < ids.length; from += TextTable.STRIDE) {
-      int to = Math.min(from + TextTable.STRIDE, ids.length);
+    for (int from = 0; from < ids.length; from += HashedIndex.STRIDE) {
+      int to = Math.min(from + HashedIndex.STRIDE, ids.length);
       for (int row = from; row < to; row++) {
         hashes[row] = TextTable.hash(text, row);
       }
-      table.prefetch(hashes, from, to, ids);
+      table.prefetch(hashes, from, to);
       for (int row = from; row < to; row++) {
         ids[row] = text.isNull(row) ? TextTable.NULL : idOf(text, row, hashes[row]);
       }

@@ -1,5 +1,6 @@
 package io.stowage.execution.hash;
 
+import io.stowage.columns.compare.ValueOrder;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.layout.KeyHash;
@@ -9,14 +10,16 @@ import org.jspecify.annotations.Nullable;
 /** Numbers distinct strings from 1 up, and keeps one copy of each. */
 final class TextTable {
   static final int NULL = 0;
-  static final int STRIDE = 256;
+  private static final int FEWEST_TO_PREFETCH = 1 << 14;
 
   private @Nullable TextEntries entries;
 
   /** A hash in the high half and an id in the low; zero if empty. At most half are in use. */
   private long[] slots = new long[32];
 
+  /** Never full, so that even an empty last string starts at a byte that can be prefetched. */
   private byte[] bytes = new byte[64];
+
   private int[] offsets = new int[16];
   private int count = 1;
 
@@ -24,11 +27,36 @@ final class TextTable {
     return (int) KeyHash.word(text.bytes(), text.start(row), text.end(row));
   }
 
-  /** Brings these hashes' slots into the cache, all at once, by copying them to {@code sink}. */
-  void prefetch(int[] hashes, int from, int to, long[] sink) {
-    for (int row = from; row < to; row++) {
-      sink[row] = slots[hashes[row] & (slots.length - 1)];
+  /**
+   * Brings into the cache what looking up these hashes will read: slots, offsets and bytes. Each
+   * depends on the one before, so each has a pass of its own.
+   */
+  void prefetch(int[] hashes, int from, int to) {
+    if (count < FEWEST_TO_PREFETCH) {
+      return;
     }
+    int mask = slots.length - 1;
+    int[] next = new int[to - from];
+    for (int i = 0; i < next.length; i++) {
+      next[i] = hashes[from + i] & mask;
+    }
+    Prefetch.of(slots, 1, next, 0, next.length);
+    for (int i = 0; i < next.length; i++) {
+      next[i] = (int) slots[nextWithHash(next[i], hashes[from + i])];
+    }
+    for (int i = 0; i < next.length; i++) {
+      next[i] = offsets[next[i]];
+    }
+    Prefetch.of(bytes, next, 0, next.length);
+  }
+
+  /** The first slot from this one on that has the hash or is empty. */
+  private int nextWithHash(int from, int hash) {
+    int slot = from & (slots.length - 1);
+    while ((int) (slots[slot] >> 32) != hash && slots[slot] != 0) {
+      slot = (slot + 1) & (slots.length - 1);
+    }
+    return slot;
   }
 
   /** The id of the row's string, or {@link Index#ABSENT}. */
@@ -51,18 +79,11 @@ final class TextTable {
   }
 
   private int slotOf(TextVector text, int row, int hash) {
-    int mask = slots.length - 1;
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
+    for (int slot = nextWithHash(hash, hash); ; slot = nextWithHash(slot + 1, hash)) {
       int id = (int) slots[slot];
       if (id == 0
-          || ((int) (slots[slot] >> 32) == hash
-              && Arrays.equals(
-                  bytes,
-                  offsets[id],
-                  offsets[id + 1],
-                  text.bytes(),
-                  text.start(row),
-                  text.end(row)))) {
+          || ValueOrder.equal(
+              bytes, offsets[id], offsets[id + 1], text.bytes(), text.start(row), text.end(row))) {
         return slot;
       }
     }
@@ -70,8 +91,8 @@ final class TextTable {
 
   private void append(byte[] source, int from, int length) {
     int used = offsets[count];
-    if (length > bytes.length - used) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(used, length), used + used / 2));
+    if (length >= bytes.length - used) {
+      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(used, length + 1), used + used / 2));
     }
     if (count + 1 == offsets.length) {
       offsets = Arrays.copyOf(offsets, 2 * offsets.length);

@@ -1,0 +1,56 @@
+package io.stowage.execution.hash;
+
+/**
+ * Brings scattered elements of a large array into the cache, ahead of a loop that works on them.
+ *
+ * <p>Java has no prefetch instruction, but a loop that does nothing but load has dozens of misses
+ * in flight. One that does even a little work with each element has a few.
+ */
+public final class Prefetch {
+  /** Smaller arrays stay in the cache anyway. */
+  private static final int LEAST_BYTES = 512 << 10;
+
+  /** Keeps the compiler from dropping the loads. It is all but never written. */
+  @SuppressWarnings("unused")
+  private static volatile long sink;
+
+  private Prefetch() {}
+
+  /** Loads the first of {@code width} elements for each of the indexes in a range. */
+  public static void of(long[] array, int width, int[] indexes, int from, int to) {
+    if (array.length >= LEAST_BYTES / Long.BYTES) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += array[width * indexes[i]];
+      }
+      keep(sum);
+    }
+  }
+
+  /** Likewise for doubles. */
+  public static void of(double[] array, int width, int[] indexes, int from, int to) {
+    if (array.length >= LEAST_BYTES / Double.BYTES) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += Double.doubleToRawLongBits(array[width * indexes[i]]);
+      }
+      keep(sum);
+    }
+  }
+
+  static void of(byte[] array, int[] indexes, int from, int to) {
+    if (array.length >= LEAST_BYTES) {
+      long sum = 0;
+      for (int i = from; i < to; i++) {
+        sum += array[indexes[i]];
+      }
+      keep(sum);
+    }
+  }
+
+  private static void keep(long sum) {
+    if (sum == Long.MIN_VALUE + 1) {
+      sink = sum;
+    }
+  }
+}

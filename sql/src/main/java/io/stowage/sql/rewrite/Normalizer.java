@@ -42,6 +42,7 @@ public final class Normalizer {
     return List.of(
         everywhere(SimplifyExpressions::apply),
         RemoveRenames::apply,
+        DropUnusedColumns::apply,
         everywhere(MergeLimits::apply),
         StrengthenOuterJoins::apply,
         PushFilters::apply,

@@ -115,7 +115,7 @@ public record Node(LogicalOperator operator, List<Node> inputs, ColumnSet visibl
 
   /** The same columns and no rows. */
   public Node emptied() {
-    return of(new Values(columns(), List.of()), List.of());
+    return of(new Values(columns().stream().distinct().toList(), List.of()), List.of());
   }
 
   public boolean isEmpty() {

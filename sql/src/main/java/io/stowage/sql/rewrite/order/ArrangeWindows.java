@@ -51,6 +51,7 @@ public final class ArrangeWindows {
   private static Node addLayer(List<LogicalOperator> stack, Node base) {
     Node layer = base;
     List<Window> windows = new ArrayList<>();
+    int before = stack.size();
     for (Iterator<LogicalOperator> waiting = stack.iterator(); waiting.hasNext(); ) {
       LogicalOperator operator = waiting.next();
       if (Reads.of(operator).stream().allMatch(layer.visible()::covers)) {
@@ -61,6 +62,9 @@ public final class ArrangeWindows {
           layer = Node.of(operator, List.of(layer));
         }
       }
+    }
+    if (stack.size() == before) {
+      throw new IllegalStateException(stack.getFirst() + " reads a column that its input lacks");
     }
     Map<List<?>, Window> bySort = new LinkedHashMap<>();
     for (Window window : linedUp(windows)) {

@@ -36,7 +36,7 @@ public final class Simplifier {
 
   /** A condition that is true for the same rows. It need not tell FALSE from NULL. */
   public static Expr condition(Expr expr) {
-    return whenTrue(value(expr));
+    return allTrue(value(expr).conjuncts());
   }
 
   /** Whether no row passes in which all these columns are NULL, whatever the others hold. */
@@ -110,6 +110,14 @@ public final class Simplifier {
     };
   }
 
+  private static Expr allTrue(List<Expr> conjuncts) {
+    return Connectives.and(conjuncts.stream().map(Simplifier::whenTrue).toList());
+  }
+
+  /**
+   * May turn FALSE into NULL. A filter stops at either, but an AND within an expression goes on
+   * after a NULL, so there a guard has to stay as it is.
+   */
   private static Expr whenTrue(Expr expr) {
     if (!(expr instanceof Call call)) {
       return isNull(expr) ? Literal.FALSE : expr;
@@ -118,11 +126,13 @@ public final class Simplifier {
     Expr first = arguments.getFirst();
     Expr last = arguments.getLast();
     return switch (call.function()) {
-      case AND -> Connectives.and(arguments.stream().map(Simplifier::whenTrue).toList());
+      case AND -> Risk.of(call) == Risk.NONE || anyIsNull(arguments) ? allTrue(arguments) : call;
       case OR -> nullSafe(Connectives.or(arguments.stream().map(Simplifier::whenTrue).toList()));
       case COALESCE -> arguments.size() == 2 && last.equals(Literal.FALSE) ? whenTrue(first) : call;
       case CASE ->
-          arguments.size() == 3 && whenTrue(last).equals(Literal.FALSE)
+          arguments.size() == 3
+                  && whenTrue(last).equals(Literal.FALSE)
+                  && Risk.of(arguments.get(1)) == Risk.NONE
               ? Connectives.and(List.of(first, whenTrue(arguments.get(1))))
               : call;
       case NOT_DISTINCT ->

@@ -1,8 +1,8 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.columns.compare.KeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.Coalesce;
+import io.stowage.execution.operator.KeyChanges;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Pipe;
 import io.stowage.execution.operator.Resource;
@@ -19,9 +19,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class SegmentAggregate extends Pipe {
   private final List<Column> columns;
-  private final int[] segment;
+  private final KeyChanges segments;
   private final Aggregation aggregation;
-  private @Nullable Batch previousKeys;
+  private boolean ended;
 
   /** What waits for the table to be drained: whole segments, and then the start of an open one. */
   private @Nullable Batch whole;
@@ -31,7 +31,7 @@ final class SegmentAggregate extends Pipe {
   SegmentAggregate(TaskContext context, StreamAggregate plan, Operator input) {
     super(new Coalesce(input));
     columns = plan.columns(List.of(input.columns()));
-    segment = input.positionsOf(plan.segment());
+    segments = new KeyChanges(input.positionsOf(plan.segment()));
     aggregation = new Aggregation(context, plan.aggregate(), input.columns());
   }
 
@@ -42,42 +42,39 @@ final class SegmentAggregate extends Pipe {
 
   @Override
   public @Nullable Batch next() {
-    Batch results = aggregation.next();
-    if (results != null) {
-      return results;
+    while (true) {
+      Batch results = aggregation.next();
+      if (results != null || ended) {
+        return results;
+      }
+      if (whole == null) {
+        readToEndOfSegment();
+      }
+      if (whole != null && !aggregation.hasSpilled()) {
+        aggregation.addInOrder(whole);
+        whole = null;
+      }
     }
-    if (whole == null) {
-      readToEndOfSegment();
-    }
-    if (whole != null && !aggregation.hasSpilled()) {
-      aggregation.addInOrder(whole);
-      whole = null;
-    }
-    return aggregation.next();
   }
 
   private void readToEndOfSegment() {
     if (tail != null) {
       aggregation.add(tail);
-      tail = null;
     }
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      Batch keys = batch.project(segment);
-      int[] starts = new int[batch.rows()];
-      int count = KeyRuns.starts(keys, starts);
-      int first = previousKeys == null || KeyRuns.continues(previousKeys, keys) ? 1 : 0;
-      previousKeys = keys;
-      if (first == count) {
-        aggregation.add(batch);
-        continue;
+      int[] starts = segments.starts(batch);
+      int continued = starts.length == 0 ? batch.rows() : starts[0];
+      if (continued > 0) {
+        aggregation.add(batch.slice(0, continued));
       }
-      if (starts[first] > 0) {
-        aggregation.add(batch.slice(0, starts[first]));
+      if (starts.length > 0) {
+        int last = starts[starts.length - 1];
+        whole = continued < last ? batch.slice(continued, last) : null;
+        tail = batch.slice(last, batch.rows());
+        return;
       }
-      whole = first < count - 1 ? batch.slice(starts[first], starts[count - 1]) : null;
-      tail = batch.slice(starts[count - 1], batch.rows());
-      return;
     }
+    ended = true;
   }
 
   @Override

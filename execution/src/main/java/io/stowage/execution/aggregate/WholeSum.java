@@ -137,7 +137,10 @@ final class WholeSum extends CellAccumulator {
         type.isInteger() ? limitOfBits(8 * type.width()) : BigInteger.TEN.pow(type.precision()));
   }
 
-  /** A state may have more digits than its type, since later rows may bring the sum back. */
+  /**
+   * A state may have more digits than its type, since later rows may bring the sum back. Only one
+   * that does not fit its bits is an error.
+   */
   @Override
   Vector states(int from, int to) {
     return sums(from, to, limitOfBits(8 * type.width()));

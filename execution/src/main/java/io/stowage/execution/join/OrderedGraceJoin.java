@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link GraceJoin} that keeps the probe's order: it numbers the probe rows, and sorts by that.
  */
 final class OrderedGraceJoin extends Pipe {
-  /** A plan's column ids are never negative. */
+  /** No column that a plan's join reads has a negative id. */
   private static final Column POSITION = new Column(-1, "position", DataType.BIGINT);
 
   private final List<Column> columns;

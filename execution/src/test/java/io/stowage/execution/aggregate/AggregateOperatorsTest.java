@@ -5,11 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Samples;
-import io.stowage.execution.hash.Rig;
 import io.stowage.execution.operator.Coalesce;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.sample.Scratch;
+import io.stowage.execution.sample.Streams;
 import io.stowage.execution.sort.SortOperator;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
@@ -34,7 +35,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AggregateOperatorsTest {
-  private static final List<Long> MEMORIES = List.of(4096L, 200_000L, Rig.PLENTY);
+  private static final List<Long> MEMORIES = List.of(4096L, 200_000L, Streams.PLENTY);
   private static final Column SEGMENT = new Column(0, "segment", DataType.BIGINT);
   private static final Column KEY = new Column(1, "key", DataType.BIGINT);
   private static final Column VALUE = new Column(2, "value", DataType.BIGINT);
@@ -53,12 +54,13 @@ class AggregateOperatorsTest {
   void hashAggregateAgreesWithTheDefinitions(@ForAll long seed) {
     Samples samples = new Samples(seed);
     RandomAggregate job = RandomAggregate.draw(samples);
-    try (Rig rig = new Rig(samples.pick(MEMORIES))) {
-      Operator input = Rig.source(samples, job.columns(), job.rows());
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
+      Operator input = Streams.source(samples, job.columns(), job.rows());
       List<List<Value>> rows =
-          Rig.rows(
-              new HashAggregateOperator(rig.context(), new HashAggregate(job.aggregate()), input));
-      assertThat(Rig.multiset(rows)).isEqualTo(Rig.multiset(job.expected()));
+          Streams.rows(
+              new HashAggregateOperator(
+                  scratch.context(), new HashAggregate(job.aggregate()), input));
+      assertThat(Streams.multiset(rows)).isEqualTo(Streams.multiset(job.expected()));
     }
   }
 
@@ -68,16 +70,16 @@ class AggregateOperatorsTest {
     RandomAggregate drawn = RandomAggregate.draw(samples);
     int segmentKeys = Math.min(samples.below(4), drawn.aggregate().keys().size());
     RandomAggregate job = drawn.groupedBy(segmentKeys);
-    try (Rig rig = new Rig(samples.pick(MEMORIES))) {
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
       StreamAggregate plan =
           new StreamAggregate(job.aggregate(), job.columns().subList(0, segmentKeys));
       List<List<Value>> rows =
           withKeysAsGrouped(
               job,
               new StreamAggregateOperator(
-                  rig.context(), plan, Rig.source(samples, job.columns(), job.rows())));
+                  scratch.context(), plan, Streams.source(samples, job.columns(), job.rows())));
       List<List<Value>> expected = job.expected();
-      assertThat(Rig.multiset(rows)).isEqualTo(Rig.multiset(expected));
+      assertThat(Streams.multiset(rows)).isEqualTo(Streams.multiset(expected));
       assertThat(rows.stream().map(row -> row.subList(0, segmentKeys)).toList())
           .isEqualTo(expected.stream().map(row -> row.subList(0, segmentKeys)).toList());
     }
@@ -94,35 +96,36 @@ class AggregateOperatorsTest {
     int cut = samples.below(job.rows().size() / 10 + 1);
     for (List<List<Value>> part :
         List.of(job.rows().subList(0, cut), job.rows().subList(cut, job.rows().size()))) {
-      try (Rig rig = new Rig(samples.pick(MEMORIES))) {
-        batches.addAll(shrink(rig, partial, Rig.source(samples, job.columns(), part)));
+      try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
+        batches.addAll(shrink(scratch, partial, Streams.source(samples, job.columns(), part)));
       }
     }
-    try (Rig rig = new Rig(samples.pick(MEMORIES))) {
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
       Operator mixed = new Coalesce(Operator.of(shipped, batches));
       List<SortKey> order = aggregate.keys().stream().map(SortKey::ascending).toList();
       Operator finish =
           order.isEmpty() || samples.below(2) == 0
-              ? new HashAggregateOperator(rig.context(), new HashAggregate(aggregate), mixed)
+              ? new HashAggregateOperator(scratch.context(), new HashAggregate(aggregate), mixed)
               : new StreamAggregateOperator(
-                  rig.context(),
+                  scratch.context(),
                   new StreamAggregate(aggregate, aggregate.keys()),
-                  SortOperator.of(rig.context(), new Sort(order, 0), mixed));
-      assertThat(Rig.multiset(withKeysAsGrouped(job, finish)))
-          .isEqualTo(Rig.multiset(job.expected()));
+                  SortOperator.of(scratch.context(), new Sort(order, 0), mixed));
+      assertThat(Streams.multiset(withKeysAsGrouped(job, finish)))
+          .isEqualTo(Streams.multiset(job.expected()));
     }
   }
 
   @Test
   void aPartialAggregateStaysAheadWhenKeysTurnDistinctAndShrinksAgainWhenTheyRepeat() {
     int rows = 2_000_000;
-    try (Rig rig = new Rig(Rig.PLENTY)) {
+    try (Scratch scratch = new Scratch(Streams.PLENTY)) {
       Operator input =
-          Rig.series(COLUMNS, rows, _ -> 0, i -> i >= 20_000 && i < 200_000 ? i : i % 10, _ -> 1);
+          Streams.series(
+              COLUMNS, rows, _ -> 0, i -> i >= 20_000 && i < 200_000 ? i : i % 10, _ -> 1);
       List<Batch> output =
-          shrink(rig, new PartialAggregate(RandomAggregate.withStates(SUM_BY_KEYS)), input);
+          shrink(scratch, new PartialAggregate(RandomAggregate.withStates(SUM_BY_KEYS)), input);
       assertThat(output.stream().mapToInt(Batch::rows).sum()).isBetween(180_000, rows / 2);
-      assertThat(rig.spilledBytes()).isZero();
+      assertThat(scratch.context().counters().spilledBytes()).isZero();
     }
   }
 
@@ -130,12 +133,13 @@ class AggregateOperatorsTest {
   void groupsOfTenTimesTheMemorySpillAlsoWithinOneSegment() {
     int groups = 500_000;
     for (List<Column> segment : List.of(List.<Column>of(), List.of(SEGMENT))) {
-      try (Rig rig = new Rig(24L * groups / 10)) {
-        Operator input = Rig.series(COLUMNS, 2 * groups, _ -> 7, i -> i % groups * 1001, i -> i);
+      try (Scratch scratch = new Scratch(24L * groups / 10)) {
+        Operator input =
+            Streams.series(COLUMNS, 2 * groups, _ -> 7, i -> i % groups * 1001, i -> i);
         BitSet seen = new BitSet();
-        Rig.drain(
+        Streams.drain(
             new StreamAggregateOperator(
-                rig.context(), new StreamAggregate(SUM_BY_KEYS, segment), input),
+                scratch.context(), new StreamAggregate(SUM_BY_KEYS, segment), input),
             batch -> {
               for (int row = 0; row < batch.rows(); row++) {
                 int group = (int) (((LongVector) batch.column(1)).values()[row] / 1001);
@@ -145,14 +149,14 @@ class AggregateOperatorsTest {
               }
             });
         assertThat(seen.cardinality()).isEqualTo(groups);
-        assertThat(rig.spilledBytes()).isPositive();
-        assertThat(rig.context().pool().peak()).isLessThan(rig.context().pool().capacity());
+        assertThat(scratch.context().counters().spilledBytes()).isPositive();
+        assertThat(scratch.pool().peak()).isLessThan(scratch.pool().capacity());
       }
     }
   }
 
   /** Runs a partial aggregate, and checks after each batch that it has not gained weight. */
-  private static List<Batch> shrink(Rig rig, PartialAggregate plan, Operator input) {
+  private static List<Batch> shrink(Scratch scratch, PartialAggregate plan, Operator input) {
     AtomicLong saved = new AtomicLong();
     int[] read = input.positionsOf(plan.aggregate().inputs());
     Operator weighed =
@@ -167,9 +171,9 @@ class AggregateOperatorsTest {
             return batch;
           }
         };
-    Operator partial = new PartialAggregateOperator(rig.context(), plan, weighed);
+    Operator partial = new PartialAggregateOperator(scratch.context(), plan, weighed);
     List<Batch> output = new ArrayList<>();
-    Rig.drain(
+    Streams.drain(
         partial,
         batch -> {
           assertThat(saved.addAndGet(-batch.measure(partial.types()).bytes())).isNotNegative();
@@ -181,10 +185,10 @@ class AggregateOperatorsTest {
   /** A group of -0.0 and 0.0 may be named by either. */
   private static List<List<Value>> withKeysAsGrouped(RandomAggregate job, Operator operator) {
     int keys = job.aggregate().keys().size();
-    return Rig.rows(operator).stream()
+    return Streams.rows(operator).stream()
         .map(
             row ->
-                Stream.concat(Rig.key(row.subList(0, keys)).stream(), row.stream().skip(keys))
+                Stream.concat(Streams.key(row.subList(0, keys)).stream(), row.stream().skip(keys))
                     .toList())
         .toList();
   }

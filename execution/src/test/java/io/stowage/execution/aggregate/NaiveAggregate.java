@@ -1,6 +1,6 @@
 package io.stowage.execution.aggregate;
 
-import io.stowage.execution.hash.Rig;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
@@ -26,7 +26,7 @@ final class NaiveAggregate {
     }
     for (List<Value> row : rows) {
       List<Value> key = aggregate.keys().stream().map(c -> row.get(columns.indexOf(c))).toList();
-      groups.computeIfAbsent(Rig.key(key), _ -> new ArrayList<>()).add(row);
+      groups.computeIfAbsent(Streams.key(key), _ -> new ArrayList<>()).add(row);
     }
     return groups.entrySet().stream()
         .map(

@@ -1,7 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Samples;
-import io.stowage.execution.hash.Rig;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -92,7 +92,7 @@ record RandomAggregate(Aggregate aggregate, List<Column> columns, List<List<Valu
   /** With the rows that agree in the first keys adjacent, in no particular order. */
   RandomAggregate groupedBy(int keys) {
     Map<List<Value>, List<List<Value>>> segments =
-        rows.stream().collect(Collectors.groupingBy(row -> Rig.key(row.subList(0, keys))));
+        rows.stream().collect(Collectors.groupingBy(row -> Streams.key(row.subList(0, keys))));
     return new RandomAggregate(
         aggregate, columns, segments.values().stream().flatMap(List::stream).toList());
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Samples;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.Arrays;
@@ -48,7 +49,7 @@ class KeyTablesTest {
       assertThat(found)
           .isEqualTo(
               probe.stream()
-                  .mapToInt(row -> expected.getOrDefault(Rig.key(row), KeyIndex.ABSENT))
+                  .mapToInt(row -> expected.getOrDefault(Streams.key(row), KeyIndex.ABSENT))
                   .toArray());
     }
   }
@@ -67,7 +68,7 @@ class KeyTablesTest {
 
   private static int[] number(List<List<Value>> rows, Map<List<Value>, Integer> ids) {
     return rows.stream()
-        .mapToInt(row -> ids.computeIfAbsent(Rig.key(row), _ -> ids.size()))
+        .mapToInt(row -> ids.computeIfAbsent(Streams.key(row), _ -> ids.size()))
         .toArray();
   }
 }

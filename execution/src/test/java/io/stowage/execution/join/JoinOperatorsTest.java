@@ -3,10 +3,11 @@ package io.stowage.execution.join;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Samples;
-import io.stowage.execution.hash.Rig;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.sample.Scratch;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.MergeJoin;
@@ -24,7 +25,8 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class JoinOperatorsTest {
-  private static final List<Long> MEMORIES = List.of(2000L, 30_000L, Rig.PLENTY, Rig.PLENTY);
+  private static final List<Long> MEMORIES =
+      List.of(2000L, 30_000L, Streams.PLENTY, Streams.PLENTY);
 
   @Property(tries = 500)
   void hashJoinAgreesWithNestedLoops(@ForAll long seed) {
@@ -32,15 +34,15 @@ class JoinOperatorsTest {
     RandomJoin job = RandomJoin.draw(samples, 0);
     Side build = samples.pick(List.of(Side.values()));
     boolean keepOrder = samples.below(2) == 0 && !job.join().kind().tracksMatchesOf(build);
-    try (Rig rig = new Rig(samples.pick(MEMORIES))) {
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
       Operator join =
           new HashJoinOperator(
-              rig.context(),
+              scratch.context(),
               new HashJoin(job.join(), build),
               job.source(samples, Side.LEFT),
               job.source(samples, Side.RIGHT),
               keepOrder);
-      check(job, Rig.rows(join), build.other(), keepOrder);
+      check(job, Streams.rows(join), build.other(), keepOrder);
     }
   }
 
@@ -52,16 +54,16 @@ class JoinOperatorsTest {
         samples.directions(1 + samples.below(unsorted.join().keys().size()));
     RandomJoin job = unsorted.sorted(directions);
     JoinKind kind = job.join().kind();
-    try (Rig rig = new Rig(samples.pick(MEMORIES))) {
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
       Operator join =
           new MergeJoinOperator(
-              rig.context(),
+              scratch.context(),
               new MergeJoin(job.join(), directions),
               job.source(samples, Side.LEFT),
               job.source(samples, Side.RIGHT));
       check(
           job,
-          Rig.rows(join),
+          Streams.rows(join),
           kind == JoinKind.RIGHT ? Side.RIGHT : Side.LEFT,
           kind != JoinKind.FULL);
     }
@@ -78,8 +80,9 @@ class JoinOperatorsTest {
       BuildSide build = BuildSide.load(shared, plan, job.source(samples, Side.RIGHT));
       Function<Operator, List<List<Value>>> task =
           probe -> {
-            try (Rig rig = new Rig(30_000)) {
-              return Rig.rows(new HashJoinOperator(rig.context(), plan, build, probe, false));
+            try (Scratch scratch = new Scratch(30_000)) {
+              return Streams.rows(
+                  new HashJoinOperator(scratch.context(), plan, build, probe, false));
             }
           };
       List<CompletableFuture<List<List<Value>>>> results =
@@ -93,7 +96,7 @@ class JoinOperatorsTest {
 
   private static void check(RandomJoin job, List<List<Value>> rows, Side probe, boolean ordered) {
     List<List<Value>> expected = job.expected(probe);
-    assertThat(Rig.multiset(rows).equals(Rig.multiset(expected)))
+    assertThat(Streams.multiset(rows).equals(Streams.multiset(expected)))
         .as("%s returned %d rows, and should have %d", job.join(), rows.size(), expected.size())
         .isTrue();
     if (ordered) {

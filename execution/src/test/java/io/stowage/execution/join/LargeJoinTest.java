@@ -4,8 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.hash.Rig;
 import io.stowage.execution.operator.Operator;
+import io.stowage.execution.sample.Scratch;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.HashJoin;
@@ -38,36 +39,36 @@ class LargeJoinTest {
 
   @Test
   void aBuildSideOfTenTimesTheMemoryKeepsTheProbesOrder() {
-    try (Rig rig = new Rig(MEMORY)) {
-      Operator left = Rig.series(LEFT, ROWS, i -> (ROWS - 1 - i) * 1001, i -> i);
-      Operator right = Rig.series(RIGHT, ROWS, i -> i * 1001, i -> i);
+    try (Scratch scratch = new Scratch(MEMORY)) {
+      Operator left = Streams.series(LEFT, ROWS, i -> (ROWS - 1 - i) * 1001, i -> i);
+      Operator right = Streams.series(RIGHT, ROWS, i -> i * 1001, i -> i);
       List<long[]> result =
           read(
               new HashJoinOperator(
-                  rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+                  scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
       assertThat(Arrays.mismatch(result.get(0), LongStream.range(0, ROWS).toArray())).isNegative();
       assertThat(
               Arrays.mismatch(
                   result.get(1), LongStream.range(0, ROWS).map(i -> ROWS - 1 - i).toArray()))
           .isNegative();
-      assertThat(rig.spilledBytes()).isPositive();
-      assertThat(rig.context().pool().peak()).isLessThan(MEMORY * 3 / 2);
+      assertThat(scratch.context().counters().spilledBytes()).isPositive();
+      assertThat(scratch.pool().peak()).isLessThan(MEMORY * 3 / 2);
     }
   }
 
   @Test
   void oneKeyOfTenTimesTheMemoryJoinsByHashAndByMerge() {
     for (boolean merge : List.of(false, true)) {
-      try (Rig rig = new Rig(MEMORY)) {
-        Operator left = Rig.series(LEFT, 6, i -> i / 2, i -> i);
-        Operator right = Rig.series(RIGHT, ROWS, _ -> 1, i -> i);
+      try (Scratch scratch = new Scratch(MEMORY)) {
+        Operator left = Streams.series(LEFT, 6, i -> i / 2, i -> i);
+        Operator right = Streams.series(RIGHT, ROWS, _ -> 1, i -> i);
         List<long[]> result =
             read(
                 merge
                     ? new MergeJoinOperator(
-                        rig.context(), new MergeJoin(JOIN, List.of(Direction.ASC)), left, right)
+                        scratch.context(), new MergeJoin(JOIN, List.of(Direction.ASC)), left, right)
                     : new HashJoinOperator(
-                        rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+                        scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
         assertThat(
                 Arrays.mismatch(
                     result.get(0), LongStream.range(0, 2 * ROWS).map(i -> 2 + i / ROWS).toArray()))
@@ -78,21 +79,21 @@ class LargeJoinTest {
                 Arrays.mismatch(
                     result.get(1), LongStream.range(0, 2 * ROWS).map(i -> i % ROWS).toArray()))
             .isNegative();
-        assertThat(rig.spilledBytes()).isPositive();
-        assertThat(rig.context().pool().peak()).isLessThan(MEMORY * 3 / 2);
+        assertThat(scratch.context().counters().spilledBytes()).isPositive();
+        assertThat(scratch.pool().peak()).isLessThan(MEMORY * 3 / 2);
       }
     }
   }
 
   @Test
   void anEmptyBuildSideLeavesTheProbeUnread() {
-    try (Rig rig = new Rig(MEMORY)) {
-      Operator left = Rig.series(LEFT, 1, i -> i, i -> i);
+    try (Scratch scratch = new Scratch(MEMORY)) {
+      Operator left = Streams.series(LEFT, 1, i -> i, i -> i);
       Operator right = Operator.of(RIGHT, List.of());
       assertThat(
-              Rig.rows(
+              Streams.rows(
                   new HashJoinOperator(
-                      rig.context(), new HashJoin(JOIN, Side.RIGHT), left, right, false)))
+                      scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, false)))
           .isEmpty();
       assertThat(left.next()).isNotNull();
     }
@@ -100,7 +101,7 @@ class LargeJoinTest {
 
   private static List<long[]> read(Operator join) {
     List<Batch> batches = new ArrayList<>();
-    Rig.drain(join, batches::add);
+    Streams.drain(join, batches::add);
     return Batch.concat(batches).columns().stream()
         .map(column -> Arrays.copyOf(((LongVector) column).values(), column.size()))
         .toList();

@@ -1,8 +1,8 @@
 package io.stowage.execution.join;
 
 import io.stowage.columns.vector.Samples;
-import io.stowage.execution.hash.Rig;
 import io.stowage.execution.operator.Operator;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -92,7 +92,7 @@ record RandomJoin(Join join, List<List<Column>> columns, List<List<List<Value>>>
   }
 
   Operator source(Samples samples, Side side) {
-    return Rig.source(samples, side.of(columns), side.of(rows));
+    return Streams.source(samples, side.of(columns), side.of(rows));
   }
 
   /** The result by nested loops, with {@code outer} in the outer one. */

@@ -1,17 +1,14 @@
-package io.stowage.execution.hash;
+package io.stowage.execution.sample;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Samples;
-import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.Value;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -21,25 +18,11 @@ import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 
-/** Runs operators in a pool of a given size, and checks on closing that they gave it all back. */
-public final class Rig implements AutoCloseable {
+/** Rows into operators and out again, for tests that draw them from {@link Samples}. */
+public final class Streams {
   public static final long PLENTY = 1 << 30;
 
-  private final MemoryPool pool;
-  private final TaskContext context;
-
-  public Rig(long memory) {
-    pool = new MemoryPool(memory);
-    context = new TaskContext(pool, Path.of("target", "spill"));
-  }
-
-  public TaskContext context() {
-    return context;
-  }
-
-  public long spilledBytes() {
-    return context.counters().spilledBytes();
-  }
+  private Streams() {}
 
   /** These rows in batches of random sizes and physical shapes. */
   public static Operator source(Samples samples, List<Column> columns, List<List<Value>> rows) {
@@ -93,12 +76,5 @@ public final class Rig implements AutoCloseable {
     return values.stream()
         .map(v -> v instanceof Value.Real(double x) ? new Value.Real(x + 0.0) : v)
         .toList();
-  }
-
-  @Override
-  public void close() {
-    long leaked = pool.used();
-    context.close();
-    assertThat(leaked).as("bytes still reserved").isZero();
   }
 }

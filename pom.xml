@@ -19,6 +19,7 @@
 
     <!-- Planning -->
     <module>sql</module>
+    <module>optimizer</module>
 
     <!-- Data -->
     <module>columns</module>

@@ -1,0 +1,97 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/** One walk over a plan from its leaves up, which ends in a {@link Rejection} or accepts it. */
+final class Derivation {
+  private final Leaves leaves;
+  private final HeldOutputs held;
+
+  private Derivation(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
+    this.leaves = new Leaves(new Variables(), tables, trusted);
+    this.held = new HeldOutputs(plan);
+  }
+
+  /** Uses the unique keys and NULL counts of the {@code trusted} tables only. */
+  static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
+    Derivation derivation = new Derivation(plan, tables, trusted);
+    plan.held().forEach((id, subplan) -> derivation.held.add(id, derivation.rows(subplan)));
+    derivation.rows(plan.root());
+  }
+
+  private Rows rows(PhysicalPlan node) {
+    List<Rows> inputs = new ArrayList<>();
+    node.inputs().forEach(input -> inputs.add(rows(input)));
+    try {
+      return truth(node.operator(), inputs, node.delivered()).claiming(node.delivered());
+    } catch (Rejection rejection) {
+      throw rejection.at(node.operator());
+    }
+  }
+
+  /** What an operator delivers. Where it can run in several ways, its claim says which. */
+  private Rows truth(PhysicalOperator operator, List<Rows> inputs, Delivered claim) {
+    return switch (operator) {
+      case TableScan scan -> leaves.scan(scan, claim.distribution());
+      case Values values -> leaves.values(values);
+      case Series series -> leaves.series(series);
+      case HeldScan scan -> held.read(scan, claim);
+      case Filter filter -> RowWise.filter(filter, only(inputs));
+      case Project project -> RowWise.project(project, only(inputs));
+      case Expand expand -> RowWise.expand(expand, only(inputs));
+      case HashJoin join ->
+          new Joining(join.join(), inputs).hashed(join.build(), claim.distribution());
+      case MergeJoin join -> new Joining(join.join(), inputs).merged(join, claim.distribution());
+      case HashAggregate(Aggregate aggregate) -> Grouping.hashed(aggregate, only(inputs));
+      case StreamAggregate aggregate -> Grouping.streamed(aggregate, only(inputs));
+      case PartialAggregate partial -> Grouping.partial(partial, only(inputs));
+      case Window window -> Grouping.window(window, only(inputs));
+      case TopNPerGroup top -> Ordering.topPerGroup(top, only(inputs));
+      case Limit limit -> Ordering.limit(limit, only(inputs));
+      case TopN top -> Ordering.top(top, only(inputs));
+      case PartialLimit _ -> Ordering.firstRows(only(inputs));
+      case Sort sort -> Ordering.sort(sort, only(inputs));
+      case UnionAll union -> Moving.union(union, inputs, claim);
+      case Exchange(Movement movement) -> Moving.exchange(movement, only(inputs), claim.order());
+      case Result result -> Sinks.result(result, only(inputs));
+      case TableWrite write -> Sinks.write(write, only(inputs));
+    };
+  }
+
+  private static Rows only(List<Rows> inputs) {
+    Rejection.require(inputs.size() == 1, "it takes one input");
+    return inputs.getFirst();
+  }
+}

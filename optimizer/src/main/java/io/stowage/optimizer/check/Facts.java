@@ -1,0 +1,260 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.IntUnaryOperator;
+import java.util.function.UnaryOperator;
+
+/**
+ * What is true of all the rows that an operator delivers, with NULL counting as equal to NULL.
+ *
+ * <p>A dropped column is thought of as still there, and an aggregate's row as the first row of its
+ * group, so no fact has to be forgotten or restated. Each row also has an imagined
+ * <em>identity</em> that determines all of it. A key is then whatever determines the identity, and
+ * keys follow from dependencies with no rules of their own.
+ *
+ * <p>Facts are added to a fresh {@link #copy}, and not changed once they describe an operator.
+ */
+final class Facts {
+  /** {@code keepsNull}: if all of {@code from} is NULL then so is {@code to}. */
+  private record Dependency(BitSet from, BitSet to, boolean keepsNull) {
+    boolean appliesTo(BitSet known) {
+      for (int variable = from.nextSetBit(0);
+          variable >= 0;
+          variable = from.nextSetBit(variable + 1)) {
+        if (!known.get(variable)) {
+          return false;
+        }
+      }
+      return true;
+    }
+  }
+
+  private final Variables variables;
+  private final List<Dependency> dependencies = new ArrayList<>();
+
+  /** Disjoint sets of variables of one key type that are equal in every row. */
+  private final List<BitSet> classes = new ArrayList<>();
+
+  private final BitSet notNull = new BitSet();
+  private final BitSet defined = new BitSet();
+  private final int identity;
+
+  /** Of rows about which nothing is known yet. */
+  Facts(Variables variables) {
+    this(variables, variables.imagined());
+    notNull.set(identity);
+  }
+
+  private Facts(Variables variables, int identity) {
+    this.variables = variables;
+    this.identity = identity;
+  }
+
+  Facts copy() {
+    Facts copy = new Facts(variables, identity);
+    copy.addAll(this);
+    return copy;
+  }
+
+  /** Of new rows, each made of one row of every part. */
+  static Facts combining(Facts... parts) {
+    Facts combined = new Facts(parts[0].variables);
+    BitSet identities = new BitSet();
+    for (Facts part : parts) {
+      combined.addAll(part);
+      identities.or(part.identity());
+    }
+    combined.addDependency(identities, combined.identity());
+    combined.addDependency(combined.identity(), identities);
+    return combined;
+  }
+
+  Variables variables() {
+    return variables;
+  }
+
+  BitSet identity() {
+    return just(identity);
+  }
+
+  /** Introduces columns of the row. */
+  void define(List<Column> columns) {
+    BitSet added = variables.of(columns);
+    Rejection.require(
+        added.cardinality() == columns.size() && !added.intersects(defined),
+        "it defines a column a second time");
+    defined.or(added);
+    addDependency(identity(), added);
+  }
+
+  void addKey(List<Column> key) {
+    addDependency(variables.of(key), identity());
+  }
+
+  void addDependency(BitSet from, BitSet to) {
+    dependencies.add(new Dependency(from, to, false));
+  }
+
+  void addFunction(List<Column> arguments, Column result, boolean keepsNull) {
+    dependencies.add(
+        new Dependency(variables.of(arguments), just(variables.of(result)), keepsNull));
+  }
+
+  void addNotNull(Column column) {
+    notNull.set(variables.of(column));
+  }
+
+  void addEquality(Operand a, Operand b) {
+    addClass(variables.of(List.of(a, b)));
+  }
+
+  /** Everything that agrees in two rows that agree in these. */
+  BitSet closure(BitSet given) {
+    BitSet known = variables.literals();
+    known.or(given);
+    for (int size = -1; size != known.cardinality(); ) {
+      size = known.cardinality();
+      for (BitSet members : classes) {
+        if (members.intersects(known)) {
+          known.or(members);
+        }
+      }
+      for (Dependency dependency : dependencies) {
+        if (dependency.appliesTo(known)) {
+          known.or(dependency.to());
+        }
+      }
+    }
+    return known;
+  }
+
+  boolean determine(List<? extends Operand> given, List<? extends Operand> others) {
+    BitSet missing = variables.of(others);
+    missing.andNot(variables.of(given));
+    if (!missing.isEmpty()) {
+      missing.andNot(closure(variables.of(given)));
+    }
+    return missing.isEmpty();
+  }
+
+  boolean isKey(List<Column> columns) {
+    return closure(variables.of(columns)).get(identity);
+  }
+
+  boolean areEqual(Operand a, Operand b) {
+    return a.equals(b) || classOf(variables.of(a)).get(variables.of(b));
+  }
+
+  Optional<Literal> constantOf(Operand operand) {
+    return literalIn(classOf(variables.of(operand)));
+  }
+
+  boolean isNotNull(Operand operand) {
+    return isNotNull(classOf(variables.of(operand)));
+  }
+
+  /**
+   * What stays true when rows of all NULLs are added. A dependency may then need to know whether
+   * the row is one of those, the variable {@code padding}; any column that had no NULLs tells that.
+   */
+  Facts padded(int padding) {
+    Facts padded = new Facts(variables, identity);
+    padded.defined.or(defined);
+    BitSet telling = (BitSet) notNull.clone();
+    for (BitSet members : classes) {
+      BitSet columns = (BitSet) members.clone();
+      columns.andNot(variables.literals());
+      padded.classes.add(columns);
+      if (literalIn(members).isPresent()) {
+        padded.addDependency(just(padding), columns);
+      }
+      if (isNotNull(members)) {
+        telling.or(columns);
+      }
+    }
+    telling.stream().forEach(variable -> padded.addDependency(just(variable), just(padding)));
+    for (Dependency dependency : dependencies) {
+      BitSet from = just(padding);
+      from.or(dependency.from());
+      padded.dependencies.add(
+          dependency.keepsNull() ? dependency : new Dependency(from, dependency.to(), false));
+    }
+    return padded;
+  }
+
+  /** The same facts about other variables. */
+  Facts renumbered(IntUnaryOperator numbering) {
+    UnaryOperator<BitSet> each =
+        set -> set.stream().map(numbering).collect(BitSet::new, BitSet::set, BitSet::or);
+    Facts renumbered = new Facts(variables, numbering.applyAsInt(identity));
+    for (Dependency dependency : dependencies) {
+      renumbered.dependencies.add(
+          new Dependency(
+              each.apply(dependency.from()), each.apply(dependency.to()), dependency.keepsNull()));
+    }
+    classes.forEach(members -> renumbered.classes.add(each.apply(members)));
+    renumbered.notNull.or(each.apply(notNull));
+    renumbered.defined.or(each.apply(defined));
+    return renumbered;
+  }
+
+  private void addAll(Facts other) {
+    Rejection.require(!defined.intersects(other.defined), "both inputs define the same column");
+    dependencies.addAll(other.dependencies);
+    if (classes.isEmpty()) {
+      classes.addAll(other.classes);
+    } else {
+      other.classes.forEach(this::addClass);
+    }
+    notNull.or(other.notNull);
+    defined.or(other.defined);
+  }
+
+  private void addClass(BitSet members) {
+    BitSet merged = (BitSet) members.clone();
+    for (Iterator<BitSet> others = classes.iterator(); others.hasNext(); ) {
+      BitSet other = others.next();
+      if (other.intersects(members)) {
+        merged.or(other);
+        others.remove();
+      }
+    }
+    classes.add(merged);
+  }
+
+  private BitSet classOf(int variable) {
+    for (BitSet members : classes) {
+      if (members.get(variable)) {
+        return members;
+      }
+    }
+    return just(variable);
+  }
+
+  private boolean isNotNull(BitSet members) {
+    return members.intersects(notNull)
+        || literalIn(members).filter(literal -> !literal.value().equals(Value.NULL)).isPresent();
+  }
+
+  private Optional<Literal> literalIn(BitSet members) {
+    BitSet literals = variables.literals();
+    literals.and(members);
+    return literals.isEmpty()
+        ? Optional.empty()
+        : variables.operand(literals.nextSetBit(0)).map(Literal.class::cast);
+  }
+
+  static BitSet just(int variable) {
+    BitSet set = new BitSet();
+    set.set(variable);
+    return set;
+  }
+}

@@ -1,0 +1,96 @@
+package io.stowage.optimizer.check;
+
+import static java.util.stream.Collectors.toSet;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+
+/** The held plans checked so far, and what a reader of one gets. */
+final class HeldOutputs {
+  private final Map<Integer, Rows> outputs = new HashMap<>();
+  private final Map<Integer, Integer> readers = new HashMap<>();
+
+  HeldOutputs(JobPlan plan) {
+    if (!plan.held().isEmpty()) {
+      plan.nodes()
+          .forEach(
+              node -> {
+                if (node.operator() instanceof HeldScan scan) {
+                  readers.merge(scan.held(), 1, Integer::sum);
+                }
+              });
+    }
+  }
+
+  void add(int id, Rows rows) {
+    Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
+    outputs.put(id, rows);
+  }
+
+  Rows read(HeldScan scan, Delivered claim) {
+    Rows held = outputs.get(scan.held());
+    if (held == null) {
+      throw new Rejection("it reads a plan that does not come before it");
+    }
+    Rows rows = renamed(held, scan);
+    rows.requireSortable(claim.order());
+    // Narrower intervals are cut out of the held rows by their keys.
+    if (rows.distribution() instanceof Distribution.Partitioned coarse
+        && claim.distribution()
+            instanceof Distribution.Partitioned(Scheme fine, List<Operand> keys, _)
+        && !fine.equals(coarse.scheme())
+        && fine.refines(coarse.scheme())
+        && rows.routesEveryRow(coarse)) {
+      rows.requireReadable(keys);
+      return rows.delivering(new Distribution.Partitioned(fine, coarse.keys(), true), rows.order());
+    }
+    return rows;
+  }
+
+  /** Two readers have rows of their own, so they must not share even the columns they leave out. */
+  private Rows renamed(Rows held, HeldScan scan) {
+    Variables variables = held.facts().variables();
+    Map<Column, Column> names = new HashMap<>();
+    for (int i = 0; i < scan.columns().size(); i++) {
+      int position = scan.positions().get(i);
+      Column column = scan.columns().get(i);
+      Rejection.require(
+          position < held.columns().size()
+              && held.columns().get(position).type().equals(column.type())
+              && names.put(held.columns().get(position), column) == null,
+          "its columns are not those of the held plan");
+    }
+    boolean alone = readers.getOrDefault(scan.held(), 0) == 1;
+    UnaryOperator<Column> naming =
+        column ->
+            names.computeIfAbsent(
+                column, _ -> alone ? column : variables.unnamed(column.name(), column.type()));
+    Map<Integer, Integer> imagined = new HashMap<>();
+    Facts facts =
+        held.facts()
+            .renumbered(
+                variable ->
+                    variables
+                        .operand(variable)
+                        .map(
+                            operand ->
+                                variables.of(
+                                    operand instanceof Column column
+                                        ? naming.apply(column)
+                                        : operand))
+                        .orElseGet(
+                            () -> imagined.computeIfAbsent(variable, _ -> variables.imagined())));
+    Set<Column> blanked = held.blanked().stream().map(naming).collect(toSet());
+    return new Rows(scan.columns(), blanked, facts, Moving.renamed(held.delivered(), naming));
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Window;
+import io.stowage.model.stage.Metering;
+import java.util.Optional;
+
+/** Checks the operators that are right only directly below a certain other. */
+final class Placement {
+  private Placement() {}
+
+  static void check(JobPlan plan) {
+    PhysicalOperator root = plan.root().operator();
+    if (!(root instanceof Result || root instanceof TableWrite)) {
+      throw new Rejection("a plan must end in a result or a write").at(root);
+    }
+    plan.held().values().forEach(held -> check(held, Optional.empty(), false));
+    check(plan.root(), Optional.empty(), false);
+  }
+
+  /**
+   * Checks a node and those below it.
+   *
+   * @param consumer the nearest operator above that does more than move, sort or shrink its input
+   * @param mayMove whether that operator would have its input moved by the naive plan, and nothing
+   *     but sorts and unions stands in between
+   */
+  private static void check(
+      PhysicalPlan node, Optional<PhysicalOperator> consumer, boolean mayMove) {
+    PhysicalOperator operator = node.operator();
+    if (operator instanceof Exchange && !mayMove) {
+      throw new Rejection("the naive plan moves no rows here, so the byte bound would not hold")
+          .at(operator);
+    }
+    if (consumer.isPresent() && !keepsEnough(operator, consumer.get())) {
+      throw new Rejection("it drops rows that the operator above needs").at(operator);
+    }
+    boolean inBetween =
+        operator instanceof Sort || operator instanceof TopN || operator instanceof UnionAll;
+    boolean prepares = inBetween || operator instanceof Exchange || Metering.shrinks(operator);
+    for (PhysicalPlan input : node.inputs()) {
+      check(
+          input,
+          prepares ? consumer : Optional.of(operator),
+          inBetween ? mayMove : Metering.hasNaiveTwin(operator));
+    }
+  }
+
+  private static boolean keepsEnough(PhysicalOperator operator, PhysicalOperator consumer) {
+    if (operator instanceof TopNPerGroup top) {
+      return consumer instanceof Window window
+          && window.rankLimit().equals(Optional.of(top.limit()));
+    }
+    if (operator instanceof TopN top) {
+      return consumer instanceof Limit limit && top.count() >= limit.end();
+    }
+    return !(operator instanceof PartialLimit(long count))
+        || (consumer instanceof Limit limit && count >= limit.end());
+  }
+}

@@ -1,0 +1,40 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.notation.Notation;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Why one operator cannot be accepted. It is cheap, since the checker provokes some on purpose. */
+final class Rejection extends RuntimeException {
+  private final @Nullable PhysicalOperator operator;
+
+  Rejection(String reason) {
+    this(reason, null);
+  }
+
+  private Rejection(String reason, @Nullable PhysicalOperator operator) {
+    super(reason, null, false, false);
+    this.operator = operator;
+  }
+
+  static void require(boolean condition, String reason) {
+    if (!condition) {
+      throw new Rejection(reason);
+    }
+  }
+
+  Rejection at(PhysicalOperator culprit) {
+    return new Rejection(String.valueOf(getMessage()), culprit);
+  }
+
+  StowageException forUser(JobPlan plan) {
+    String place = operator == null ? "" : " at " + Notation.of(plan).operator(operator);
+    return new StowageException(
+        SqlState.INTERNAL_ERROR,
+        "the plan checker rejected the plan%s: %s. This is a defect in the optimizer; SET planner = 'naive' may avoid it"
+            .formatted(place, getMessage()));
+  }
+}

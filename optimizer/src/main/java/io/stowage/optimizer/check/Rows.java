@@ -1,0 +1,180 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.notation.Notation;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * What the checker knows about an operator's output, and what follows from it.
+ *
+ * @param blanked columns that a partial aggregate leaves NULL in some rows. Facts speak of the rows
+ *     it stands for, so only the aggregate that finishes the work may read these.
+ */
+record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered delivered) {
+  Rows(List<Column> columns, Facts facts, Distribution distribution, List<SortKey> order) {
+    this(columns, Set.of(), facts, new Delivered(distribution, order));
+  }
+
+  Distribution distribution() {
+    return delivered.distribution();
+  }
+
+  List<SortKey> order() {
+    return delivered.order();
+  }
+
+  boolean isSingle() {
+    return distribution() instanceof Distribution.Single;
+  }
+
+  boolean isReplicated() {
+    return distribution() instanceof Distribution.Replicated;
+  }
+
+  Rows delivering(Distribution distribution, List<SortKey> order) {
+    return new Rows(columns, blanked, facts, new Delivered(distribution, order));
+  }
+
+  Rows knowing(Facts more) {
+    return new Rows(columns, blanked, more, delivered);
+  }
+
+  /** Operators do no more than they claim, so from here up only the claim counts. */
+  Rows claiming(Delivered claim) {
+    if (!isSpreadAs(claim.distribution()) || !isSortedBy(claim.order())) {
+      throw new Rejection(
+          "it claims %s, which does not follow from %s"
+              .formatted(Notation.bare().delivered(claim), this));
+    }
+    return delivering(claim.distribution(), claim.order());
+  }
+
+  void require(boolean met, Supplier<String> need) {
+    if (!met) {
+      throw new Rejection("it needs %s, but its input is %s".formatted(need.get(), this));
+    }
+  }
+
+  void requireSortedBy(List<SortKey> wanted) {
+    require(isSortedBy(wanted), () -> "rows sorted by " + Notation.bare().order(wanted));
+  }
+
+  void requireOneCopy() {
+    require(!isReplicated(), () -> "each row once");
+  }
+
+  void requireReadable(List<? extends Expr> exprs) {
+    for (Expr expr : exprs) {
+      if (expr instanceof Call call) {
+        requireReadable(call.arguments());
+      } else if (expr instanceof Column column
+          && (!columns.contains(column) || blanked.contains(column))) {
+        throw new Rejection(
+            "it reads %s %s, which its input does not supply".formatted(column.type(), column));
+      }
+    }
+  }
+
+  void requireSortable(List<SortKey> order) {
+    requireReadable(order.stream().map(SortKey::column).toList());
+  }
+
+  boolean isSpreadAs(Distribution claim) {
+    return switch (claim) {
+      case Distribution.Scattered _ -> !isReplicated();
+      case Distribution.Single _ -> isSingle();
+      case Distribution.Replicated _ -> isReplicated();
+      case Distribution.Partitioned(Scheme scheme, List<Operand> keys, boolean nullsTogether) ->
+          distribution() instanceof Distribution.Partitioned truth
+              && truth.scheme().equals(scheme)
+              && truth.keys().size() == keys.size()
+              && IntStream.range(0, keys.size())
+                  .allMatch(i -> facts.areEqual(truth.keys().get(i), keys.get(i)))
+              && (!nullsTogether || routesEveryRow(truth));
+    };
+  }
+
+  /** Whether no row is excused from its partition by a NULL. */
+  boolean routesEveryRow(Distribution.Partitioned partitioned) {
+    return partitioned.nullsTogether() || partitioned.keys().stream().allMatch(facts::isNotNull);
+  }
+
+  /** Whether rows that agree in these keys are in one task. */
+  boolean keepsTogether(List<Column> keys) {
+    if (isSingle() || isReplicated() || keys.isEmpty()) {
+      return isSingle();
+    }
+    return (distribution() instanceof Distribution.Partitioned partitioned
+            && routesEveryRow(partitioned)
+            && facts.determine(keys, partitioned.keys()))
+        || facts.isKey(keys);
+  }
+
+  boolean isSortedBy(List<SortKey> wanted) {
+    return implies(order(), List.of(), wanted);
+  }
+
+  /** Whether rows that agree in these keys are adjacent within a task. */
+  boolean isGroupedBy(List<Column> keys) {
+    List<Column> leading = orderWithin(keys).stream().map(SortKey::column).toList();
+    return facts.determine(leading, keys) || facts.isKey(keys);
+  }
+
+  /** As much of the order as these keys determine. */
+  List<SortKey> orderWithin(List<Column> keys) {
+    BitSet known = facts.closure(facts.variables().of(keys));
+    return order().stream()
+        .takeWhile(key -> known.get(facts.variables().of(key.column())))
+        .toList();
+  }
+
+  /** Whether rows that agree in {@code fixed} and are in one order are in the other too. */
+  boolean implies(List<SortKey> order, List<Column> fixed, List<SortKey> wanted) {
+    if (wanted.size() <= order.size() && wanted.equals(order.subList(0, wanted.size()))) {
+      return true;
+    }
+    Variables variables = facts.variables();
+    BitSet known = facts.closure(variables.of(fixed));
+    Iterator<SortKey> steps = order.iterator();
+    for (SortKey key : wanted) {
+      while (!known.get(variables.of(key.column()))) {
+        if (!steps.hasNext()) {
+          return false;
+        }
+        SortKey step = steps.next();
+        if (!known.get(variables.of(step.column()))) {
+          if (!sortAlike(step, key)) {
+            return false;
+          }
+          known.set(variables.of(step.column()));
+          known = facts.closure(known);
+        }
+      }
+    }
+    return true;
+  }
+
+  private boolean sortAlike(SortKey a, SortKey b) {
+    return facts.areEqual(a.column(), b.column())
+        && a.direction().descending() == b.direction().descending()
+        && (a.direction().nullsFirst() == b.direction().nullsFirst()
+            || facts.isNotNull(a.column()));
+  }
+
+  @Override
+  public String toString() {
+    return Notation.bare().delivered(delivered);
+  }
+}

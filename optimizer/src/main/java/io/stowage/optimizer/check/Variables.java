@@ -1,0 +1,66 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Numbers what facts speak of: columns, literals, and values that exist only in the reasoning. */
+final class Variables {
+  private final Map<Operand, Integer> numbers = new HashMap<>();
+  private final List<@Nullable Operand> operands = new ArrayList<>();
+  private final BitSet literals = new BitSet();
+
+  int of(Operand operand) {
+    return numbers.computeIfAbsent(
+        operand instanceof Literal literal ? canonical(literal) : operand, this::add);
+  }
+
+  BitSet of(List<? extends Operand> list) {
+    BitSet set = new BitSet();
+    list.forEach(operand -> set.set(of(operand)));
+    return set;
+  }
+
+  int imagined() {
+    return add(null);
+  }
+
+  /** A column that no plan can name, such as a field that a scan does not read. */
+  Column unnamed(String name, DataType type) {
+    Column column = new Column(-1 - operands.size(), name, type);
+    numbers.put(column, add(column));
+    return column;
+  }
+
+  Optional<Operand> operand(int variable) {
+    return Optional.ofNullable(operands.get(variable));
+  }
+
+  BitSet literals() {
+    return (BitSet) literals.clone();
+  }
+
+  private int add(@Nullable Operand operand) {
+    literals.set(operands.size(), operand instanceof Literal);
+    operands.add(operand);
+    return operands.size() - 1;
+  }
+
+  /** Literals that route and sort alike are one variable. */
+  private static Literal canonical(Literal literal) {
+    Value value =
+        literal.value() instanceof Value.Real(double real)
+            ? new Value.Real(real + 0.0)
+            : literal.value();
+    return new Literal(value, literal.type().keyType());
+  }
+}

@@ -23,6 +23,7 @@ final class RangeRouter implements Router {
 
   private final int[] lengths;
   private final long[] prefixes;
+  private final Boundaries byPrefix;
 
   RangeRouter(Routing.Range routing, List<Point> points) {
     List<DataType> types = routing.keyTypes();
@@ -31,18 +32,16 @@ final class RangeRouter implements Router {
     bounds = Batch.ofRows(types, points.stream().map(p -> padded(p, types.size())).toList());
     lengths = points.stream().mapToInt(point -> point.values().size()).toArray();
     prefixes = firstKey.of(bounds.column(0));
-    if (lengths.length > 0 && lengths[0] == 0) {
+    if (lengths[0] == 0) {
       prefixes[0] = Long.MIN_VALUE;
     }
+    byPrefix = new Boundaries(prefixes);
   }
 
   @Override
   public int[] partitions(Batch keys) {
-    if (prefixes.length == 0) {
-      return new int[keys.rows()];
-    }
     long[] rowPrefixes = firstKey.of(keys.column(0));
-    int[] partitions = prefixesUpTo(rowPrefixes);
+    int[] partitions = byPrefix.countUpTo(rowPrefixes);
     RowComparator[] byKey = new RowComparator[directions.size()];
     Arrays.setAll(
         byKey, c -> RowOrder.between(keys.column(c), bounds.column(c), directions.get(c)));
@@ -52,26 +51,6 @@ final class RangeRouter implements Router {
       partitions[row] = tied ? boundsReached(byKey, row, atMost) : atMost;
     }
     return partitions;
-  }
-
-  /**
-   * A binary search for every row, one level at a time. No step is a branch, which could not be
-   * predicted, and none waits for the step before it.
-   */
-  private int[] prefixesUpTo(long[] sought) {
-    int[] counts = new int[sought.length];
-    for (int span = prefixes.length + 1; span > 1; span -= span / 2) {
-      int half = span / 2;
-      for (int row = 0; row < counts.length; row++) {
-        counts[row] += half & ~onesIfLess(sought[row], prefixes[counts[row] + half - 1]);
-      }
-    }
-    return counts;
-  }
-
-  private static int onesIfLess(long a, long b) {
-    long difference = a - b;
-    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >> 63);
   }
 
   private int boundsReached(RowComparator[] byKey, int row, int atMost) {

@@ -5,10 +5,13 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 
 /** {@link Scheme#partitionOf} for whole batches. Immutable, and safe to share between threads. */
-public sealed interface Router permits HashRouter, RangeRouter {
+public interface Router {
   static Router of(Scheme scheme) {
     if (scheme.isOpen()) {
       throw new IllegalArgumentException("the bounds of " + scheme + " have not been chosen yet");
+    }
+    if (scheme.partitions() == 1) {
+      return keys -> new int[keys.rows()];
     }
     return switch (scheme.routing()) {
       case Routing.Hash hash -> new HashRouter(hash, scheme.bounds());

@@ -19,6 +19,7 @@ final class Lines implements AutoCloseable {
   private final String source;
   private final InputStream input;
   private final LineSplitter splitter;
+  private long linesBefore;
   private boolean ended;
 
   Lines(String source, InputStream input, Dialect dialect, List<String> names) {
@@ -41,6 +42,10 @@ final class Lines implements AutoCloseable {
     }
   }
 
+  void startAt(long firstLine) {
+    linesBefore = firstLine - 1;
+  }
+
   @Nullable Line next() {
     try {
       Line line = ended ? null : splitter.next();
@@ -49,7 +54,7 @@ final class Lines implements AutoCloseable {
     } catch (IOException e) {
       throw DiskErrors.of("read " + source, e);
     } catch (StowageException e) {
-      throw blame("line " + splitter.lineNumber(), e);
+      throw blame("line " + (linesBefore + splitter.lineNumber()), e);
     }
   }
 
@@ -64,11 +69,12 @@ final class Lines implements AutoCloseable {
             ? "extra data after last expected column"
             : "missing data for column \"%s\"".formatted(names.get(line.cells().size()));
     throw blame(
-        "line " + line.number(), new StowageException(SqlState.BAD_COPY_FILE_FORMAT, problem));
+        "line " + (linesBefore + line.number()),
+        new StowageException(SqlState.BAD_COPY_FILE_FORMAT, problem));
   }
 
   StowageException blame(Line line, String column, StowageException cause) {
-    return blame("line %d, column %s".formatted(line.number(), column), cause);
+    return blame("line %d, column %s".formatted(linesBefore + line.number(), column), cause);
   }
 
   private StowageException blame(String place, StowageException cause) {

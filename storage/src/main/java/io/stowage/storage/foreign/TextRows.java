@@ -38,6 +38,12 @@ public final class TextRows implements ForeignRows {
     return new TextRows(Lines.open(file, dialect, namesOf(fields)), dialect, fields);
   }
 
+  /** For a part of a longer input: errors count lines from this one. */
+  public TextRows startingAt(long firstLine) {
+    lines.startAt(firstLine);
+    return this;
+  }
+
   private static List<String> namesOf(List<Field> fields) {
     return fields.stream().map(Field::name).toList();
   }

@@ -1,0 +1,155 @@
+package io.stowage.protocol.dispatch;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.TextRows;
+import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.link.Pending;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.Workers;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** One attempt, as calls to its workers. */
+final class NativeExecution implements Execution {
+  private final long attempt;
+  private final Workers workers;
+  private final Consumer<NativeExecution> onClose;
+  private final Set<WorkerId> involved = ConcurrentHashMap.newKeySet();
+  private final Pending pending = new Pending();
+  private final WrittenFiles written = new WrittenFiles();
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  NativeExecution(long attempt, Workers workers, Consumer<NativeExecution> onClose) {
+    this.attempt = attempt;
+    this.workers = workers;
+    this.onClose = onClose;
+  }
+
+  long attempt() {
+    return attempt;
+  }
+
+  /** The workers that may keep something of this attempt. */
+  Set<WorkerId> involved() {
+    return involved;
+  }
+
+  @Override
+  public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    if (tasks.isEmpty()) {
+      return CompletableFuture.completedFuture(List.of());
+    }
+    return call(
+        tasks.getFirst().worker(),
+        link -> link.run(stage, tasks),
+        outcomes -> written.note(tasks, outcomes),
+        failed -> Collections.nCopies(tasks.size(), failed));
+  }
+
+  @Override
+  public CompletableFuture<TaskOutcome> load(
+      WorkerId worker, int task, List<Field> fields, CsvChunk chunk) {
+    return call(worker, link -> link.load(attempt, task, fields, chunk), _ -> {}, failed -> failed);
+  }
+
+  /** Starts work whose failure is an outcome, and which stops if the result is cancelled. */
+  private <R> CompletableFuture<R> call(
+      WorkerId worker,
+      Function<WorkerLink, CompletableFuture<R>> work,
+      Consumer<R> onAnswer,
+      Function<TaskOutcome, R> onFailure) {
+    involved.add(worker);
+    CompletableFuture<R> answer =
+        closed.get()
+            ? CompletableFuture.failedFuture(ended())
+            : pending.add(work.apply(workers.link(worker)));
+    CompletableFuture<R> result =
+        answer.handle(
+            (value, failure) -> {
+              if (failure != null) {
+                return onFailure.apply(new TaskOutcome.Failed(Failures.faultOf(failure, worker)));
+              }
+              onAnswer.accept(value);
+              return value;
+            });
+    var _ = result.whenComplete((_, _) -> answer.cancel(false));
+    return result;
+  }
+
+  @Override
+  public Stream<TextRows> read(Piece piece, List<DataType> types) {
+    return ResultPages.stream(workers.link(piece.worker()), attempt, piece);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
+    return workers
+        .link(from)
+        .copy(List.of(file), to)
+        .handle((fault, failure) -> failure == null && fault.isEmpty())
+        .thenApply(
+            copied -> {
+              if (copied) {
+                written.addHolder(file.id(), to);
+              }
+              return copied;
+            });
+  }
+
+  @Override
+  public void release(List<Piece> pieces) {
+    pieces.stream()
+        .collect(
+            Collectors.groupingBy(
+                Piece::worker, Collectors.mapping(Piece::task, Collectors.toList())))
+        .forEach(
+            (worker, tasks) -> {
+              var _ = workers.link(worker).release(attempt, tasks);
+            });
+  }
+
+  /** A writer that does not answer leaves its files with the holders that it reported. */
+  @Override
+  public CompletableFuture<List<DataFile>> finishCopies() {
+    CompletableFuture<?>[] answers =
+        written.stillCopying().entrySet().stream()
+            .map(writer -> workers.link(writer.getKey()).finishCopies(attempt, writer.getValue()))
+            .map(answer -> answer.thenAccept(written::addHolders))
+            .toArray(CompletableFuture<?>[]::new);
+    return CompletableFuture.allOf(answers).handle((_, _) -> written.files());
+  }
+
+  @Override
+  public void close() {
+    if (closed.compareAndSet(false, true)) {
+      onClose.accept(this);
+      pending.failAll(ended());
+      for (WorkerId worker : involved) {
+        var _ = workers.link(worker).end(attempt);
+      }
+    }
+  }
+
+  private StowageException ended() {
+    return new StowageException(SqlState.QUERY_CANCELED, "attempt " + attempt + " has ended");
+  }
+}

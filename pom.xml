@@ -29,6 +29,7 @@
     <!-- The cluster -->
     <module>protocol</module>
     <module>catalog</module>
+    <module>worker</module>
 
     <!-- Ways in -->
 

@@ -31,6 +31,10 @@ public record TaskReport(
     summaries = List.copyOf(summaries);
   }
 
+  public TaskReport plus(Counters more) {
+    return new TaskReport(task, nodes, counters.plus(more), fingerprint, sample, files, summaries);
+  }
+
   /** All that the task produced. */
   public Measure output() {
     return nodes.getFirst();

@@ -1,0 +1,36 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.stowage</groupId>
+    <artifactId>stowage</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>stowage-worker</artifactId>
+  <description>A worker: runs tasks, holds and exchanges their output, and keeps copies of files.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-model</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-columns</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-execution</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-protocol</artifactId>
+    </dependency>
+  </dependencies>
+</project>

@@ -1,0 +1,121 @@
+package io.stowage.worker.core;
+
+import io.stowage.execution.operator.Cancellation;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.task.NodeObserver;
+import io.stowage.execution.task.StageRunner;
+import io.stowage.execution.task.TaskLinks;
+import io.stowage.execution.task.TaskResult;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.worker.exchange.StageInputs;
+import io.stowage.worker.exchange.Surroundings;
+import io.stowage.worker.held.HeldPiece;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tasks of one message. A task holds a slot only while it computes: its exchanges are opened
+ * before, and its files are synced and copied after.
+ */
+final class StageRun {
+  private final Workshop shop;
+  private final Attempt attempt;
+  private final Stage stage;
+  private final List<Task> tasks;
+  private final Cancellation cancellation = new Cancellation();
+  private final StageInputs inputs;
+  private final StageRunner runner;
+  private volatile @Nullable Fault jobError;
+
+  StageRun(Workshop shop, Attempt attempt, Stage stage, List<Task> tasks) {
+    this.shop = shop;
+    this.attempt = attempt;
+    this.stage = stage;
+    this.tasks = tasks;
+    this.inputs =
+        new StageInputs(
+            stage,
+            tasks,
+            new Surroundings(
+                shop.self(), shop.workers(), attempt.holdings(), shop.space(), cancellation));
+    this.runner = new StageRunner(stage, shop.facilities());
+  }
+
+  /** The tasks stop if the result is cancelled, or failed from outside. */
+  CompletableFuture<List<TaskOutcome>> start() {
+    CompletableFuture<Void> opened = inputs.open();
+    List<CompletableFuture<TaskResult>> computed =
+        tasks.stream()
+            .map(
+                task -> opened.thenApplyAsync(_ -> compute(task), shop.slots().of(stage.attempt())))
+            .toList();
+    List<CompletableFuture<TaskOutcome>> outcomes =
+        computed.stream()
+            .map(each -> each.thenCompose(this::secure).exceptionally(this::failed))
+            .toList();
+    CompletableFuture<?> freed = allOf(computed).handle((_, _) -> free());
+    CompletableFuture<List<TaskOutcome>> result =
+        CompletableFuture.allOf(freed, allOf(outcomes))
+            .thenApply(_ -> outcomes.stream().map(CompletableFuture::resultNow).toList());
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              cancellation.cancel();
+              opened.cancel(false);
+            });
+    return attempt.watch(result);
+  }
+
+  private TaskResult compute(Task task) {
+    cancellation.check();
+    HeldPiece piece = new HeldPiece(Columns.types(stage.plan().columns()), shop.space());
+    boolean held = false;
+    try {
+      NodeObserver observer = shop.observers().of(stage, task);
+      TaskResult result =
+          runner.run(task, new TaskLinks(inputs.of(task), piece::append, cancellation, observer));
+      if (!(stage.plan().operator() instanceof TableWrite)) {
+        attempt.holdings().add(task.id(), piece);
+        held = true;
+      }
+      return new TaskResult(result.report().plus(inputs.charge(task)), result.written());
+    } finally {
+      if (!held) {
+        piece.close();
+      }
+    }
+  }
+
+  private CompletableFuture<TaskOutcome> secure(TaskResult result) {
+    return shop.replicator()
+        .secure(result.written())
+        .thenApply(
+            safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes())));
+  }
+
+  /** An error of the job's dooms the other tasks too: they stop, and report the same. */
+  private TaskOutcome failed(Throwable failure) {
+    Fault fault = Objects.requireNonNullElseGet(jobError, () -> shop.faultOf(failure));
+    if (fault instanceof Fault.JobError) {
+      jobError = fault;
+      cancellation.cancel();
+    }
+    return new TaskOutcome.Failed(fault);
+  }
+
+  private @Nullable Void free() {
+    Resource.closeAll(List.of(runner, inputs));
+    return null;
+  }
+
+  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
+    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
+  }
+}

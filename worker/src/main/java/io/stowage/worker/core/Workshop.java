@@ -1,0 +1,31 @@
+package io.stowage.worker.core;
+
+import io.stowage.execution.task.Facilities;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.link.Workers;
+import io.stowage.storage.store.DamagedFileException;
+import io.stowage.worker.held.HoldingSpace;
+import io.stowage.worker.replica.Replicator;
+import io.stowage.worker.slot.Slots;
+
+/** What every run on a worker uses. */
+record Workshop(
+    WorkerId self,
+    Workers workers,
+    Facilities facilities,
+    HoldingSpace space,
+    Slots slots,
+    Replicator replicator,
+    Observers observers) {
+
+  /** What the job runner should make of a failure here. */
+  Fault faultOf(Throwable failure) {
+    StowageException known = Failures.explain(failure);
+    return known instanceof DamagedFileException damage
+        ? new Fault.BadCopy(damage.file(), String.valueOf(damage.getMessage()))
+        : Failures.faultOf(known, self);
+  }
+}

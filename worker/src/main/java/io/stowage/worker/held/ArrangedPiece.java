@@ -1,0 +1,59 @@
+package io.stowage.worker.held;
+
+import io.stowage.execution.operator.Resource;
+import io.stowage.model.type.Measure;
+import io.stowage.protocol.link.Portion;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** A piece as blocks in one store, with an index by partition. Read-only once it is filled. */
+public final class ArrangedPiece implements Resource {
+  private final BlockStore store;
+  private final Map<Integer, Partition> partitions = new HashMap<>();
+
+  private static final class Partition {
+    final List<Integer> blocks = new ArrayList<>();
+    Measure measure = Measure.ZERO;
+  }
+
+  ArrangedPiece(HoldingSpace space) {
+    store = new BlockStore(space);
+  }
+
+  void add(int partition, byte[] block, Measure measure) {
+    Partition entry = partitions.computeIfAbsent(partition, _ -> new Partition());
+    entry.blocks.add(store.append(block));
+    entry.measure = entry.measure.plus(measure);
+  }
+
+  /** Describes a partition, with as many of its first blocks as fit the limit. */
+  public Portion portion(int partition, long byteLimit) {
+    Partition entry = partitions.get(partition);
+    if (entry == null) {
+      return new Portion(Measure.ZERO, List.of(), List.of());
+    }
+    List<Integer> sizes = entry.blocks.stream().map(store::size).toList();
+    int fitting = 0;
+    for (long room = byteLimit; fitting < sizes.size() && sizes.get(fitting) <= room; fitting++) {
+      room -= sizes.get(fitting);
+    }
+    return new Portion(entry.measure, sizes, blocks(partition, 0, fitting));
+  }
+
+  /** The blocks of a partition from {@code from} up to {@code to}. */
+  public List<ByteBuffer> blocks(int partition, int from, int to) {
+    Partition entry = Objects.requireNonNull(partitions.get(partition), "an empty partition");
+    return entry.blocks.subList(from, to).stream()
+        .map(number -> ByteBuffer.wrap(store.read(number)))
+        .toList();
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

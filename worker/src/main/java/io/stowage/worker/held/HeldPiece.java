@@ -1,0 +1,109 @@
+package io.stowage.worker.held;
+
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Resource;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.link.Arrangement;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The output of one task, in the order that it came: the first batches as they are, and from the
+ * first refusal of memory on, the rest as blocks. Its task appends; afterwards any thread may read.
+ */
+public final class HeldPiece implements Resource {
+  /** Batches are halved down to this weight, so that each fits a message whatever its texts. */
+  static final long BATCH_BYTES = 1 << 20;
+
+  private final List<DataType> types;
+  private final HoldingSpace space;
+  private final BlockCodec codec;
+  private final List<Batch> resident = new ArrayList<>();
+  private final BlockStore overflow;
+  private final Map<Arrangement, CompletableFuture<ArrangedPiece>> arrangements = new HashMap<>();
+  private long residentBytes;
+  private boolean closed;
+
+  public HeldPiece(List<DataType> types, HoldingSpace space) {
+    this.types = List.copyOf(types);
+    this.space = space;
+    this.codec = new BlockCodec(types);
+    this.overflow = new BlockStore(space);
+  }
+
+  public List<DataType> types() {
+    return types;
+  }
+
+  public void append(Batch batch) {
+    int rows = batch.rows();
+    if (rows > 1 && batch.measure(types).bytes() > BATCH_BYTES) {
+      append(batch.slice(0, rows / 2));
+      append(batch.slice(rows / 2, rows));
+    } else if (overflow.count() > 0 || !tryKeep(batch.compact())) {
+      overflow.append(codec.encode(batch));
+    }
+  }
+
+  private synchronized boolean tryKeep(Batch batch) {
+    long bytes = batch.retainedBytes();
+    if (closed || !space.tryTake(residentBytes, bytes)) {
+      return false;
+    }
+    resident.add(batch);
+    residentBytes += bytes;
+    return true;
+  }
+
+  /** How many batches there are. A released piece fails rather than seem short. */
+  public synchronized int batches() {
+    if (closed) {
+      throw BlockStore.released();
+    }
+    return resident.size() + overflow.count();
+  }
+
+  public Batch batch(int number) {
+    int block;
+    synchronized (this) {
+      block = number - resident.size();
+      if (block < 0) {
+        return resident.get(number);
+      }
+    }
+    return codec.decode(overflow.read(block));
+  }
+
+  /** The piece as its readers want it. The first to ask has it arranged on {@code threads}. */
+  public synchronized CompletableFuture<ArrangedPiece> arranged(
+      Arrangement arrangement, Executor threads) {
+    CompletableFuture<ArrangedPiece> known = arrangements.get(arrangement);
+    if (known == null || known.isCompletedExceptionally()) {
+      if (closed) {
+        throw BlockStore.released();
+      }
+      known =
+          CompletableFuture.supplyAsync(() -> Arranger.arrange(this, arrangement, space), threads);
+      arrangements.put(arrangement, known);
+    }
+    return known;
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    space.adjust(-residentBytes);
+    residentBytes = 0;
+    resident.clear();
+    for (CompletableFuture<ArrangedPiece> arranged : arrangements.values()) {
+      var _ = arranged.thenAccept(ArrangedPiece::close);
+    }
+    arrangements.clear();
+    overflow.close();
+  }
+}

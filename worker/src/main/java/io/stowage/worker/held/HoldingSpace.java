@@ -1,0 +1,43 @@
+package io.stowage.worker.held;
+
+import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.memory.Reservation;
+import java.nio.file.Path;
+
+/**
+ * Where a worker keeps rows between tasks: a share of its memory, and a folder for the rest.
+ * Nothing here gives way when an operator wants memory, so the share is capped.
+ */
+public final class HoldingSpace {
+  private static final int SHARES_PER_POOL = 3;
+  private static final int LARGEST_ITEMS_PER_SHARE = 4;
+
+  private final Reservation memory;
+  private final long limit;
+  private final Path folder;
+
+  public HoldingSpace(MemoryPool pool, Path folder) {
+    this.memory = new Reservation(pool);
+    this.limit = pool.capacity() / SHARES_PER_POOL;
+    this.folder = folder;
+  }
+
+  /** The most that one piece, or one exchange's first blocks, should keep in memory. */
+  public long largestItem() {
+    return limit / LARGEST_ITEMS_PER_SHARE;
+  }
+
+  /** Takes memory for an item that has {@code held} bytes already, if both may grow. */
+  public synchronized boolean tryTake(long held, long more) {
+    return held + more <= largestItem() && memory.bytes() + more <= limit && memory.tryGrow(more);
+  }
+
+  /** Takes memory for what is there already, or with a negative amount gives it back. */
+  public synchronized void adjust(long bytes) {
+    memory.resize(memory.bytes() + bytes);
+  }
+
+  Path folder() {
+    return folder;
+  }
+}

@@ -1,0 +1,100 @@
+package io.stowage.worker.held;
+
+import io.stowage.execution.operator.Resource;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Arrangement;
+import io.stowage.protocol.link.BlockRange;
+import io.stowage.protocol.link.FaultException;
+import io.stowage.protocol.link.Lane;
+import io.stowage.protocol.link.Opening;
+import io.stowage.protocol.link.Portion;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+
+/** The pieces that one attempt has on this worker, and the answers to their readers. */
+public final class Holdings implements Resource {
+  private final WorkerId self;
+  private final Executor arrangers;
+  private final Map<Integer, HeldPiece> pieces = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  /** Pieces are arranged on threads of their own, so that a reader never waits for a task slot. */
+  public Holdings(WorkerId self, Executor arrangers) {
+    this.self = self;
+    this.arrangers = arrangers;
+  }
+
+  /** Takes over a complete piece. A message that came twice leaves the first run's piece. */
+  public void add(int task, HeldPiece piece) {
+    if (pieces.putIfAbsent(task, piece) != null) {
+      piece.close();
+      throw new StowageException(SqlState.QUERY_CANCELED, "task " + task + " has run already");
+    }
+    if (closed) {
+      release(task);
+      throw BlockStore.released();
+    }
+  }
+
+  public HeldPiece piece(int task) {
+    HeldPiece piece = pieces.get(task);
+    if (piece == null) {
+      throw FaultException.lost(self, "no longer has the output of task " + task, null);
+    }
+    return piece;
+  }
+
+  /** The pieces are arranged side by side. */
+  public CompletableFuture<List<Portion>> open(Opening opening) {
+    Map<Integer, CompletableFuture<ArrangedPiece>> arranged = new HashMap<>();
+    for (Lane lane : opening.lanes()) {
+      var _ = arranged.computeIfAbsent(lane.task(), task -> arranged(task, opening.arrangement()));
+    }
+    return CompletableFuture.allOf(arranged.values().toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> portions(opening, arranged));
+  }
+
+  private static List<Portion> portions(
+      Opening opening, Map<Integer, CompletableFuture<ArrangedPiece>> arranged) {
+    List<Portion> portions = new ArrayList<>();
+    long room = opening.byteLimit();
+    for (Lane lane : opening.lanes()) {
+      ArrangedPiece piece = Objects.requireNonNull(arranged.get(lane.task())).resultNow();
+      Portion portion = piece.portion(lane.partition(), room);
+      room -= portion.blocks().stream().mapToLong(ByteBuffer::remaining).sum();
+      portions.add(portion);
+    }
+    return portions;
+  }
+
+  public CompletableFuture<List<ByteBuffer>> fetch(BlockRange range) {
+    return arranged(range.lane().task(), range.arrangement())
+        .thenApply(piece -> piece.blocks(range.lane().partition(), range.from(), range.to()));
+  }
+
+  private CompletableFuture<ArrangedPiece> arranged(int task, Arrangement arrangement) {
+    return piece(task).arranged(arrangement, arrangers);
+  }
+
+  public void release(int task) {
+    HeldPiece piece = pieces.remove(task);
+    if (piece != null) {
+      piece.close();
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    pieces.keySet().forEach(this::release);
+  }
+}

@@ -1,0 +1,86 @@
+package io.stowage.worker.local;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.link.Workers;
+import io.stowage.worker.core.Equipment;
+import io.stowage.worker.core.Observers;
+import io.stowage.worker.core.Worker;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * The native engine over workers in this process, named w0, w1 and so on. Each has its own folder,
+ * memory and threads, and they are the production ones in all but the sockets.
+ */
+public final class LocalEngine implements Engine, Workers, AutoCloseable {
+  private final Map<WorkerId, Equipment> equipment = new LinkedHashMap<>();
+  private final Map<WorkerId, Worker> running = new ConcurrentHashMap<>();
+  private final NativeEngine engine = new NativeEngine(this);
+  private volatile Observers observers = Observers.NONE;
+
+  /** Starts the workers, each with so many cores and bytes of memory. */
+  public LocalEngine(Path folder, int workers, int cores, long memory) {
+    for (int i = 0; i < workers; i++) {
+      WorkerId id = new WorkerId("w" + i);
+      equipment.put(id, new Equipment(id, folder.resolve(id.name()), cores, memory));
+    }
+    equipment.keySet().forEach(this::start);
+  }
+
+  public List<WorkerId> workers() {
+    return List.copyOf(equipment.keySet());
+  }
+
+  /** For the tasks that start from now on. */
+  public void observe(Observers replacement) {
+    observers = replacement;
+  }
+
+  @Override
+  public Execution open(long attempt) {
+    return engine.open(attempt);
+  }
+
+  /** A worker in its latest run, perhaps killed, for a look at its files or its memory. */
+  @Override
+  public Worker link(WorkerId id) {
+    return Objects.requireNonNull(running.get(id), () -> "there is no worker " + id);
+  }
+
+  /**
+   * Calls to it fail until it is restarted. It waits for its tasks to stop, so call it from none.
+   */
+  public void kill(WorkerId id) {
+    link(id).close();
+  }
+
+  /** Kills a worker, and starts it on its folder: with its synced files, and no pieces. */
+  public void restart(WorkerId id) {
+    kill(id);
+    start(id);
+  }
+
+  private void start(WorkerId id) {
+    running.put(
+        id,
+        new Worker(
+            Objects.requireNonNull(equipment.get(id)),
+            this,
+            InstantSource.system(),
+            (stage, task) -> observers.of(stage, task)));
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+    running.values().forEach(Worker::close);
+  }
+}

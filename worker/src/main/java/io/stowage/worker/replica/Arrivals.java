@@ -1,0 +1,86 @@
+package io.stowage.worker.replica;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.Parcel;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.IncomingCopy;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Takes in parcels. Between two parcels a transfer has at most one file open. */
+public final class Arrivals implements AutoCloseable {
+  private static final int MAX_OPEN_FILES = 1024;
+
+  private final FileStore store;
+  private final InstantSource clock;
+  private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
+
+  private record Unfinished(FileId file, long offset, IncomingCopy copy, Instant since) {}
+
+  public Arrivals(FileStore store, InstantSource clock) {
+    this.store = store;
+    this.clock = clock;
+  }
+
+  /** Returns once the files that the parcel completes are synced. */
+  public void take(Parcel parcel) {
+    List<FileId> completed = new ArrayList<>();
+    for (Parcel.Part part : parcel.parts()) {
+      IncomingCopy copy = continued(parcel.transfer(), part);
+      try {
+        copy.write(part.bytes().duplicate());
+        if (part.isLast()) {
+          copy.complete();
+          copy.close();
+          completed.add(part.file().id());
+        } else {
+          long offset = part.offset() + part.bytes().remaining();
+          unfinished.put(
+              parcel.transfer(), new Unfinished(part.file().id(), offset, copy, clock.instant()));
+        }
+      } catch (RuntimeException e) {
+        copy.close();
+        throw e;
+      }
+    }
+    store.sync(completed);
+  }
+
+  private IncomingCopy continued(long transfer, Parcel.Part part) {
+    Unfinished before = unfinished.remove(transfer);
+    if (before != null) {
+      if (before.file().equals(part.file().id()) && before.offset() == part.offset()) {
+        return before.copy();
+      }
+      before.copy().close();
+    }
+    if (part.offset() > 0 || unfinished.size() >= MAX_OPEN_FILES) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "cannot take file %s from byte %d now; send it again"
+              .formatted(part.file().id(), part.offset()));
+    }
+    return store.receive(part.file());
+  }
+
+  /** Discards the files of senders that have been silent since {@code cutoff}. */
+  public void expire(Instant cutoff) {
+    unfinished.forEach(
+        (transfer, file) -> {
+          if (file.since().isBefore(cutoff) && unfinished.remove(transfer, file)) {
+            file.copy().close();
+          }
+        });
+  }
+
+  @Override
+  public void close() {
+    expire(Instant.MAX);
+  }
+}

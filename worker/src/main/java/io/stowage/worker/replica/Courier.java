@@ -1,0 +1,98 @@
+package io.stowage.worker.replica;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.link.FaultException;
+import io.stowage.protocol.link.Parcel;
+import io.stowage.protocol.link.Workers;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.OutgoingCopy;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
+
+/** Sends files to other workers in parcels, small files sharing one, and with it one sync. */
+public final class Courier implements AutoCloseable {
+  private static final int PARCEL_BYTES = 2 << 20;
+  private static final int PARTS_PER_PARCEL = 256;
+
+  /** A limit for each peer, so that one that hangs holds up no other's copies. */
+  private static final int SENDINGS_PER_PEER = 8;
+
+  private final FileStore store;
+  private final Workers workers;
+  private final Map<WorkerId, Semaphore> turns = new ConcurrentHashMap<>();
+  private volatile boolean closed;
+
+  public Courier(FileStore store, Workers workers) {
+    this.store = store;
+    this.workers = workers;
+  }
+
+  /** Done once the other worker has synced all the files. */
+  public CompletableFuture<Void> send(List<DataFile> files, WorkerId to) {
+    Semaphore turn = turns.computeIfAbsent(to, _ -> new Semaphore(SENDINGS_PER_PEER, true));
+    return CompletableFuture.runAsync(
+        () -> {
+          turn.acquireUninterruptibly();
+          try {
+            pack(files, to);
+          } finally {
+            turn.release();
+          }
+        },
+        Thread::startVirtualThread);
+  }
+
+  private void pack(List<DataFile> files, WorkerId to) {
+    long transfer = ThreadLocalRandom.current().nextLong();
+    List<Parcel.Part> parts = new ArrayList<>();
+    int room = PARCEL_BYTES;
+    for (DataFile file : files) {
+      try (OutgoingCopy source = store.send(file)) {
+        for (long offset = 0; source.hasNext(); ) {
+          ByteBuffer bytes = source.next(room);
+          parts.add(new Parcel.Part(file, offset, bytes));
+          offset += bytes.remaining();
+          room -= bytes.remaining();
+          if (room == 0 || parts.size() == PARTS_PER_PARCEL) {
+            deliver(new Parcel(transfer, parts), to);
+            parts.clear();
+            room = PARCEL_BYTES;
+          }
+        }
+      }
+    }
+    if (!parts.isEmpty()) {
+      deliver(new Parcel(transfer, parts), to);
+    }
+  }
+
+  private void deliver(Parcel parcel, WorkerId to) {
+    if (closed) {
+      throw new StowageException(SqlState.QUERY_CANCELED, "the worker is stopping");
+    }
+    try {
+      workers.link(to).store(parcel).join();
+    } catch (CompletionException e) {
+      StowageException refusal = Failures.explain(e);
+      throw refusal.state() == SqlState.CONNECTION_FAILURE
+          ? FaultException.lost(to, "took no copy: " + refusal.getMessage(), refusal)
+          : refusal;
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+  }
+}

@@ -1,0 +1,70 @@
+package io.stowage.worker.slot;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A fixed number of threads that take the oldest attempt's work first, so that a job which has
+ * started frees its memory before a later one takes more. Idle threads end. Whoever submits work
+ * bounds the queue.
+ *
+ * <p>They are never interrupted: that would close files that others are reading.
+ */
+public final class Slots implements AutoCloseable {
+  private static final long IDLE_SECONDS = 20;
+  private static final long CLOSING_SECONDS = 10;
+
+  private final ThreadPoolExecutor threads;
+  private final AtomicLong arrivals = new AtomicLong();
+
+  public Slots(String name, int count) {
+    threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            (_, _) -> {
+              throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping");
+            });
+    threads.allowCoreThreadTimeOut(true);
+  }
+
+  /** Runs one attempt's work in the order that it comes. */
+  public Executor of(long attempt) {
+    return work -> threads.execute(new Turn(attempt, arrivals.getAndIncrement(), work));
+  }
+
+  /** Takes no more work, and waits a little for what it has. */
+  @Override
+  public void close() {
+    threads.shutdown();
+    try {
+      threads.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private record Turn(long attempt, long arrival, Runnable work)
+      implements Runnable, Comparable<Turn> {
+    @Override
+    public void run() {
+      work.run();
+    }
+
+    @Override
+    public int compareTo(Turn other) {
+      return attempt == other.attempt
+          ? Long.compare(arrival, other.arrival)
+          : Long.compare(attempt, other.attempt);
+    }
+  }
+}

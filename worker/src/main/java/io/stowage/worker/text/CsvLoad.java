@@ -1,0 +1,68 @@
+package io.stowage.worker.text;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.stage.Counters;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Measure;
+import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.storage.foreign.Dialect;
+import io.stowage.storage.foreign.TextRows;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.write.TableWriter;
+import io.stowage.storage.write.Written;
+import io.stowage.storage.write.WrittenFile;
+import java.io.ByteArrayInputStream;
+import java.util.List;
+import java.util.Set;
+
+/** Turns a chunk of a COPY's input into files of an unpartitioned, unsorted table. */
+public final class CsvLoad {
+  private static final Layout LAYOUT = new Layout(new Spread.Unpartitioned(1), List.of());
+  private static final Destination ONLY = new Destination(Interval.ALL, 0, List.of(), List.of());
+
+  private CsvLoad() {}
+
+  /** The report's files are unsynced, and have no holders. */
+  public static TaskReport run(
+      FileStore store, long attempt, int task, List<Field> fields, CsvChunk chunk) {
+    List<DataType> types = fields.stream().map(Field::type).toList();
+    Stage.Shape shape = new Stage.Shape(fields, LAYOUT);
+    try (TextRows rows = rowsOf(chunk, fields);
+        TableWriter writer = new TableWriter(store, shape, List.of(ONLY), attempt, task)) {
+      Measure measure = Measure.ZERO;
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        measure = measure.plus(batch.measure(types));
+        writer.write(batch);
+      }
+      Written written = writer.finish();
+      List<DataFile> files = written.files().stream().map(WrittenFile::file).toList();
+      return new TaskReport(
+          task, List.of(measure), Counters.ZERO, 0, List.of(), files, written.summaries());
+    }
+  }
+
+  private static TextRows rowsOf(CsvChunk chunk, List<Field> fields) {
+    if (chunk.quoted() && chunk.escape() != chunk.quote()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY takes no ESCAPE other than its QUOTE; double the quotes instead");
+    }
+    Dialect dialect =
+        chunk.quoted()
+            ? new Dialect.Csv(
+                chunk.delimiter(), chunk.quote(), chunk.nullText(), false, Set.of(), Set.of())
+            : new Dialect.Escaped(chunk.delimiter(), chunk.nullText(), false);
+    return TextRows.of("COPY", new ByteArrayInputStream(chunk.utf8().toArray()), dialect, fields)
+        .startingAt(chunk.firstLine());
+  }
+}

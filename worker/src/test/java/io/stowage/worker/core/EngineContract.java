@@ -1,0 +1,301 @@
+package io.stowage.worker.core;
+
+import static io.stowage.worker.core.Stages.N;
+import static io.stowage.worker.core.Stages.claiming;
+import static io.stowage.worker.core.Stages.exchange;
+import static io.stowage.worker.core.Stages.hash;
+import static io.stowage.worker.core.Stages.node;
+import static io.stowage.worker.core.Stages.range;
+import static io.stowage.worker.core.Stages.routedTo;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Series;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.worker.core.Stages.Ran;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What the native engine does over four workers, whatever carries its calls. */
+public abstract class EngineContract {
+  /** So little that the larger tests overflow to files, and need more than one request a lane. */
+  protected static final long MEMORY = 2 << 20;
+
+  protected static final List<WorkerId> WORKERS =
+      IntStream.range(0, 4).mapToObj(i -> new WorkerId("w" + i)).toList();
+
+  @TempDir protected Path folder;
+  protected Stages stages;
+
+  protected abstract Engine start();
+
+  protected abstract Worker worker(WorkerId id);
+
+  protected abstract void kill(WorkerId id);
+
+  protected abstract void restart(WorkerId id);
+
+  protected abstract void stop();
+
+  @BeforeEach
+  void open() {
+    stages = new Stages(start(), 7, WORKERS);
+  }
+
+  @AfterEach
+  void freesAllMemory() throws InterruptedException {
+    try {
+      stages.execution().close();
+      for (int i = 0; i < 500 && memoryInUse() != 0; i++) {
+        Thread.sleep(10);
+      }
+      assertThat(memoryInUse()).isZero();
+    } finally {
+      stop();
+    }
+  }
+
+  private long memoryInUse() {
+    return WORKERS.stream().mapToLong(id -> worker(id).memory().used()).sum();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5, 2_000, 200_000})
+  void repartitionsStablyAndAgainUnderOtherCuts(int count) {
+    Ran input = stages.generate(count, 6);
+    for (Scheme cuts : List.of(hash(2), hash(7), hash(2))) {
+      Ran routed = stages.repartition(input, cuts, N);
+      assertThat(routed.counters().shuffledBytes()).isEqualTo(input.bytes());
+      assertThat(routed.counters().wireBytes()).isGreaterThanOrEqualTo(16L * count);
+      for (int p = 0; p < cuts.partitions(); p++) {
+        assertThat(stages.numbersOf(routed.pieces().get(p))).isEqualTo(routedTo(cuts, p, count));
+      }
+    }
+  }
+
+  @Test
+  void routesByLiterals() {
+    Scheme cuts = hash(5);
+    Ran routed = stages.repartition(stages.generate(100, 3), cuts, Literal.bigint(3));
+    int partition = cuts.partitionOf(cuts.routing().pointOf(List.of(new Value.Whole(3))));
+    assertThat(stages.numbersOf(routed.pieces().get(partition))).isEqualTo(range(100));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 150_000})
+  void mergesSortedSenders(int count) {
+    Ran routed = stages.repartition(stages.generate(count, 4), hash(9), N);
+    Delivered sorted = new Delivered(Distribution.SINGLE, List.of(SortKey.ascending(N)));
+    Ran gathered =
+        stages.receive(
+            claiming(sorted, exchange(new Movement.Gather())), routed, Optional.empty(), 1);
+    assertThat(stages.numbersOf(gathered.pieces().getFirst())).isEqualTo(range(count));
+    assertThat(gathered.counters().shuffledBytes()).isEqualTo(routed.bytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 60_000})
+  void countsABroadcastOnceForEachWorker(int count) {
+    Ran input = stages.generate(count, 3);
+    Ran all = stages.receive(exchange(new Movement.Broadcast()), input, Optional.empty(), 8);
+    assertThat(all.counters().shuffledBytes()).isEqualTo(4 * input.bytes());
+    all.pieces().forEach(piece -> assertThat(stages.numbersOf(piece)).isEqualTo(range(count)));
+  }
+
+  @Test
+  void alignsByMovingOnlyRemoteRowsOfTheInterval() {
+    Ran halves = stages.repartition(stages.generate(5000, 4), hash(2), N);
+    Delivered routed = Delivered.unordered(new Distribution.Partitioned(hash(2), List.of(N), true));
+    PhysicalPlan held = claiming(routed, node(HeldScan.whole(0, Stages.COLUMNS)));
+    Scheme cuts = hash(4);
+    Ran quarters =
+        stages.run(
+            stages.stage(
+                claiming(routed, node(new Exchange(new Movement.Align()), held)),
+                Optional.of(cuts),
+                Map.of()),
+            4,
+            p -> {
+              Source half = new Source.Pieces(List.of(halves.pieces().get(p / 2)));
+              return stages.task(WORKERS.get(p), p, Map.of(0, half), List.of());
+            });
+    for (int p = 0; p < 4; p++) {
+      TaskReport report = quarters.reports().get(p);
+      assertThat(stages.numbersOf(quarters.pieces().get(p))).isEqualTo(routedTo(cuts, p, 5000));
+      assertThat(report.counters().shuffledBytes()).isEqualTo(p == 0 ? 0 : report.output().bytes());
+    }
+  }
+
+  @Test
+  void blamesTheHolderOfPiecesThatAreGone() {
+    Ran input = stages.generate(1000, 4);
+    TaskOutcome lost = new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(2)));
+    kill(WORKERS.get(2));
+    assertThat(stages.repartition(input, hash(4), N).outcomes()).containsOnly(lost);
+    restart(WORKERS.get(2));
+    assertThat(stages.repartition(input, hash(4), N).outcomes()).containsOnly(lost);
+    assertThatThrownBy(() -> stages.rows(input.pieces().get(2)))
+        .isInstanceOf(StowageException.class);
+  }
+
+  @Test
+  void reportsTheJobsOwnErrorForEveryTask() {
+    Expr quotient = Call.of(ScalarFunction.DIVIDE, DataType.BIGINT, Literal.bigint(1), N);
+    Project divide =
+        new Project(List.of(new Project.Assignment(new Column(3, "q", DataType.BIGINT), quotient)));
+    Stage stage =
+        stages.stage(node(divide, node(new Series(N, 0, 1, 1L << 50))), Optional.empty(), Map.of());
+    Ran ran =
+        stages.run(
+            stage,
+            2,
+            i ->
+                stages.task(WORKERS.getFirst(), 0, Map.of(1, new Source.Stretch(i, 2)), List.of()));
+    assertThat(ran.outcomes())
+        .containsOnly(
+            new TaskOutcome.Failed(
+                new Fault.JobError(SqlState.DIVISION_BY_ZERO, "division by zero")));
+  }
+
+  @Test
+  void cancellingFreesTheSlots() {
+    PhysicalPlan endless =
+        node(
+            new Filter(Call.predicate(ScalarFunction.IS_NULL, N)),
+            node(new Series(N, 0, 1, 1L << 50)));
+    List<Task> tasks =
+        IntStream.range(0, 4)
+            .mapToObj(
+                i ->
+                    stages.task(
+                        WORKERS.getFirst(), 0, Map.of(1, new Source.Stretch(i, 4)), List.of()))
+            .toList();
+    Ran input = stages.generate(100, 1);
+    var running = stages.execution().run(stages.stage(endless, Optional.empty(), Map.of()), tasks);
+
+    Stage gather =
+        stages.stage(exchange(new Movement.Gather()), Optional.empty(), Map.of(0, input.pieces()));
+    Ran served =
+        stages.run(
+            gather,
+            1,
+            _ -> stages.task(WORKERS.get(1), 0, Map.of(0, new Source.Senders()), List.of()));
+    assertThat(served.bytes()).as("served while every slot is busy").isEqualTo(input.bytes());
+
+    running.cancel(false);
+    assertThat(stages.generate(100, 1).bytes()).isEqualTo(input.bytes());
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {10, 200_000})
+  void copiesSurviveTheWriterAndARestart(int count) {
+    Ran written = stages.write(count, WORKERS.subList(1, 3), List.of());
+    DataFile reported = written.reports().getFirst().files().getFirst();
+    assertThat(reported.holders()).startsWith(WORKERS.getFirst()).hasSizeGreaterThanOrEqualTo(2);
+    List<DataFile> files = stages.execution().finishCopies().join();
+    assertThat(files)
+        .allSatisfy(file -> assertThat(file.holders()).hasSameElementsAs(WORKERS.subList(0, 3)));
+    assertThat(written.counters().replicaBytes())
+        .isEqualTo(2 * files.stream().mapToLong(DataFile::size).sum());
+    for (WorkerId holder : WORKERS.subList(0, 3)) {
+      restart(holder);
+      assertThat(stages.numbersOf(stages.scan(holder, files).pieces().getFirst()))
+          .isEqualTo(range(count));
+    }
+  }
+
+  @Test
+  void takesASpareOnlyIfNoMemberAnswersAndDeclinesWithNone() {
+    List<WorkerId> members = WORKERS.subList(1, 3);
+    List<WorkerId> spares = List.of(WORKERS.get(3));
+    kill(WORKERS.get(1));
+    assertThat(holdersOf(stages.write(10, members, spares)))
+        .containsExactly(WORKERS.get(0), WORKERS.get(2));
+    kill(WORKERS.get(2));
+    assertThat(holdersOf(stages.write(10, members, spares)))
+        .containsExactly(WORKERS.get(0), WORKERS.get(3));
+    kill(WORKERS.get(3));
+    assertThat(faultOf(stages.write(10, members, spares))).isInstanceOf(Fault.Declined.class);
+    assertThat(holdersOf(stages.write(10, List.of(), List.of()))).containsExactly(WORKERS.get(0));
+  }
+
+  @Test
+  void namesAMissingFileAndCopiesIt() {
+    List<DataFile> files = stages.write(10, List.of(), List.of()).reports().getFirst().files();
+    DataFile file = files.getFirst();
+    assertThat(faultOf(stages.scan(WORKERS.get(1), files)))
+        .isInstanceOfSatisfying(
+            Fault.BadCopy.class, bad -> assertThat(bad.file()).isEqualTo(file.id()));
+    assertThat(stages.execution().copy(file, WORKERS.get(2), WORKERS.get(1)).join()).isFalse();
+    assertThat(stages.execution().copy(file, WORKERS.get(0), WORKERS.get(1)).join()).isTrue();
+    assertThat(stages.scan(WORKERS.get(1), files).reports().getFirst().output().rows())
+        .isEqualTo(10);
+  }
+
+  @Test
+  void loadsCsvAndNamesTheLineOfAnError() {
+    TaskOutcome.Done loaded = (TaskOutcome.Done) load("1,\"a,b\"\n2,\n");
+    Ran scanned = stages.scan(WORKERS.getFirst(), loaded.report().files());
+    assertThat(stages.rows(scanned.pieces().getFirst()))
+        .containsExactly(List.of("1", "a,b"), List.of("2", "null"));
+    assertThat(((TaskOutcome.Failed) load("1,a\nx,b\n")).fault())
+        .isInstanceOfSatisfying(
+            Fault.JobError.class, error -> assertThat(error.message()).contains("line 42"));
+  }
+
+  private TaskOutcome load(String csv) {
+    Bytes bytes = Bytes.copyOf(csv.getBytes(StandardCharsets.UTF_8));
+    CsvChunk chunk = new CsvChunk(bytes, 41, true, ',', '"', '"', "");
+    return stages
+        .execution()
+        .load(WORKERS.getFirst(), stages.nextId(), Stages.FIELDS, chunk)
+        .join();
+  }
+
+  protected static List<WorkerId> holdersOf(Ran written) {
+    return written.reports().getFirst().files().getFirst().holders();
+  }
+
+  protected static Fault faultOf(Ran ran) {
+    return ((TaskOutcome.Failed) ran.outcomes().getFirst()).fault();
+  }
+}

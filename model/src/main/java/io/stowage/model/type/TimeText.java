@@ -14,6 +14,12 @@ final class TimeText {
   private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
   private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
 
+  /** The form that PostgreSQL writes, with the greatest digit that each place may have. */
+  private static final String USUAL = "9999-19-39 29:59:59.999999";
+
+  private static final int DATE_END = USUAL.indexOf(' ');
+  private static final int SECONDS_END = USUAL.indexOf('.');
+
   /** A zone is read and ignored, as for PostgreSQL's TIMESTAMP WITHOUT TIME ZONE. */
   private static final Pattern MOMENT =
       Pattern.compile(
@@ -50,13 +56,8 @@ final class TimeText {
 
   private static Moment parse(String type, String text) {
     String moment = text.trim();
-    if (moment.length() == 10 && moment.charAt(4) == '-' && moment.charAt(7) == '-') {
-      int year = digits(moment, 0, 4);
-      int month = digits(moment, 5, 7);
-      int day = digits(moment, 8, 10);
-      if (year > 0 && month >= 0 && day >= 0) {
-        return new Moment(epochDay(year, month, day, text), 0);
-      }
+    if (isUsual(moment)) {
+      return parseUsual(moment, text);
     }
     if (moment.equalsIgnoreCase("epoch")) {
       return new Moment(0, 0);
@@ -76,6 +77,29 @@ final class TimeText {
     }
     long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
     return new Moment(day, microOfDay(parts, text));
+  }
+
+  /** Whether the text is {@link #USUAL}, up to its date or its seconds or any later digit. */
+  private static boolean isUsual(String moment) {
+    int length = moment.length();
+    if (length != DATE_END && (length < SECONDS_END || length > USUAL.length())) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      char limit = USUAL.charAt(i);
+      char c = moment.charAt(i);
+      if (Character.isDigit(limit) ? c < '0' || c > limit : c != limit) {
+        return false;
+      }
+    }
+    return !moment.startsWith("0000") && (length == DATE_END || digits(moment, 11, 13) < 24);
+  }
+
+  /** Spares bulk loads the regular expression. */
+  private static Moment parseUsual(String moment, String text) {
+    long day = epochDay(digits(moment, 0, 4), digits(moment, 5, 7), digits(moment, 8, 10), text);
+    long seconds = (digits(moment, 11, 13) * 60L + digits(moment, 14, 16)) * 60 + digits(moment, 17, 19);
+    return new Moment(day, seconds * MICROS_PER_SECOND + digits(moment, 20, USUAL.length()));
   }
 
   private static long epochDay(int year, int month, int dayOfMonth, String text) {
@@ -156,15 +180,11 @@ final class TimeText {
     return digits == null ? 0 : Integer.parseInt(digits);
   }
 
-  /** The number in {@code text[from, to)}, or -1 if there is anything but digits. */
+  /** The number in {@code text[from, to)}, as if the text went on with zeros. */
   private static int digits(String text, int from, int to) {
     int number = 0;
     for (int i = from; i < to; i++) {
-      int digit = text.charAt(i) - '0';
-      if (digit < 0 || digit > 9) {
-        return -1;
-      }
-      number = number * 10 + digit;
+      number = number * 10 + (i < text.length() ? text.charAt(i) - '0' : 0);
     }
     return number;
   }

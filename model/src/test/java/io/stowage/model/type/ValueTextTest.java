@@ -42,6 +42,7 @@ class ValueTextTest {
           TIMESTAMP | 2024-02-29                       | 2024-02-29 00:00:00
           TIMESTAMP | 2024-02-29T01:02:03.040Z         | 2024-02-29 01:02:03.04
           TIMESTAMP | 1969-12-31 23:59:59.9999996+05:30 | 1970-01-01 00:00:00
+          TIMESTAMP | 2024-02-29 23:59:59.50           | 2024-02-29 23:59:59.5
           TIMESTAMP | 2024-02-29 24:00                 | 2024-03-01 00:00:00
           """)
   void readsAndWrites(DataType.Kind kind, String input, String output) {

@@ -1,37 +1,58 @@
 package io.stowage.storage.encoding;
 
-import java.util.Arrays;
 
-/** A quick 64-bit digest of a text, for dictionaries and sketches. Nothing is routed by it. */
+/**
+ * A quick 64-bit digest of a text, for dictionaries and sketches. Nothing is routed by it. It masks
+ * and overlaps its loads, since a branch on each text's length would mostly be mispredicted.
+ */
 public final class TextWord {
-  private static final long ODD = 0x9E3779B97F4A7C15L;
+  /** A text of up to this length is known by two {@linkplain #head heads} and its length. */
+  public static final int SHORT = 2 * Long.BYTES;
+
+  private static final int STRIDE = 6 * Long.BYTES;
+  private static final long LEFT = 0x9E3779B97F4A7C15L;
+  private static final long RIGHT = 0xD6E8FEB86659FD93L;
 
   private TextWord() {}
 
-  /** Texts shorter than this are equal exactly if their words are. */
-  public static final int EXACT_BELOW = Long.BYTES;
-
   public static long of(byte[] bytes, int from, int to) {
-    int length = to - from;
-    if (length < EXACT_BELOW) {
-      return shortWord(bytes, from, length) | (long) length << 56;
+    if (to - from <= SHORT) {
+      return ofShort(head(bytes, from, to), head(bytes, from + Long.BYTES, to), to - from);
     }
-    long hash = length;
-    for (int at = from; at < to - Long.BYTES; at += Long.BYTES) {
-      hash = fold(hash ^ Words.getLong(bytes, at));
+    int last = to - SHORT;
+    long hash = (long) to - from;
+    for (int at = from; at < to; at += STRIDE) {
+      hash = absorb(hash, bytes, Math.min(at, last));
+      hash = absorb(hash, bytes, Math.min(at + SHORT, last));
+      hash = absorb(hash, bytes, Math.min(at + 2 * SHORT, last));
     }
-    // The sign bit keeps the words of long texts apart from those of short ones.
-    return fold(hash) + Words.getLong(bytes, to - Long.BYTES) * ODD | Long.MIN_VALUE;
+    return hash;
   }
 
-  private static long shortWord(byte[] bytes, int from, int length) {
-    if (from + Long.BYTES <= bytes.length) {
-      return Words.getLong(bytes, from) & (1L << (length * Byte.SIZE)) - 1;
-    }
-    return shortWord(Arrays.copyOfRange(bytes, from, from + Long.BYTES), 0, length);
+  public static long ofShort(long firstHead, long secondHead, int length) {
+    return fold(firstHead, secondHead) + length;
   }
 
-  private static long fold(long word) {
-    return word * ODD ^ Math.multiplyHigh(word, ODD);
+  /** Up to eight bytes from {@code from} on, the first lowest, with zeros from {@code to} on. */
+  public static long head(byte[] bytes, int from, int to) {
+    int halfBits = Math.max(0, Math.min(to - from, Long.BYTES)) * (Byte.SIZE / 2);
+    long word = from <= bytes.length - Long.BYTES ? Words.getLong(bytes, from) : atEnd(bytes, from);
+    return word & ((1L << halfBits << halfBits) - 1);
+  }
+
+  private static long atEnd(byte[] bytes, int from) {
+    long word = 0;
+    for (int at = bytes.length - 1; at >= from; at--) {
+      word = (word << Byte.SIZE) | (bytes[at] & 0xFF);
+    }
+    return word;
+  }
+
+  private static long absorb(long hash, byte[] bytes, int at) {
+    return fold(Words.getLong(bytes, at), Words.getLong(bytes, at + Long.BYTES) ^ hash);
+  }
+
+  private static long fold(long a, long b) {
+    return ((a ^ LEFT) * (b ^ RIGHT)) ^ Math.multiplyHigh(a ^ LEFT, b ^ RIGHT);
   }
 }

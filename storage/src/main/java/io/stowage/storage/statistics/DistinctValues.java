@@ -20,6 +20,8 @@ final class DistinctValues {
   private static final int LOG_BUCKETS = 9;
   private static final int BUCKETS = 1 << LOG_BUCKETS;
 
+  private static final int STRIDE = 1024;
+
   // The published layout of an HLL_8 image.
   private static final int PREAMBLE_INTS = 10;
   private static final int SERIAL_VERSION = 1;
@@ -30,47 +32,69 @@ final class DistinctValues {
   /** For each bucket, the least of the hashes' other bits: the one with most leading zeros. */
   private final long[] least = new long[BUCKETS];
 
+  private long[] hashes = new long[0];
+
   DistinctValues() {
     Arrays.fill(least, Long.MAX_VALUE);
   }
 
   /** Adds a vector without NULLs. */
   void add(Vector present) {
-    int count = present.size();
-    switch (present) {
-      case LongVector longs -> {
-        long[] values = longs.values();
-        for (int i = 0; i < count; i++) {
-          add(values[i]);
-        }
+    for (int from = 0; from < present.size(); from += STRIDE) {
+      int count = Math.min(STRIDE, present.size() - from);
+      if (hashes.length < count) {
+        hashes = new long[count];
       }
-      case DoubleVector doubles -> {
-        double[] values = doubles.values();
-        for (int i = 0; i < count; i++) {
-          add(Double.doubleToRawLongBits(values[i] + 0.0));
-        }
-      }
-      case WideVector wide -> {
-        for (int i = 0; i < count; i++) {
-          add(KeyHash.word(wide.high()[i], wide.low()[i]));
-        }
-      }
-      case TextVector text -> {
-        for (int i = 0; i < count; i++) {
-          add(TextWord.of(text.bytes(), text.start(i), text.end(i)));
-        }
-      }
+      fillWords(present, from, count, hashes);
+      mix(hashes, count);
+      register(hashes, count, least);
     }
   }
 
-  /** Not the routing hash, whose high bits are alike in all the rows of a partition. */
-  private void add(long word) {
-    long hash = (word ^ word >>> 32 ^ 0x5851F42D4C957F2DL) * 0x9E3779B97F4A7C15L;
-    hash = (hash ^ hash >>> 32) * 0xD6E8FEB86659FD93L;
-    int bucket = (int) (hash >>> (Long.SIZE - LOG_BUCKETS)) & BUCKETS - 1;
-    long rest = hash & -1L >>> LOG_BUCKETS;
-    if (rest < least[bucket]) {
-      least[bucket] = rest;
+  private static void fillWords(Vector present, int from, int count, long[] words) {
+    switch (present) {
+      case LongVector longs -> System.arraycopy(longs.values(), from, words, 0, count);
+      case DoubleVector doubles -> fillWords(doubles.values(), from, count, words);
+      case WideVector wide -> {
+        for (int i = 0; i < count; i++) {
+          words[i] = KeyHash.word(wide.high()[from + i], wide.low()[from + i]);
+        }
+      }
+      case TextVector text -> fillWords(text, from, count, words);
+    }
+  }
+
+  private static void fillWords(double[] values, int from, int count, long[] words) {
+    for (int i = 0; i < count; i++) {
+      words[i] = Double.doubleToRawLongBits(values[from + i] + 0.0);
+    }
+  }
+
+  private static void fillWords(TextVector text, int from, int count, long[] words) {
+    byte[] bytes = text.bytes();
+    for (int i = 0; i < count; i++) {
+      words[i] = TextWord.of(bytes, text.start(from + i), text.end(from + i));
+    }
+  }
+
+  /**
+   * Not the routing hash, whose high bits are alike in all the rows of a partition. A loop of its
+   * own lets the compiler use vector instructions.
+   */
+  private static void mix(long[] words, int count) {
+    for (int i = 0; i < count; i++) {
+      long hash = (words[i] ^ (words[i] >>> 32) ^ 0x5851F42D4C957F2DL) * 0x9E3779B97F4A7C15L;
+      words[i] = (hash ^ (hash >>> 32)) * 0xD6E8FEB86659FD93L;
+    }
+  }
+
+  private static void register(long[] hashes, int count, long[] least) {
+    for (int i = 0; i < count; i++) {
+      int bucket = (int) (hashes[i] >>> (Long.SIZE - LOG_BUCKETS));
+      long rest = hashes[i] & (-1L >>> LOG_BUCKETS);
+      if (rest < least[bucket]) {
+        least[bucket] = rest;
+      }
     }
   }
 

@@ -23,6 +23,7 @@ final class ChunkWriter {
   private static final int PAGE_OVERHEAD = 256;
 
   private static final int LEAST_COMPRESSED_BYTES = 256;
+  private static final double WORST_RATIO = 0.6;
 
   /** After a page that does not compress, so many are not even tried. */
   private static final int PAGES_BETWEEN_TRIES = 15;
@@ -83,10 +84,7 @@ final class ChunkWriter {
     return Optional.of(dictionary.get().reduce(present, codes));
   }
 
-  /**
-   * Compresses the values if that saves enough to be worth undoing at every scan: a quarter of a
-   * text, or half of plain numbers, which are otherwise read at the speed of memory.
-   */
+  /** Compresses the values if that saves enough to be worth undoing at every scan. */
   private boolean compresses(Page.Coding coding) {
     int raw = scratch.values.size();
     boolean packed = form == Form.BOOLEAN || (form != Form.TEXT && coding == Page.Coding.DELTA);
@@ -94,7 +92,7 @@ final class ChunkWriter {
       return false;
     }
     Lz4.compress(scratch.values, scratch.compressed);
-    boolean pays = scratch.compressed.size() <= raw - raw / (form == Form.TEXT ? 4 : 2);
+    boolean pays = scratch.compressed.size() <= raw * WORST_RATIO;
     pagesUntilTry = pays ? 0 : PAGES_BETWEEN_TRIES;
     anyCompressed |= pays;
     return pays;

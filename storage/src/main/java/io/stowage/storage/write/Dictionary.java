@@ -17,7 +17,7 @@ abstract sealed class Dictionary permits DoubleDictionary, TextDictionary {
   /** A column whose first so many values all differ is not worth hashing any further. */
   private static final int TRIAL_ROWS = 256;
 
-  private int[] slots = new int[64];
+  private int[] slots = new int[128];
   private long[] words = new long[16];
   private int size;
   private int kept;

@@ -6,7 +6,7 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 import io.stowage.model.type.DataType;
-import io.stowage.storage.encoding.Words;
+import io.stowage.storage.encoding.TextWord;
 import io.stowage.storage.format.Bounds;
 import java.util.Arrays;
 
@@ -101,15 +101,7 @@ final class Extremes {
   }
 
   private static long prefix(TextVector text, int row) {
-    byte[] bytes = text.bytes();
-    int start = text.start(row);
-    int length = text.end(row) - start;
-    long word =
-        start + Long.BYTES <= bytes.length
-            ? Words.getLong(bytes, start)
-            : Words.getLong(Arrays.copyOfRange(bytes, start, start + Long.BYTES), 0);
-    long kept = length >= Long.BYTES ? word : word & (1L << (length * Byte.SIZE)) - 1;
-    return Long.reverseBytes(kept) ^ Long.MIN_VALUE;
+    return Long.reverseBytes(TextWord.head(text.bytes(), text.start(row), text.end(row))) ^ Long.MIN_VALUE;
   }
 
   private static boolean isLess(TextVector text, int a, int b) {

@@ -64,7 +64,7 @@ public final class TableWriter implements AutoCloseable {
    * Changes the memory limit. A lower one makes for smaller row groups, and then for more files.
    */
   public void limitMemory(long bytes) {
-    memoryLimit = Math.min(bytes, MEMORY_LIMIT);
+    memoryLimit = Math.clamp(bytes, 0, MEMORY_LIMIT);
     guarded(this::shrink);
   }
 

@@ -17,6 +17,10 @@ final class TextDictionary extends Dictionary {
 
   private final ByteSink bytes = new ByteSink();
   private int[] offsets = new int[17];
+
+  /** The first sixteen bytes of each entry, which for most is all there is to compare. */
+  private long[] heads = new long[32];
+
   private @Nullable TextEntries translated;
 
   /** For each of the {@code translated} entries its code plus one, or zero if not yet seen. */
@@ -60,28 +64,37 @@ final class TextDictionary extends Dictionary {
   }
 
   private int codeOf(byte[] text, int from, int to) {
-    long word = TextWord.of(text, from, to);
+    int length = to - from;
+    long first = TextWord.head(text, from, to);
+    long second = TextWord.head(text, from + Long.BYTES, to);
+    boolean isShort = length <= TextWord.SHORT;
+    long word = isShort ? TextWord.ofShort(first, second, length) : TextWord.of(text, from, to);
     for (int slot = firstSlot(word); ; slot = nextSlot(slot)) {
       int code = codeAt(slot);
       if (code < 0) {
-        return append(word, text, from, to - from);
+        return append(word, text, from, to);
       }
       if (wordOf(code) == word
-          && (to - from < TextWord.EXACT_BELOW
-              || Arrays.equals(bytes.array(), offsets[code], offsets[code + 1], text, from, to))) {
+          && heads[2 * code] == first
+          && heads[2 * code + 1] == second
+          && offsets[code + 1] - offsets[code] == length
+          && (isShort || Arrays.equals(bytes.array(), offsets[code], offsets[code + 1], text, from, to))) {
         return code;
       }
     }
   }
 
-  private int append(long word, byte[] text, int from, int length) {
-    int code = length > MAX_BYTES - bytes.size() ? FULL : add(word);
+  private int append(long word, byte[] text, int from, int to) {
+    int code = to - from > MAX_BYTES - bytes.size() ? FULL : add(word);
     if (code != FULL) {
-      bytes.put(text, from, length);
+      bytes.put(text, from, to - from);
       if (code + 1 == offsets.length) {
         offsets = Arrays.copyOf(offsets, 2 * code + 1);
+        heads = Arrays.copyOf(heads, 4 * code);
       }
       offsets[code + 1] = bytes.size();
+      heads[2 * code] = TextWord.head(text, from, to);
+      heads[2 * code + 1] = TextWord.head(text, from + Long.BYTES, to);
     }
     return code;
   }
@@ -110,7 +123,7 @@ final class TextDictionary extends Dictionary {
   @Override
   long retainedBytes() {
     return super.retainedBytes()
-        + bytes.array().length
+        + bytes.array().length + (long) Long.BYTES * heads.length
         + (long) Integer.BYTES * (offsets.length + translation.length);
   }
 }

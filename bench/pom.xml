@@ -14,7 +14,7 @@
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
-      <artifactId>stowage-columns</artifactId>
+      <artifactId>stowage-storage</artifactId>
     </dependency>
     <dependency>
       <groupId>io.stowage</groupId>

@@ -98,7 +98,8 @@ final class TimeText {
   /** Spares bulk loads the regular expression. */
   private static Moment parseUsual(String moment, String text) {
     long day = epochDay(digits(moment, 0, 4), digits(moment, 5, 7), digits(moment, 8, 10), text);
-    long seconds = (digits(moment, 11, 13) * 60L + digits(moment, 14, 16)) * 60 + digits(moment, 17, 19);
+    long seconds =
+        (digits(moment, 11, 13) * 60L + digits(moment, 14, 16)) * 60 + digits(moment, 17, 19);
     return new Moment(day, seconds * MICROS_PER_SECOND + digits(moment, 20, USUAL.length()));
   }
 

@@ -1,6 +1,5 @@
 package io.stowage.storage.encoding;
 
-
 /**
  * A quick 64-bit digest of a text, for dictionaries and sketches. Nothing is routed by it. It masks
  * and overlaps its loads, since a branch on each text's length would mostly be mispredicted.

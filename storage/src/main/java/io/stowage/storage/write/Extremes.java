@@ -101,7 +101,8 @@ final class Extremes {
   }
 
   private static long prefix(TextVector text, int row) {
-    return Long.reverseBytes(TextWord.head(text.bytes(), text.start(row), text.end(row))) ^ Long.MIN_VALUE;
+    return Long.reverseBytes(TextWord.head(text.bytes(), text.start(row), text.end(row)))
+        ^ Long.MIN_VALUE;
   }
 
   private static boolean isLess(TextVector text, int a, int b) {

@@ -78,7 +78,8 @@ final class TextDictionary extends Dictionary {
           && heads[2 * code] == first
           && heads[2 * code + 1] == second
           && offsets[code + 1] - offsets[code] == length
-          && (isShort || Arrays.equals(bytes.array(), offsets[code], offsets[code + 1], text, from, to))) {
+          && (isShort
+              || Arrays.equals(bytes.array(), offsets[code], offsets[code + 1], text, from, to))) {
         return code;
       }
     }
@@ -123,7 +124,8 @@ final class TextDictionary extends Dictionary {
   @Override
   long retainedBytes() {
     return super.retainedBytes()
-        + bytes.array().length + (long) Long.BYTES * heads.length
+        + bytes.array().length
+        + (long) Long.BYTES * heads.length
         + (long) Integer.BYTES * (offsets.length + translation.length);
   }
 }

@@ -1,0 +1,95 @@
+package io.stowage.bench.kernels;
+
+import io.stowage.bench.reference.DuckDb;
+import io.stowage.bench.reference.Rows;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.storage.read.ScanSpec;
+import io.stowage.storage.read.TableReader;
+import io.stowage.storage.store.NewFile;
+import io.stowage.storage.write.ParquetWriter;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.infra.Blackhole;
+
+/** Reads and writes a large file in the page cache, against DuckDB on one thread. Nothing syncs. */
+@State(Scope.Thread)
+@OperationsPerInvocation(Parcels.ROWS)
+@SuppressWarnings("NullAway.Init") // JMH sets the parameter, and then calls the set-up.
+public class ParquetBenchmark {
+  /** Any of the columns of {@link Parcels} may be given. */
+  @Param({"*", "reference", "level", "status", "note"})
+  public String columns;
+
+  private Parcels parcels;
+  private TableReader reader;
+  private ScanSpec everything;
+  private DataFile file;
+
+  @Setup
+  public void write() throws SQLException, IOException {
+    parcels = new Parcels(columns);
+    reader = new TableReader(parcels.store);
+    everything = parcels.spec();
+    file = parcels.write(parcels.batches);
+    parcels.store.sync(List.of(file.id()));
+    System.out.printf(
+        "bytes a row: %.2f ours, %.2f DuckDB's%n",
+        (double) file.size() / Parcels.ROWS, (double) Files.size(parcels.duckFile) / Parcels.ROWS);
+  }
+
+  @TearDown
+  public void delete() throws SQLException {
+    parcels.close();
+  }
+
+  @Benchmark
+  public void scan(Blackhole sink) {
+    Parcels.scan(reader, everything, file, sink::consume);
+  }
+
+  @Benchmark
+  public Rows scanOursByDuckDb() throws SQLException {
+    return scanByDuckDb(parcels.store.pathOf(file.id()));
+  }
+
+  @Benchmark
+  public Rows scanItsOwnByDuckDb() throws SQLException {
+    return scanByDuckDb(parcels.duckFile);
+  }
+
+  /** FIRST is the cheapest aggregate that DuckDB answers by decoding every row. */
+  private Rows scanByDuckDb(Path path) throws SQLException {
+    return parcels.duck.query("SELECT first(COLUMNS(*)) FROM " + DuckDb.literal(path));
+  }
+
+  @Benchmark
+  public void writeTable() {
+    parcels.store.delete(parcels.write(parcels.batches).id());
+  }
+
+  /** The same file but for the summaries, so the difference is what they cost. */
+  @Benchmark
+  public void writeWithoutSummaries() {
+    try (NewFile target = parcels.store.create(new FileId(2, 0, 0))) {
+      ParquetWriter writer = ParquetWriter.plain(parcels.shape.fields(), target::write);
+      parcels.batches.forEach(writer::write);
+      writer.finish();
+    }
+  }
+
+  @Benchmark
+  public void writeByDuckDb() throws SQLException {
+    parcels.duck.execute("COPY parcels TO " + DuckDb.literal(parcels.duckFile));
+  }
+}

@@ -135,7 +135,7 @@ public final class Batch {
   public Measure measure(List<DataType> types) {
     long bytes = (long) rows * Measure.ROW_BYTES;
     for (int c = 0; c < columns.length; c++) {
-      bytes += column(c).weight(types.get(c));
+      bytes += columns[c].weight(types.get(c));
     }
     return new Measure(rows, bytes);
   }

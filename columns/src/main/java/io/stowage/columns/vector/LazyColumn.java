@@ -1,5 +1,6 @@
 package io.stowage.columns.vector;
 
+import io.stowage.model.type.DataType;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,12 @@ final class LazyColumn {
     }
     int[] fromSource = composed.computeIfAbsent(rows, earlier -> compose(earlier, chosen));
     return new LazyColumn(source, fromSource, padded || pads);
+  }
+
+  /** Values of a fixed width that cannot be NULL are weighed without being gathered. */
+  long weight(DataType type) {
+    boolean uniform = !padded && source.nulls() == null && !(source instanceof TextVector);
+    return rows != null && uniform ? (long) rows.length * type.width() : vector().weight(type);
   }
 
   long retainedBytes() {

@@ -9,21 +9,29 @@ import org.jspecify.annotations.Nullable;
 public final class KeyChanges {
   private final int[] positions;
   private @Nullable Batch previous;
-  private int[] found = new int[0];
 
   public KeyChanges(int[] positions) {
     this.positions = positions;
   }
 
-  /** Such rows of the stream's next batch, ascending. The very first row is one. */
-  public int[] starts(Batch batch) {
+  /** True at such rows of the stream's next batch. The very first row is one. */
+  public boolean[] changes(Batch batch) {
     Batch keys = batch.project(positions);
-    if (found.length < keys.rows()) {
-      found = new int[keys.rows()];
-    }
-    int count = KeyRuns.starts(keys, found);
-    boolean continues = previous != null && KeyRuns.continues(previous, keys);
+    boolean[] changes = KeyRuns.changes(keys);
+    changes[0] = previous == null || !KeyRuns.continues(previous, keys);
     previous = keys;
-    return Arrays.copyOfRange(found, continues ? 1 : 0, count);
+    return changes;
+  }
+
+  /** As {@link #changes}, as ascending row numbers. */
+  public int[] starts(Batch batch) {
+    boolean[] changes = changes(batch);
+    int[] rows = new int[changes.length];
+    int count = 0;
+    for (int row = 0; row < changes.length; row++) {
+      rows[count] = row;
+      count += changes[row] ? 1 : 0;
+    }
+    return Arrays.copyOf(rows, count);
   }
 }

@@ -14,7 +14,11 @@ final class Groups {
   private long[] marks = new long[0];
   private long[] starts = new long[0];
   private long[] ends = new long[0];
+  private boolean hasStarts;
   private boolean hasEnds;
+
+  /** The start of the last group of the pages before this one. */
+  private long carriedStart = -1;
 
   /** The group of the page's last row is known to reach this far. */
   private long reach;
@@ -28,20 +32,19 @@ final class Groups {
 
   /** Moves on to the next page. */
   void advance(Pages.Page page, Batch batch) {
-    long start = rows == 0 ? 0 : starts[rows - 1];
+    for (int i = rows - 1; i >= 0 && carriedStart < pageStart; i--) {
+      carriedStart = (marks[i] & mark.bit) != 0 ? pageStart + i : carriedStart;
+    }
     pageStart = page.start();
     rows = page.rows();
     marks = Pages.marksOf(batch);
+    hasStarts = false;
     hasEnds = false;
     if (starts.length < rows) {
       starts = new long[rows];
       ends = new long[rows];
     }
-    int bit = mark.bit;
-    for (int i = 0; i < rows; i++) {
-      start = Math.max(start, (pageStart + i) & -(long) Long.signum(marks[i] & bit));
-      starts[i] = start;
-    }
+
     if (reach < page.end()) {
       reach = page.end();
       endsAtReach = false;
@@ -50,6 +53,15 @@ final class Groups {
 
   /** The first row of each row's group. */
   long[] starts() {
+    if (!hasStarts) {
+      long start = carriedStart;
+      int shift = Integer.numberOfTrailingZeros(mark.bit);
+      for (int i = 0; i < rows; i++) {
+        start = choose(marks[i] >> shift, pageStart + i, start);
+        starts[i] = start;
+      }
+      hasStarts = true;
+    }
     return starts;
   }
 
@@ -62,14 +74,19 @@ final class Groups {
     follow(pageStart + rows + Math.min(ahead, ALL_THE_WAY));
     if (!hasEnds || reach != known) {
       long end = reach;
-      int bit = mark.bit;
+      int shift = Integer.numberOfTrailingZeros(mark.bit);
       for (int i = rows - 1; i >= 0; i--) {
         ends[i] = end;
-        end = (marks[i] & bit) != 0 ? pageStart + i : end;
+        end = choose(marks[i] >> shift, pageStart + i, end);
       }
       hasEnds = true;
     }
     return ends;
+  }
+
+  /** Chooses by the lowest bit without a branch, which small groups would make unpredictable. */
+  private static long choose(long bits, long ifSet, long otherwise) {
+    return otherwise ^ ((otherwise ^ ifSet) & -(bits & 1));
   }
 
   private void follow(long limit) {

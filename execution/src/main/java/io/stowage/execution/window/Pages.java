@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
 final class Pages implements Resource {
   private static final Column MARKS = new Column(-1, "marks", DataType.BIGINT);
 
+  private static final int BOTH_MARKS = Mark.PARTITION.bit | Mark.PEERS.bit;
+
   /** The page being answered and its neighbours are kept without asking. */
   private static final int ALWAYS_RESIDENT = 3;
 
@@ -122,10 +124,14 @@ final class Pages implements Resource {
 
   private void append(Batch batch) {
     int rows = batch.rows();
+    boolean[] newPartition = partitions.changes(batch);
+    boolean[] newPeers = peers.changes(batch);
     long[] marks = new long[rows];
-    int firstPeers = mark(peers.starts(batch), Mark.PEERS.bit, marks);
-    int firstPartition = mark(partitions.starts(batch), Mark.PARTITION.bit | Mark.PEERS.bit, marks);
-    firstPeers = Math.min(firstPeers, firstPartition);
+    for (int i = 0; i < rows; i++) {
+      marks[i] = (newPartition[i] ? BOTH_MARKS : 0) | (newPeers[i] ? Mark.PEERS.bit : 0);
+    }
+    int firstPartition = firstWith(Mark.PARTITION, marks);
+    int firstPeers = firstWith(Mark.PEERS, marks);
 
     Batch marked = batch.beside(Batch.of(rows, LongVector.of(marks)));
     long before = memory.bytes();
@@ -150,11 +156,11 @@ final class Pages implements Resource {
     return memory.tryGrow(compact.retainedBytes()) ? compact : null;
   }
 
-  /** Returns the first row that it marks, or else the number of rows. */
-  private static int mark(int[] rows, int bits, long[] marks) {
-    for (int row : rows) {
-      marks[row] = bits;
+  private static int firstWith(Mark mark, long[] marks) {
+    int row = 0;
+    while (row < marks.length && (marks[row] & mark.bit) == 0) {
+      row++;
     }
-    return rows.length == 0 ? marks.length : rows[0];
+    return row;
   }
 }

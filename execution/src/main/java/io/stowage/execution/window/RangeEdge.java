@@ -18,12 +18,17 @@ final class RangeEdge implements Frames.Edge {
   private final int position;
   private final Direction direction;
   private final boolean isEnd;
+  private final boolean precedes;
   private final Cursor keys;
 
   /** What to add to a row's key to reach the edge, in the key's own form. */
   private final BigInteger step;
 
   private final double realStep;
+
+  /** The step if it fits a long, and otherwise zero. */
+  private final long shortStep;
+
   private long edge;
 
   RangeEdge(SortKey key, Value distance, boolean isEnd, Pages pages, List<Column> columns) {
@@ -38,7 +43,9 @@ final class RangeEdge implements Frames.Edge {
           case Value.Real _, Value.Null _, Value.Text _ -> BigInteger.ZERO;
         };
     double real = distance instanceof Value.Real(double value) ? value : 0;
+    this.precedes = units.signum() < 0 || real < 0;
     this.step = direction.descending() ? units.negate() : units;
+    this.shortStep = step.bitLength() < Long.SIZE ? step.longValue() : 0;
     this.realStep = direction.descending() ? -real : real;
   }
 
@@ -46,7 +53,8 @@ final class RangeEdge implements Frames.Edge {
   public void locate(Current page, long[] edges) {
     Vector own = page.batch().column(position);
     long[] starts = page.partitions().starts();
-    long[] ends = page.partitions().ends(Groups.ALL_THE_WAY);
+    // An edge that precedes its row need not wait for the end of the partition.
+    long[] ends = (precedes ? page.peers() : page.partitions()).ends(Groups.ALL_THE_WAY);
     long[] peers = isEnd ? page.peers().ends(Groups.ALL_THE_WAY) : page.peers().starts();
     for (int i = 0; i < page.rows(); i++) {
       edge = own.isNull(i) ? peers[i] : Math.max(edge, starts[i]);
@@ -77,10 +85,10 @@ final class RangeEdge implements Frames.Edge {
     if (key instanceof DoubleVector reals) {
       return compareReals(reals.values()[index], ((DoubleVector) base).values()[at]);
     }
-    if (key instanceof LongVector a && base instanceof LongVector b && step.bitLength() < 64) {
+    if (key instanceof LongVector a && base instanceof LongVector b && shortStep != 0) {
       long from = b.values()[at];
-      long target = from + step.longValue();
-      boolean overflows = ((from ^ target) & (step.longValue() ^ target)) < 0;
+      long target = from + shortStep;
+      boolean overflows = ((from ^ target) & (shortStep ^ target)) < 0;
       return overflows ? -step.signum() : Long.compare(a.values()[index], target);
     }
     return unscaled(key, index).compareTo(unscaled(base, at).add(step));

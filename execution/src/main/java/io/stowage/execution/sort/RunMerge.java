@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * and radix sorted, which costs the same for two runs as for sixty.
  */
 final class RunMerge implements Operator {
+  /** A run that proves to be one batch smaller than this sets no bound: it is not worth a round. */
+  private static final int SHORT_RUN_ROWS = 256;
+
   private final Ordering ordering;
   private final List<Column> columns;
   private final List<DataType> types;
@@ -82,20 +85,24 @@ final class RunMerge implements Operator {
 
   /** Marks what each run adds to this round, and returns the runs that add anything. */
   private List<Head> markStretches() {
-    Head bound = heads.getFirst();
+    Head bound = null;
     for (Head head : heads) {
-      if (ordering.between(head.batch, bound.batch).compare(head.last(), bound.last()) < 0) {
+      if (!head.isWholeRun && (bound == null || endsBefore(head, bound))) {
         bound = head;
       }
     }
     List<Head> due = new ArrayList<>();
     for (Head head : heads) {
-      head.end = head == bound ? head.batch.rows() : firstNotBefore(head, bound);
+      head.end = bound == null || head == bound ? head.batch.rows() : firstNotBefore(head, bound);
       if (head.end > head.position) {
         due.add(head);
       }
     }
     return due;
+  }
+
+  private boolean endsBefore(Head head, Head other) {
+    return ordering.between(head.batch, other.batch).compare(head.last(), other.last()) < 0;
   }
 
   /** Rows equal to the bound wait, so that runs full of one key pass through whole. */
@@ -128,6 +135,8 @@ final class RunMerge implements Operator {
   private static final class Head {
     private final Operator run;
     private Batch batch = Batch.of(0);
+    private @Nullable Batch following;
+    private boolean isWholeRun;
     private int position;
     private int end;
 
@@ -140,10 +149,15 @@ final class RunMerge implements Operator {
       if (position < batch.rows()) {
         return true;
       }
-      Batch next = run.next();
+      Batch next = following != null ? following : run.next();
+      following = null;
       if (next == null) {
         run.close();
         return false;
+      }
+      if (batch.rows() == 0 && next.rows() < SHORT_RUN_ROWS) {
+        following = run.next();
+        isWholeRun = following == null;
       }
       batch = next;
       position = 0;

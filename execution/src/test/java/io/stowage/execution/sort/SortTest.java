@@ -67,8 +67,8 @@ class SortTest {
   @Test
   void passesOnTheVeryBatchesOfRunsThatDoNotOverlap() {
     List<Column> columns = List.of(Sample.column(0, DataType.BIGINT));
-    Batch low = Batch.of(3, LongVector.of(1, 2, 3));
-    Batch high = Batch.of(2, LongVector.of(3, 9));
+    Batch low = Batch.of(1000, LongVector.of(LongStream.range(0, 1000).toArray()));
+    Batch high = Batch.of(1000, LongVector.of(LongStream.range(999, 1999).toArray()));
     List<Operator> runs =
         List.of(Operator.of(columns, List.of(high)), Operator.of(columns, List.of(low)));
     try (Scratch scratch = new Scratch(1 << 20);
@@ -100,7 +100,7 @@ class SortTest {
   }
 
   @Test
-  void textsThatArePrefixesOfEachOtherDoNotExhaustTheStack() {
+  void sortsLongTextsThatArePrefixesOfEachOther() {
     List<Value> texts =
         IntStream.range(0, 3000)
             .<Value>mapToObj(i -> new Value.Text("a".repeat(7 * (3000 - i))))

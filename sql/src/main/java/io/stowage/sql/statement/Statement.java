@@ -12,7 +12,18 @@ public sealed interface Statement {
   String text();
 
   /** A statement that binds to a logical plan. */
-  sealed interface Planned extends Statement {}
+  sealed interface Planned extends Statement {
+    /** The highest {@code $n} in it. */
+    default int parameters() {
+      return switch (this) {
+        case Select select -> select.query().parameters();
+        case CreateTableAs create -> create.query().parameters();
+        case Insert insert -> insert.query().parameters();
+        case CopyOut copy -> copy.query().parameters();
+        case SetLayout _ -> 0;
+      };
+    }
+  }
 
   /** What CREATE TABLE does if the name is taken. */
   enum IfExists {

@@ -6,6 +6,7 @@ import io.stowage.sql.text.Token.Kind;
 import io.stowage.sql.text.Tokens;
 import io.stowage.sql.text.TypeName;
 import java.util.ArrayDeque;
+import java.util.BitSet;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -18,19 +19,21 @@ import java.util.regex.Pattern;
  * and the clauses of a query.
  *
  * <p>Its own {@code ::} would read {@code a / b::int} as {@code (a / b)::int}, its {@code ^} is
- * XOR, and its {@code ||} binds as tightly as {@code *}. So the first two become calls here, and
- * {@code a || b}, like every operator of that precedence, becomes {@code a << "||" << b}.
+ * XOR, and its {@code ||} binds as tightly as {@code *}. So these, and all the operators that it
+ * lacks, become calls here.
  */
 final class Dialect {
   /** The call that {@code DISTINCT ON (...)} becomes, as the first item of its select list. */
   static final String DISTINCT_ON = "distinct on";
 
   private static final int MAX_NESTING = 100;
-  private static final Set<String> PLAIN_SYMBOLS = Keywords.words("+ - * / % = <> < <= > >= , .");
+  private static final Set<String> ARITHMETIC = Keywords.words("+ - * / %");
+  private static final Set<String> PLAIN_SYMBOLS = Keywords.words("= <> < <= > >= , .");
   private static final Set<String> NAMED_OPERATORS = Keywords.words("|| & | # << >> ~ ~* !~ !~*");
   private static final Set<String> CONTINUE_OPERAND = Keywords.words(". ( :: over filter");
   private static final Set<String> TYPES_OF_LITERALS =
       Keywords.words("date timestamp boolean smallint integer int bigint numeric decimal text");
+  private static final Set<String> NEED_FROM = Keywords.words("where group having");
   private static final Set<String> NILADIC =
       Keywords.words("current_date current_timestamp localtimestamp");
   private static final Pattern INTERVAL_UNIT =
@@ -46,8 +49,11 @@ final class Dialect {
   private final Tokens tokens;
   private final Pieces out = new Pieces();
 
-  /** For each open bracket or CASE, the word before it; or "^" for an exponent. */
+  /** For each open bracket or CASE, the word before it; or an operator whose call is still open. */
   private final Deque<String> open = new ArrayDeque<>(List.of(""));
+
+  /** The depths at which a SELECT has not come to its FROM. */
+  private final BitSet selecting = new BitSet();
 
   private Dialect(Tokens tokens) {
     this.tokens = tokens;
@@ -58,7 +64,7 @@ final class Dialect {
     Dialect dialect = new Dialect(new Tokens(query));
     while (!dialect.tokens.atEnd()) {
       dialect.respellNext();
-      dialect.closeExponent();
+      dialect.closeOperators();
     }
     dialect.out.add(query.getLast(), "");
     return dialect.out.toList();
@@ -75,12 +81,10 @@ final class Dialect {
   }
 
   private void symbol(Token token) {
-    if (token.isOneOf(PLAIN_SYMBOLS)) {
+    if (token.isOneOf(ARITHMETIC) || token.isOneOf(PLAIN_SYMBOLS)) {
       out.add(token, token.value());
     } else if (token.isOneOf(NAMED_OPERATORS)) {
-      out.add(token, "<<");
-      out.add(Piece.name(token.value(), token));
-      out.add(token, "<<");
+      namedOperator(token);
     } else if (token.is("(")) {
       parenthesis(token, tokens.peek(-2).kind() == Kind.WORD ? tokens.peek(-2).value() : "");
     } else if (token.is(")")) {
@@ -91,14 +95,24 @@ final class Dialect {
     } else if (token.is("]") && open.element().equals("array")) {
       leave(token);
     } else if (token.is("::")) {
-      out.openCall("cast", token, false);
+      out.openCall("cast", token, false, Set.of());
       castTarget();
       out.add(token, ")");
     } else if (token.is("^")) {
-      out.openCall("power", token, true);
+      out.openCall("power", token, true, Set.of());
       enter(token, "^");
     } else {
       throw token.syntaxError();
+    }
+  }
+
+  /** A chain of {@code ||} is one call, however long. */
+  private void namedOperator(Token token) {
+    if (token.is("||") && open.element().equals("||")) {
+      out.add(token, ",");
+    } else {
+      out.openCall(token.value(), token, true, ARITHMETIC);
+      enter(token, token.value());
     }
   }
 
@@ -130,6 +144,14 @@ final class Dialect {
       enter(token, "case");
     } else if (token.is("end")) {
       leave(token);
+    } else if (token.isOneOf(NEED_FROM) && selecting.get(open.size())) {
+      // Calcite has these clauses only after a FROM.
+      out.add(token.standIn(Kind.WORD, "true"), "from", "(", "select", Piece.CONSTANT, ")");
+    }
+    if (token.is("select")
+        || token.isOneOf(NEED_FROM)
+        || (token.is("from") && !tokens.peek(-2).is("distinct"))) {
+      selecting.set(open.size(), token.is("select"));
     }
     out.add(token, token.value());
   }
@@ -184,11 +206,15 @@ final class Dialect {
       boolean hasUnit =
           tokens.peek().kind() == Kind.WORD
               && INTERVAL_UNIT.matcher(tokens.peek().value()).matches();
+      // The outer parentheses are for frames, whose offsets the grammar won't let start with a
+      // call.
+      out.add(token, "(");
       out.add(Piece.name("interval", token));
       out.add(token, "(");
       out.add(
           token.standIn(Kind.STRING, hasUnit ? amount + " " + tokens.take().value() : amount),
           Piece.CONSTANT,
+          ")",
           ")");
     } else if (token.isOneOf(TYPES_OF_LITERALS) && following == Kind.STRING) {
       TypeName type = TypeName.parse(new Tokens(List.of(token, tokens.peek())));
@@ -207,13 +233,22 @@ final class Dialect {
     out.add(new Piece(Piece.CONSTANT, name, type));
   }
 
-  private void closeExponent() {
-    if (open.element().equals("^")
-        && out.endsOperand()
-        && !tokens.peek().isOneOf(CONTINUE_OPERAND)) {
-      out.add(tokens.peek(), ")");
+  /** Ends the calls that operators began, once their right operands are complete. */
+  private void closeOperators() {
+    Token next = tokens.peek();
+    while (out.endsOperand() && (tokens.atEnd() || !continues(open.element(), next))) {
+      if (!open.element().equals("^") && !NAMED_OPERATORS.contains(open.element())) {
+        return;
+      }
+      out.add(tokens.peek(-1), ")");
       open.pop();
     }
+  }
+
+  private static boolean continues(String operator, Token next) {
+    boolean tighter =
+        next.isOneOf(ARITHMETIC) || next.is("^") || (operator.equals("||") && next.is("||"));
+    return next.isOneOf(CONTINUE_OPERAND) || (tighter && !operator.equals("^"));
   }
 
   private void enter(Token token, String construct) {
@@ -224,6 +259,7 @@ final class Dialect {
               .formatted(MAX_NESTING));
     }
     open.push(construct);
+    selecting.clear(open.size());
   }
 
   private String leave(Token token) {

@@ -3,6 +3,7 @@ package io.stowage.sql.syntax;
 import io.stowage.sql.text.Token;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 
 /** The pieces written so far, with a way back to the start of the last operand. */
 final class Pieces {
@@ -22,14 +23,26 @@ final class Pieces {
     return !pieces.isEmpty() && pieces.getLast().endsOperand();
   }
 
-  /** Makes the last operand, with or without a minus before it, the first argument of a call. */
-  void openCall(String function, Token at, boolean withSign) {
+  /**
+   * Makes the last operand the first argument of a call.
+   *
+   * @param signed whether a sign before it belongs to it
+   * @param tighter the operators that bind more tightly, and so extend it to the left
+   */
+  void openCall(String function, Token at, boolean signed, Set<String> tighter) {
     if (!endsOperand()) {
       throw at.syntaxError();
     }
     int start = operandStart(pieces.size() - 1);
-    if (withSign && is(start - 1, "-") && !(start > 1 && pieces.get(start - 2).endsOperand())) {
-      start--;
+    while (start > 1) {
+      boolean binary = pieces.get(start - 2).endsOperand();
+      if (binary && tighter.contains(pieces.get(start - 1).text())) {
+        start = operandStart(start - 2);
+      } else if (!binary && signed && (is(start - 1, "-") || is(start - 1, "+"))) {
+        start--;
+      } else {
+        break;
+      }
     }
     pieces.addAll(start, List.of(Piece.name(function, at), Piece.of("(", at)));
     add(at, ",");

@@ -7,6 +7,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.calcite.sql.SqlBinaryOperator;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlFunction;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
@@ -54,11 +57,31 @@ public record QuerySyntax(SqlNode root, List<Piece> pieces) {
 
   /** Where a node begins. */
   public Piece piece(SqlNode node) {
-    return onLine(pieces, node.getParserPosition().getLineNum());
+    return onLine(pieces, firstLine(node));
   }
 
   public Token token(SqlNode node) {
     return piece(node).token();
+  }
+
+  /**
+   * The name of a function or the operator between two operands; otherwise, where a node begins.
+   */
+  public Token operatorToken(SqlNode node) {
+    if (node instanceof SqlCall call) {
+      if (call.getOperator() instanceof SqlFunction function
+          && function.getSqlIdentifier() != null) {
+        return token(function.getSqlIdentifier());
+      }
+      if (call.getOperator() instanceof SqlBinaryOperator) {
+        int line = call.<SqlNode>operand(0).getParserPosition().getEndLineNum() + 1;
+        while (line < pieces.size() && onLine(pieces, line).is(")")) {
+          line++;
+        }
+        return tokenOnLine(line);
+      }
+    }
+    return token(node);
   }
 
   public Token tokenOnLine(int line) {
@@ -67,7 +90,7 @@ public record QuerySyntax(SqlNode root, List<Piece> pieces) {
 
   /** The parts of a name, in which a star is empty. */
   public List<String> names(SqlIdentifier identifier) {
-    int first = identifier.getParserPosition().getLineNum();
+    int first = firstLine(identifier);
     return IntStream.range(0, identifier.names.size())
         .mapToObj(i -> identifier.names.get(i).isEmpty() ? "" : tokenOnLine(first + 2 * i).value())
         .toList();
@@ -80,6 +103,15 @@ public record QuerySyntax(SqlNode root, List<Piece> pieces) {
   /** The tables that the query names, WITH queries aside. */
   public Set<String> tables() {
     return NamedTables.in(this);
+  }
+
+  /** A node's position includes the parentheses around it. */
+  private int firstLine(SqlNode node) {
+    int line = node.getParserPosition().getLineNum();
+    while (onLine(pieces, line).is("(")) {
+      line++;
+    }
+    return line;
   }
 
   private static Piece onLine(List<Piece> pieces, int line) {

@@ -1,0 +1,159 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Query;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Write;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.sql.lower.Lowering;
+import io.stowage.sql.lower.Lowering.Lowered;
+import io.stowage.sql.statement.LayoutClauses;
+import io.stowage.sql.statement.Statement;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Casts;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Says where a query's rows go: to the client, or into a table with its layout. */
+record Roots(Cluster cluster) {
+  Query result(Lowered query) {
+    List<Column> columns = columns(query);
+    return query.rootedIn(new Result(fields(query.names(), columns), columns, query.order()));
+  }
+
+  Query create(Statement.CreateTableAs create, Lowered query) {
+    List<Column> columns = columns(query);
+    List<Field> fields = fields(names(create.columns(), query.names()), columns);
+    LayoutBinder binder = new LayoutBinder(fields, cluster);
+    Optional<Spread> spread = create.layout().spreading().map(binder::spread);
+    List<SortField> sortedBy = binder.order(create.layout().sortedBy());
+    Write declared = new Write(create.table(), fields, columns, spread, sortedBy, List.of());
+    return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
+  }
+
+  /** A write whose table keeps a top-level ORDER BY, if what was declared allows that. */
+  private static Write ordered(Write write, List<SortKey> orderBy) {
+    List<SortKey> order = startsWith(write.order(), orderBy) ? write.order() : orderBy;
+    List<Column> columns = write.columns();
+    boolean agrees = startsWith(order, write.order());
+    if (agrees && write.spread().isEmpty()) {
+      return new Write(write.table(), write.fields(), columns, write.spread(), List.of(), order);
+    }
+    List<SortField> sortedBy =
+        order.stream()
+            .map(key -> new SortField(columns.indexOf(key.column()), key.direction()))
+            .toList();
+    if (agrees
+        && keepsOrder(write.spread().orElseThrow(), order, columns)
+        && sortedBy.stream().allMatch(step -> step.field() >= 0)) {
+      return new Write(write.table(), write.fields(), columns, write.spread(), sortedBy, List.of());
+    }
+    throw new StowageException(
+        SqlState.INVALID_TABLE_DEFINITION,
+        ("ORDER BY conflicts with the layout declared for \"%s\"; drop one of them, or partition by"
+                + " RANGE of the first sort keys")
+            .formatted(write.table()));
+  }
+
+  /** {@code positions} are those of the fields that the query's columns go into. */
+  Query insert(Statement.Insert insert, Table table, List<Integer> positions, Lowered query) {
+    int given = query.fields().size();
+    if (given > positions.size() || (given < positions.size() && !insert.columns().isEmpty())) {
+      throw new StowageException(
+          SqlState.SYNTAX_ERROR,
+          "INSERT has %d values for %d columns".formatted(given, positions.size()));
+    }
+    List<Column> columns = new ArrayList<>();
+    for (Field field : table.fields()) {
+      int source = positions.indexOf(columns.size());
+      Term value = source < 0 || source >= given ? Term.Untyped.NULL : query.fields().get(source);
+      columns.add(query.plan().column(Casts.assign(value, field), field.name()));
+    }
+    return write(table, table.layout(), columns, query);
+  }
+
+  /** Without a clause for the spread, the table keeps the one it has. */
+  Query rewrite(Table table, LayoutClauses clauses) {
+    LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
+    Spread spread = clauses.spreading().map(binder::spread).orElse(table.layout().spread());
+    Lowered scan = Lowering.of(table);
+    return write(table, new Layout(spread, binder.order(clauses.sortedBy())), columns(scan), scan);
+  }
+
+  private static Query write(Table table, Layout layout, List<Column> columns, Lowered query) {
+    return query.rootedIn(
+        new Write(
+            table.name(),
+            table.fields(),
+            columns,
+            Optional.of(layout.spread()),
+            layout.order(),
+            List.of()));
+  }
+
+  /** Whether partitions that are each in this order are so one after the other too. */
+  private static boolean keepsOrder(Spread spread, List<SortKey> order, List<Column> columns) {
+    if (!(spread instanceof Spread.Partitioned(Scheme scheme, List<Integer> keys, Scheme _))) {
+      return spread.partitions() == 1;
+    }
+    if (!(scheme.routing() instanceof Routing.Range range)) {
+      return false;
+    }
+    List<SortKey> routed =
+        IntStream.range(0, keys.size())
+            .mapToObj(i -> new SortKey(columns.get(keys.get(i)), range.directions().get(i)))
+            .toList();
+    return startsWith(order, routed) || startsWith(routed, order);
+  }
+
+  private static boolean startsWith(List<SortKey> order, List<SortKey> prefix) {
+    return order.size() >= prefix.size() && order.subList(0, prefix.size()).equals(prefix);
+  }
+
+  private static List<Column> columns(Lowered query) {
+    return IntStream.range(0, query.fields().size())
+        .mapToObj(i -> query.plan().column(query.fields().get(i).value(), query.names().get(i)))
+        .toList();
+  }
+
+  private static List<String> names(List<Token> given, List<String> own) {
+    if (given.size() > own.size()) {
+      throw given
+          .get(own.size())
+          .error(SqlState.SYNTAX_ERROR, "there are more names than the query has columns");
+    }
+    List<String> names =
+        Stream.concat(given.stream().map(Token::value), own.stream().skip(given.size())).toList();
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new StowageException(
+            SqlState.DUPLICATE_COLUMN,
+            "the query has two columns named \"%s\"; rename one with AS".formatted(name));
+      }
+    }
+    return names;
+  }
+
+  private static List<Field> fields(List<String> names, List<Column> columns) {
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new Field(names.get(i), columns.get(i).type()))
+        .toList();
+  }
+}

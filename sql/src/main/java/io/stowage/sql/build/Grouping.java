@@ -1,0 +1,201 @@
+package io.stowage.sql.build;
+
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.typing.Aggregates.Accumulator;
+import io.stowage.sql.typing.Literals;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Builds one GROUP BY: its grouping sets, and its aggregates with FILTER and DISTINCT. */
+public final class Grouping {
+  private static final Set<AggregateFunction> IGNORE_REPEATS =
+      EnumSet.of(
+          AggregateFunction.MIN,
+          AggregateFunction.MAX,
+          AggregateFunction.BOOL_AND,
+          AggregateFunction.BOOL_OR);
+
+  private final PlanBuilder input;
+  private final List<Column> keys;
+  private final List<BitSet> sets;
+  private final List<Column> outputKeys = new ArrayList<>();
+
+  /** The columns that differ from one grouping set to the next, with their value in each. */
+  private final Map<Column, Function<Integer, Operand>> varied = new LinkedHashMap<>();
+
+  private final List<AggregateCall> plain = new ArrayList<>();
+  private final List<AggregateCall> distinct = new ArrayList<>();
+
+  public Grouping(PlanBuilder input, List<Expr> keys) {
+    this(input, keys, List.of(allOf(keys.size())));
+  }
+
+  /** Each of the {@code sets} has positions among the keys. */
+  public Grouping(PlanBuilder input, List<Expr> keys, List<BitSet> sets) {
+    this.input = input;
+    this.keys = keys.stream().map(input::column).toList();
+    this.sets = sets;
+    for (int i = 0; i < keys.size(); i++) {
+      outputKeys.add(outputKey(i));
+    }
+    if (sets.size() > 1) {
+      varied.put(input.ids().fresh("grouping_set", DataType.INTEGER), Literals::integer);
+    }
+  }
+
+  /** The keys as they come out, NULL where a row's grouping set lacks them. */
+  public List<Column> keys() {
+    return outputKeys;
+  }
+
+  /** GROUPING(): a bit for each of these keys, set where a row's grouping set lacks it. */
+  public Expr missing(List<Integer> positions) {
+    Function<Integer, Operand> bits =
+        set ->
+            Literals.integer(
+                positions.stream().reduce(0, (n, key) -> 2 * n + (sets.get(set).get(key) ? 0 : 1)));
+    if (sets.size() == 1) {
+      return bits.apply(0);
+    }
+    Column column = input.ids().fresh("grouping", DataType.INTEGER);
+    varied.put(column, bits);
+    return column;
+  }
+
+  public Accumulator accumulator() {
+    return accumulator(false, Optional.empty());
+  }
+
+  public Accumulator accumulator(boolean isDistinct, Optional<Expr> filter) {
+    return (function, argument, type) -> {
+      Column output = input.ids().fresh(function.name().toLowerCase(Locale.ROOT), type);
+      if (isDistinct && !IGNORE_REPEATS.contains(function)) {
+        Optional<Expr> passing =
+            argument.map(value -> filter.map(f -> Logic.when(f, value)).orElse(value));
+        distinct.add(
+            new AggregateCall(output, function, passing.map(input::column), Optional.empty()));
+      } else {
+        // The row that stands in for an empty input must not be counted.
+        Optional<Expr> counted =
+            argument.isEmpty() && needsSeed() ? Optional.of(Literal.TRUE) : argument;
+        plain.add(
+            new AggregateCall(
+                output, function, counted.map(input::column), filter.map(input::column)));
+      }
+      return output;
+    };
+  }
+
+  /** Adds the grouping to the builder that it was given. */
+  public PlanBuilder finish() {
+    if (sets.size() > 1) {
+      expand();
+    }
+    List<Column> groupKeys =
+        Stream.concat(outputKeys.stream(), varied.keySet().stream()).distinct().toList();
+    return distinct.isEmpty()
+        ? input.add(Aggregate.of(groupKeys, plain))
+        : new DistinctAggregates(input, groupKeys, plain, distinct).finish();
+  }
+
+  /** A key of every set keeps its column, and so whatever layout that has. */
+  private Column outputKey(int position) {
+    Column key = keys.get(position);
+    if (sets.stream().allMatch(set -> set.get(position))) {
+      return key;
+    }
+    Column column = input.ids().like(key);
+    varied.put(column, set -> sets.get(set).get(position) ? key : Literal.nullOf(key.type()));
+    return column;
+  }
+
+  private void expand() {
+    List<Column> kept =
+        Stream.concat(
+                outputKeys.stream().filter(key -> !varied.containsKey(key)),
+                Stream.concat(plain.stream(), distinct.stream()).flatMap(AggregateCall::inputs))
+            .distinct()
+            .toList();
+    List<List<Operand>> variants =
+        IntStream.range(0, sets.size())
+            .mapToObj(set -> varied.values().stream().map(v -> v.apply(set)).toList())
+            .toList();
+    if (needsSeed()) {
+      expandAndSeed(kept, variants);
+    } else {
+      input.add(new Expand(kept, List.copyOf(varied.keySet()), variants));
+    }
+  }
+
+  /** The empty set has its row even without input, so a row of NULLs joins that set. */
+  private void expandAndSeed(List<Column> kept, List<List<Operand>> variants) {
+    ColumnIds ids = input.ids();
+    LogicalPlan expanded =
+        input
+            .add(new Expand(kept, varied.keySet().stream().map(ids::like).toList(), variants))
+            .build();
+    List<List<Value>> seeds =
+        IntStream.range(0, sets.size())
+            .filter(set -> sets.get(set).isEmpty())
+            .mapToObj(
+                set ->
+                    Stream.concat(
+                            kept.stream().map(_ -> Value.NULL),
+                            variants.get(set).stream().map(v -> ((Literal) v).value()))
+                        .toList())
+            .toList();
+    Values values = new Values(expanded.columns().stream().map(ids::like).toList(), seeds);
+    Map<Column, Column> united = new LinkedHashMap<>();
+    kept.forEach(column -> united.put(column, ids.like(column)));
+    List<Column> columns =
+        Stream.concat(united.values().stream(), varied.keySet().stream()).toList();
+    input.become(
+        LogicalPlan.of(
+            new UnionAll(columns, List.of(expanded.columns(), values.columns())),
+            expanded,
+            LogicalPlan.of(values)));
+    UnaryOperator<AggregateCall> redirect =
+        call ->
+            new AggregateCall(
+                call.output(),
+                call.function(),
+                call.argument().map(united::get),
+                call.filter().map(united::get));
+    plain.replaceAll(redirect);
+    distinct.replaceAll(redirect);
+  }
+
+  private boolean needsSeed() {
+    return sets.size() > 1 && sets.stream().anyMatch(BitSet::isEmpty);
+  }
+
+  private static BitSet allOf(int size) {
+    BitSet all = new BitSet();
+    all.set(0, size);
+    return all;
+  }
+}

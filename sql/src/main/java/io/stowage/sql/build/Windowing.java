@@ -1,0 +1,181 @@
+package io.stowage.sql.build;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowCall.Ranking;
+import io.stowage.model.plan.Window;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.Aggregates;
+import io.stowage.sql.typing.Casts;
+import io.stowage.sql.typing.Functions;
+import io.stowage.sql.typing.Literals;
+import io.stowage.sql.typing.Spans;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Supplier;
+
+/** Builds the window functions that share one PARTITION BY and ORDER BY. */
+public final class Windowing {
+  private static final Literal MICROS_PER_DAY = Literals.number("86400000000.0");
+
+  private final PlanBuilder input;
+  private final List<Column> keys;
+  private final List<SortKey> order;
+  private final List<WindowCall> calls = new ArrayList<>();
+
+  public Windowing(PlanBuilder input, List<Column> keys, List<SortKey> order) {
+    this.input = input;
+    this.keys = keys.stream().distinct().toList();
+    this.order = order;
+  }
+
+  /** The frame is asked for only by the functions that have one. */
+  public Term call(String function, List<Term> arguments, Supplier<Frame> frame) {
+    return switch (function) {
+      case "row_number", "rank", "dense_rank" -> ranking(function, arguments, DataType.BIGINT);
+      case "percent_rank", "cume_dist" -> ranking(function, arguments, DataType.DOUBLE);
+      case "ntile" -> {
+        requireArguments(function, arguments, 1, 1);
+        yield add(
+            new WindowCall.Tile(
+                output(function, DataType.BIGINT), positive(function, arguments.getFirst())));
+      }
+      case "lag", "lead" -> shift(function, arguments);
+      case "first_value", "last_value", "nth_value" -> nth(function, arguments, frame.get());
+      default ->
+          Aggregates.apply(
+              function, arguments, (f, argument, type) -> framed(f, argument, type, frame.get()));
+    };
+  }
+
+  /**
+   * A bound of a frame, in the unit that {@link Frame} asks for.
+   *
+   * @param sign -1 for PRECEDING and 1 for FOLLOWING
+   */
+  public Literal offset(Frame.Unit unit, Term distance, int sign) {
+    DataType key = unit == Frame.Unit.ROWS ? DataType.BIGINT : order.getFirst().column().type();
+    if (key.equals(DataType.TEXT) || key.equals(DataType.BOOLEAN)) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED, "RANGE with an offset cannot be ordered by " + key);
+    }
+    boolean isTime = key.equals(DataType.DATE) || key.equals(DataType.TIMESTAMP);
+    Term amount = isTime ? Term.of(Spans.micros(Spans.require(distance))) : distance;
+    if (key.equals(DataType.DATE)) {
+      amount = Functions.apply("/", List.of(amount, Term.of(MICROS_PER_DAY)));
+    }
+    Field field = new Field("a frame's offset", isTime ? DataType.BIGINT : key.keyType());
+    Term offset = Term.of(Casts.assign(amount, field));
+    if (!Functions.holds(">=", offset, Term.of(Literal.bigint(0)))
+        || !Functions.holds("=", offset, amount)) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a frame's offset must be zero or more, and no finer than what it counts");
+    }
+    return Literals.require(
+        Functions.apply(sign < 0 ? "-" : "+", List.of(offset)).value(), field.name());
+  }
+
+  public void finish() {
+    input.add(new Window(keys, order, calls, Optional.empty()));
+  }
+
+  private Term ranking(String function, List<Term> arguments, DataType type) {
+    requireArguments(function, arguments, 0, 0);
+    return add(
+        new Ranking(
+            output(function, type), Ranking.Kind.valueOf(function.toUpperCase(Locale.ROOT))));
+  }
+
+  private Term shift(String function, List<Term> arguments) {
+    requireArguments(function, arguments, 1, 3);
+    OptionalLong distance =
+        arguments.size() > 1
+            ? Literals.whole(arguments.get(1), "the offset of " + function)
+            : OptionalLong.of(1);
+    return Spans.unified(
+        List.of(
+            arguments.getFirst(), arguments.size() == 3 ? arguments.getLast() : Term.Untyped.NULL),
+        values -> {
+          DataType type = values.getFirst().type();
+          if (distance.isEmpty()) {
+            return Literal.nullOf(type);
+          }
+          Operand fallback =
+              values.getLast() instanceof Literal literal
+                  ? literal
+                  : input.column(values.getLast());
+          long offset = function.equals("lag") ? -distance.getAsLong() : distance.getAsLong();
+          return add(new WindowCall.Shift(
+                  output(function, type), input.column(values.getFirst()), offset, fallback))
+              .value();
+        });
+  }
+
+  private Term nth(String function, List<Term> arguments, Frame frame) {
+    int count = function.equals("nth_value") ? 2 : 1;
+    requireArguments(function, arguments, count, count);
+    long position =
+        count == 2
+            ? positive(function, arguments.getLast())
+            : function.equals("first_value") ? 1 : -1;
+    return input
+        .columns(arguments.subList(0, 1))
+        .getFirst()
+        .map(
+            value ->
+                add(new WindowCall.Nth(
+                        output(function, value.type()), input.column(value), position, frame))
+                    .value());
+  }
+
+  private Expr framed(
+      AggregateFunction function, Optional<Expr> argument, DataType type, Frame frame) {
+    Column output = output(function.name().toLowerCase(Locale.ROOT), type);
+    return add(new WindowCall.Framed(
+            new AggregateCall(output, function, argument.map(input::column), Optional.empty()),
+            frame))
+        .value();
+  }
+
+  private Column output(String name, DataType type) {
+    return input.ids().fresh(name, type);
+  }
+
+  private Term add(WindowCall call) {
+    calls.add(call);
+    return Term.of(call.output());
+  }
+
+  private static long positive(String function, Term term) {
+    long number = Literals.whole(term, "this argument of " + function).orElse(0);
+    if (number < 1) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, function + " needs a number greater than zero");
+    }
+    return number;
+  }
+
+  private static void requireArguments(
+      String function, List<Term> arguments, int fewest, int most) {
+    if (arguments.size() < fewest || arguments.size() > most) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FUNCTION,
+          "%s does not take %d arguments".formatted(function, arguments.size()));
+    }
+  }
+}

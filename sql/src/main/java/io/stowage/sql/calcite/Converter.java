@@ -1,0 +1,118 @@
+package io.stowage.sql.calcite;
+
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.apache.calcite.plan.RelOptCluster;
+import org.apache.calcite.plan.RelOptPredicateList;
+import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.plan.hep.HepPlanner;
+import org.apache.calcite.plan.hep.HepProgram;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.metadata.RelMetadataQuery;
+import org.apache.calcite.rel.type.RelDataTypeFactory;
+import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql2rel.SqlToRelConverter;
+import org.apache.calcite.sql2rel.StandardConvertletTable;
+import org.apache.calcite.tools.RelBuilder;
+import org.apache.calcite.util.ImmutableBitSet;
+import org.jspecify.annotations.Nullable;
+
+/** Turns a validated query into relational operators, converting each WITH query only once. */
+final class Converter extends SqlToRelConverter {
+  /** Calcite reasons about nothing here: it does not know the types, and we normalize later. */
+  static final UnaryOperator<RelBuilder.Config> LITERAL_MINDED =
+      config ->
+          config
+              .withSimplify(false)
+              .withSimplifyValues(false)
+              .withSimplifyLimit(false)
+              .withBloat(-1)
+              .withAggregateUnique(true)
+              .withPruneInputOfAggregate(false);
+
+  private static final SqlToRelConverter.Config CONFIG =
+      SqlToRelConverter.config()
+          .withExpand(false)
+          .withAddJsonTypeOperatorEnabled(false)
+          .withRelBuilderConfigTransform(LITERAL_MINDED);
+
+  private final IdentityHashMap<SqlNode, Origin.With> converted = new IdentityHashMap<>();
+
+  Converter(Validator validator, CalciteCatalogReader catalog) {
+    super(
+        (_, _, _, _) -> {
+          throw new IllegalStateException("there are no views");
+        },
+        validator,
+        catalog,
+        cluster(catalog.getTypeFactory()),
+        StandardConvertletTable.INSTANCE,
+        CONFIG);
+  }
+
+  private static RelOptCluster cluster(RelDataTypeFactory types) {
+    RelOptCluster cluster =
+        RelOptCluster.create(new HepPlanner(HepProgram.builder().build()), new RexBuilder(types));
+    cluster.setMetadataQuerySupplier(NoMetadata::new);
+    return cluster;
+  }
+
+  @Override
+  protected void convertFrom(
+      Blackboard bb, @Nullable SqlNode from, @Nullable List<String> fieldNames) {
+    if (from instanceof SqlWithItem item) {
+
+      bb.setRoot(read(item.query), true);
+    } else {
+      super.convertFrom(bb, from, fieldNames);
+    }
+  }
+
+  /** A WITH query that reads an enclosing query's row has no one result to share. */
+  private RelNode read(SqlNode query) {
+    Origin.With with = converted.get(query);
+    if (with == null) {
+      RelNode rel = convertQueryRecursive(query, false, null).project();
+      if (!RelOptUtil.getVariablesUsed(rel).isEmpty()) {
+        return rel;
+      }
+      with = new Origin.With(Subqueries.toJoins(rel));
+      converted.put(query, with);
+    }
+    with.addReader();
+    return new Leaf(cluster, with.query().getRowType(), with);
+  }
+
+  /** Answers "unknown" to what Calcite asks while it builds, which it would compile code for. */
+  private static final class NoMetadata extends RelMetadataQuery {
+    @Override
+    public @Nullable Boolean areColumnsUnique(
+        RelNode rel, ImmutableBitSet columns, boolean ignoreNulls) {
+      return null;
+    }
+
+    @Override
+    public @Nullable Boolean areColumnsUnique(RelNode rel, ImmutableBitSet columns) {
+      return null;
+    }
+
+    @Override
+    public @Nullable Double getMaxRowCount(RelNode rel) {
+      return null;
+    }
+
+    @Override
+    public @Nullable Double getMinRowCount(RelNode rel) {
+      return null;
+    }
+
+    @Override
+    public RelOptPredicateList getPulledUpPredicates(RelNode rel) {
+      return RelOptPredicateList.EMPTY;
+    }
+  }
+}

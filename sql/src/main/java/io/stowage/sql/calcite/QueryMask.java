@@ -1,0 +1,254 @@
+package io.stowage.sql.calcite;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.table.Field;
+import io.stowage.sql.syntax.QuerySyntax;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Literals;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.OptionalLong;
+import java.util.Set;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlDynamicParam;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlJoin;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlLiteral;
+import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
+import org.apache.calcite.sql.SqlOrderBy;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.SqlSelectKeyword;
+import org.apache.calcite.sql.SqlUtil;
+import org.apache.calcite.sql.SqlWith;
+import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.parser.SqlParserPos;
+import org.jspecify.annotations.Nullable;
+
+/** Rewrites a query for Calcite's validator: real names, masked expressions, leaves for sources. */
+final class QueryMask {
+  static final Set<SqlKind> GROUPINGS =
+      EnumSet.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS, SqlKind.ROW);
+
+  private final Masks masks;
+  private final QuerySyntax syntax;
+  private final SourceMask sources;
+  private final Set<String> withNames;
+
+  /** {@code withNames} are those of the WITH queries in scope. */
+  QueryMask(Masks masks, SourceMask sources, Set<String> withNames) {
+    this.masks = masks;
+    this.syntax = masks.syntax();
+    this.sources = sources;
+    this.withNames = withNames;
+  }
+
+  /**
+   * The query of an INSERT, whose VALUES are converted cell by cell to the fields that get them.
+   */
+  SqlNode maskFor(SqlNode query, List<Field> targets) {
+    return query.getKind() == SqlKind.VALUES
+        ? sources.values((SqlCall) query, expressions(List.of()), targets)
+        : mask(query);
+  }
+
+  private SqlNode mask(SqlNode query) {
+    return masks.nested(
+        query,
+        () ->
+            switch (query.getKind()) {
+              case SELECT -> select((SqlSelect) query);
+              case ORDER_BY -> ordered((SqlOrderBy) query);
+              case WITH -> with((SqlWith) query);
+              case UNION, INTERSECT, EXCEPT -> setOperation((SqlCall) query);
+              case VALUES -> maskFor(query, List.of());
+              case EXPLICIT_TABLE -> SourceMask.selectAll(from(((SqlCall) query).operand(0)));
+              default -> throw syntax.token(query).syntaxError("a query");
+            });
+  }
+
+  private ExpressionMask expressions(List<SqlNode> windows) {
+    return new ExpressionMask(masks, this::mask, windows);
+  }
+
+  private SqlNode select(SqlSelect written) {
+    ExpressionMask expressions = expressions(written.getWindowList());
+    List<SqlNode> items = written.getSelectList();
+    SqlSelect select =
+        SourceMask.select(
+            List.of(), written.getFrom() == null ? null : from(written.getFrom()), written);
+    if (written.isDistinct()) {
+      select.setOperand(
+          0, Masks.list(List.of(SqlSelectKeyword.DISTINCT.symbol(SqlParserPos.ZERO))));
+    }
+    if (items.getFirst() instanceof SqlCall first
+        && syntax.operatorToken(first).value().equals(QuerySyntax.DISTINCT_ON)) {
+      select.setQualify(
+          Masks.list(first.getOperandList().stream().map(k -> key(k, expressions)).toList()));
+      items = items.subList(1, items.size());
+    }
+    select.setSelectList(Masks.list(items.stream().map(item -> item(item, expressions)).toList()));
+    if (written.getWhere() != null) {
+      select.setWhere(expressions.condition(written.getWhere()));
+    }
+    if (written.getGroup() != null) {
+      select.setGroupBy((SqlNodeList) grouping(written.getGroup(), expressions));
+    }
+    if (written.getHaving() != null) {
+      select.setHaving(expressions.condition(written.getHaving()));
+      select.setGroupBy(Objects.requireNonNullElse(select.getGroup(), Masks.list(List.of())));
+    }
+    return select;
+  }
+
+  private SqlNode item(SqlNode item, ExpressionMask expressions) {
+    if (item instanceof SqlIdentifier star && star.isStar()) {
+      return masks.identifier(star);
+    }
+    SqlNode value = expressions.mask(SqlUtil.stripAs(item));
+    return Masks.alias(value, OutputNames.of(item, syntax));
+  }
+
+  private SqlNode grouping(SqlNode node, ExpressionMask expressions) {
+    if (node instanceof SqlNodeList list) {
+      return Masks.list(list.stream().map(element -> grouping(element, expressions)).toList());
+    }
+    if (node instanceof SqlCall call && call.isA(GROUPINGS)) {
+      List<SqlNode> operands =
+          call.getOperandList().stream().map(o -> grouping(o, expressions)).toList();
+      return call.getOperator().createCall(call.getParserPosition(), operands);
+    }
+    return key(node, expressions);
+  }
+
+  /** In GROUP BY, ORDER BY and DISTINCT ON, a bare integer is a position in the select list. */
+  private SqlNode key(SqlNode node, ExpressionMask expressions) {
+    Token token = syntax.token(node);
+    return node instanceof SqlDynamicParam
+            && token.kind() == Token.Kind.NUMBER
+            && token.value().matches("\\d{1,9}")
+        ? SqlLiteral.createExactNumeric(token.value(), node.getParserPosition())
+        : expressions.mask(node);
+  }
+
+  private SqlNode ordered(SqlOrderBy written) {
+    if (written.query instanceof SqlWith with) {
+      SqlParserPos at = written.getParserPosition();
+      SqlNode body =
+          new SqlOrderBy(at, with.body, written.orderList, written.offset, written.fetch);
+      return with((SqlWith) with.getOperator().createCall(at, with.withList, body));
+    }
+    SqlNode query = mask(written.query);
+    SqlSelect select =
+        query instanceof SqlSelect plain && plain.getOrderList() == null
+            ? plain
+            : SourceMask.selectAll(sources.anonymous(query));
+    ExpressionMask expressions =
+        expressions(written.query instanceof SqlSelect s ? s.getWindowList() : List.of());
+    select.setOrderBy(
+        Masks.list(
+            written.orderList.stream()
+                .map(k -> Masks.withinDirection(k, e -> key(e, expressions)))
+                .toList()));
+    select.setOffset(rowCount(written.offset, "OFFSET"));
+    select.setFetch(rowCount(written.fetch, "LIMIT"));
+    return select;
+  }
+
+  private @Nullable SqlNode rowCount(@Nullable SqlNode written, String clause) {
+    if (written == null) {
+      return null;
+    }
+    Token token = syntax.token(written);
+    Term term =
+        ConstantMask.read(List.of(expressions(List.of()).mask(written))).orElseThrow().getFirst();
+    OptionalLong count = token.blame(() -> Literals.whole(term, clause));
+    if (count.orElse(0) < 0) {
+      throw token.error(SqlState.INVALID_PARAMETER_VALUE, clause + " must not be negative");
+    }
+    return count.isEmpty()
+        ? null
+        : SqlLiteral.createExactNumeric(
+            Long.toString(count.getAsLong()), written.getParserPosition());
+  }
+
+  private SqlNode with(SqlWith written) {
+    Set<String> names = new HashSet<>(withNames);
+    List<SqlNode> items = new ArrayList<>();
+    for (SqlNode node : written.withList) {
+      SqlWithItem item = (SqlWithItem) node;
+      if (item.recursive.booleanValue()) {
+        throw syntax.token(written).unsupported("WITH RECURSIVE");
+      }
+      SqlNode query = new QueryMask(masks, sources, Set.copyOf(names)).mask(item.query);
+      SqlNodeList columns =
+          item.columnList == null
+              ? null
+              : Masks.list(item.columnList.stream().map(masks::identifier).toList());
+      items.add(
+          new SqlWithItem(
+              item.getParserPosition(),
+              masks.identifier(item.name),
+              columns,
+              query,
+              item.recursive));
+      names.add(syntax.name(item.name));
+    }
+    SqlNode body = new QueryMask(masks, sources, names).mask(written.body);
+    return new SqlWith(written.getParserPosition(), Masks.list(items), body);
+  }
+
+  private SqlNode setOperation(SqlCall call) {
+    List<SqlNode> inputs =
+        call.getKind() == SqlKind.UNION ? Masks.chain(call) : call.getOperandList();
+    return SourceMask.balanced(call.getOperator(), inputs.stream().map(this::mask).toList());
+  }
+
+  private SqlNode from(SqlNode node) {
+    if (node instanceof SqlJoin join) {
+      return masks.nested(node, () -> join(join));
+    }
+    List<SqlNode> parts =
+        node.getKind() == SqlKind.AS ? ((SqlCall) node).getOperandList() : List.of(node);
+    List<String> aliases = parts.stream().skip(1).map(syntax::name).toList();
+    SqlNode source = parts.getFirst();
+    return switch (source) {
+      case SqlIdentifier name when name.isSimple() && withNames.contains(syntax.name(name)) ->
+          sources.named(
+              masks.identifier(name), aliases.isEmpty() ? List.of(syntax.name(name)) : aliases);
+      case SqlIdentifier name -> sources.table(name, aliases);
+      case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE ->
+          sources.function(call.operand(0), expressions(List.of()), aliases);
+      case SqlCall call
+          when call.getKind() == SqlKind.LATERAL && call.<SqlNode>operand(0).isA(SqlKind.QUERY) ->
+          sources.named(
+              call.getOperator().createCall(call.getParserPosition(), mask(call.operand(0))),
+              aliases);
+      default -> sources.named(mask(source), aliases);
+    };
+  }
+
+  private SqlNode join(SqlJoin written) {
+    SqlNode left = from(written.getLeft());
+    SqlNode right = from(written.getRight());
+    SqlNode condition =
+        switch (written.getCondition()) {
+          case null -> null;
+          case SqlNodeList using -> Masks.list(using.stream().map(masks::identifier).toList());
+          case SqlNode on -> expressions(List.of()).condition(on);
+        };
+    return new SqlJoin(
+        written.getParserPosition(),
+        left,
+        written.isNaturalNode(),
+        written.getJoinTypeNode(),
+        right,
+        written.getConditionTypeNode(),
+        condition);
+  }
+}

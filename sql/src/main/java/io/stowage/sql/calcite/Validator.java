@@ -1,0 +1,108 @@
+package io.stowage.sql.calcite;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.syntax.QuerySyntax;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.apache.calcite.prepare.CalciteCatalogReader;
+import org.apache.calcite.rel.type.RelDataType;
+import org.apache.calcite.runtime.CalciteContextException;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.validate.SelectScope;
+import org.apache.calcite.sql.validate.SqlValidator;
+import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.jspecify.annotations.Nullable;
+
+/** Calcite's validator, for masked queries: it checks scopes, grouping and the use of windows. */
+final class Validator extends SqlValidatorImpl {
+  private static final SqlValidator.Config CONFIG =
+      SqlValidator.Config.DEFAULT
+          .withIdentifierExpansion(true)
+          .withTypeCoercionEnabled(false)
+          .withCallRewrite(false);
+
+  /** How Calcite words a fault, and what we make of it; the first that fits. */
+  private static final List<Wording> WORDINGS =
+      List.of(
+          new Wording(
+              "Column '(.*?)' not found.*",
+              SqlState.UNDEFINED_COLUMN,
+              "column \"$1\" does not exist"),
+          new Wording(
+              "Table '(.*?)' not found.*", SqlState.UNDEFINED_TABLE, "FROM has no table \"$1\""),
+          new Wording(
+              "Column '(.*)' is ambiguous",
+              SqlState.AMBIGUOUS_COLUMN,
+              "column \"$1\" is ambiguous; qualify it with its table"),
+          new Wording(
+              "Expression '(?:\0\\d+\\.)?(.*)' is not being grouped",
+              SqlState.GROUPING_ERROR,
+              "column \"$1\" must be in GROUP BY or in an aggregate"),
+          new Wording(
+              "Expression '(.*)' is not in the select clause",
+              SqlState.GROUPING_ERROR,
+              "with SELECT DISTINCT, \"$1\" in ORDER BY must be in the select list"),
+          new Wording(
+              "Values passed to .* operator must have compatible types|Cannot apply .*",
+              SqlState.SYNTAX_ERROR,
+              "the subquery has the wrong number of columns"),
+          new Wording(".*(?:[Aa]ggregate|GROUPING).*", SqlState.GROUPING_ERROR, "$0"),
+          new Wording(".*", SqlState.SYNTAX_ERROR, "$0"));
+
+  private record Wording(Pattern pattern, SqlState state, String replacement) {
+    Wording(String pattern, SqlState state, String replacement) {
+      this(Pattern.compile(pattern, Pattern.DOTALL), state, replacement);
+    }
+  }
+
+  private final Masks masks;
+  private final Set<SqlSelect> resolved = Collections.newSetFromMap(new IdentityHashMap<>());
+
+  Validator(Masks masks, CalciteCatalogReader catalog) {
+    super(SqlStdOperatorTable.instance(), catalog, catalog.getTypeFactory(), CONFIG);
+    this.masks = masks;
+  }
+
+  static StowageException explain(CalciteContextException fault, QuerySyntax syntax) {
+    String message =
+        String.valueOf(Objects.requireNonNullElse(fault.getCause(), fault).getMessage());
+    Wording wording =
+        WORDINGS.stream()
+            .filter(w -> w.pattern().matcher(message).matches())
+            .findFirst()
+            .orElseThrow();
+    return syntax
+        .tokenOnLine(fault.getPosLine())
+        .error(
+            wording.state(),
+            wording
+                .pattern()
+                .matcher(message)
+                .replaceFirst(wording.replacement())
+                .replace("\0", ""));
+  }
+
+  @Override
+  protected void validateSelect(SqlSelect select, RelDataType targetRowType) {
+    if (resolved.add(select)) {
+      new SelectNames(
+              masks, new FromColumns(masks, select.getFrom(), (SelectScope) getFromScope(select)))
+          .resolve(select);
+    }
+    super.validateSelect(select, targetRowType);
+  }
+
+  /** A column called {@code user} or {@code pi} is a column. */
+  @Override
+  public @Nullable SqlCall makeNullaryCall(SqlIdentifier name) {
+    return null;
+  }
+}

@@ -1,0 +1,46 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** A condition that compares something of a subquery's row with something of the outer row. */
+record Comparison(ScalarFunction function, Expr inner, Expr outer) {
+  private static final Map<ScalarFunction, ScalarFunction> MIRRORED =
+      Map.of(
+          ScalarFunction.EQUAL, ScalarFunction.EQUAL,
+          ScalarFunction.NOT_DISTINCT, ScalarFunction.NOT_DISTINCT,
+          ScalarFunction.NOT_EQUAL, ScalarFunction.NOT_EQUAL,
+          ScalarFunction.LESS, ScalarFunction.GREATER,
+          ScalarFunction.GREATER, ScalarFunction.LESS,
+          ScalarFunction.LESS_OR_EQUAL, ScalarFunction.GREATER_OR_EQUAL,
+          ScalarFunction.GREATER_OR_EQUAL, ScalarFunction.LESS_OR_EQUAL);
+
+  static Optional<Comparison> of(Expr condition, Predicate<Column> isInner) {
+    if (!(condition instanceof Call call && MIRRORED.containsKey(call.function()))) {
+      return Optional.empty();
+    }
+    ScalarFunction mirrored = MIRRORED.get(call.function());
+    return Stream.of(
+            new Comparison(call.function(), call.argument(0), call.argument(1)),
+            new Comparison(mirrored, call.argument(1), call.argument(0)))
+        .filter(c -> c.inner.columns().allMatch(isInner) && c.outer.columns().noneMatch(isInner))
+        .findFirst();
+  }
+
+  boolean isEquality() {
+    return function == ScalarFunction.EQUAL || function == ScalarFunction.NOT_DISTINCT;
+  }
+
+  /** The same comparison, of another inner value. */
+  Expr with(Expr value) {
+    return isEquality()
+        ? Call.predicate(function, outer, value)
+        : Call.predicate(function, value, outer);
+  }
+}

@@ -1,0 +1,143 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.sql.build.ColumnIds;
+import io.stowage.sql.build.Grouping;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.typing.Aggregates;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/** Asks, for each outer row, whether a subquery has a candidate for it. */
+public final class Existence {
+  private final ColumnIds ids;
+  private final PlanBuilder outer;
+  private final List<Column> outerColumns;
+  private final Supplier<LogicalPlan> outerAgain;
+
+  /** {@code outerAgain} gives the outer plan as it is now, with new columns in the same order. */
+  public Existence(PlanBuilder outer, Supplier<LogicalPlan> outerAgain) {
+    this.ids = outer.ids();
+    this.outer = outer;
+    this.outerColumns = outer.build().columns();
+    this.outerAgain = outerAgain;
+  }
+
+  ColumnIds ids() {
+    return ids;
+  }
+
+  /** Keeps the outer rows that have a candidate, or with {@code wanted} false, that have none. */
+  void keep(Candidates candidates, boolean wanted) {
+    Set<Column> inner = Set.copyOf(candidates.plan().columns());
+    boolean hasKey =
+        candidates.conditions().stream()
+            .flatMap(condition -> Comparison.of(condition, inner::contains).stream())
+            .anyMatch(c -> c.isEquality() && c.outer().columns().findAny().isPresent());
+    join(hasKey ? candidates : summary(candidates).orElse(candidates), wanted);
+  }
+
+  /** Drops the outer rows that have a candidate, where many may share a key. */
+  void dropBySummary(Candidates candidates) {
+    join(summary(candidates).orElse(candidates), false);
+  }
+
+  /** Whether there is a candidate, as a value that is never NULL. */
+  Expr test(Candidates candidates) {
+    Candidates single = summary(candidates).orElseGet(() -> matchedValues(candidates));
+    PlanBuilder right = new PlanBuilder(ids, single.plan());
+    Column marker = right.column(Literal.TRUE, "matched");
+    outer.join(JoinKind.LEFT, right.build(), single.conditions());
+    return Logic.isNotNull(marker);
+  }
+
+  private void join(Candidates candidates, boolean wanted) {
+    outer.join(wanted ? JoinKind.SEMI : JoinKind.ANTI, candidates.plan(), candidates.conditions());
+  }
+
+  /**
+   * One row for each key, if that can answer the question: besides equalities there may be one
+   * inequality, which holds for some value exactly if it holds for the least or the greatest.
+   */
+  private Optional<Candidates> summary(Candidates candidates) {
+    Set<Column> inner = Set.copyOf(candidates.plan().columns());
+    PlanBuilder plan = new PlanBuilder(ids, candidates.plan());
+    List<Expr> conditions = new ArrayList<>();
+    List<Comparison> equalities = new ArrayList<>();
+    List<Comparison> inequalities = new ArrayList<>();
+    for (Expr condition : candidates.conditions()) {
+      Comparison comparison = Comparison.of(condition, inner::contains).orElse(null);
+      if (condition.columns().noneMatch(inner::contains)) {
+        conditions.add(condition);
+      } else if (condition.columns().allMatch(inner::contains)) {
+        plan.filter(List.of(condition));
+      } else if (comparison != null) {
+        (comparison.isEquality() ? equalities : inequalities).add(comparison);
+      } else {
+        return Optional.empty();
+      }
+    }
+    if (inequalities.size() > 1) {
+      return Optional.empty();
+    }
+    Grouping grouping = new Grouping(plan, equalities.stream().map(Comparison::inner).toList());
+    for (int i = 0; i < equalities.size(); i++) {
+      conditions.add(equalities.get(i).with(grouping.keys().get(i)));
+    }
+    inequalities.forEach(
+        inequality -> conditions.add(byExtremes(inequality, grouping.accumulator())));
+    if (equalities.isEmpty() && inequalities.isEmpty()) {
+      return Optional.of(new Candidates(plan.add(new Limit(List.of(), 0, 1)).build(), conditions));
+    }
+    return Optional.of(new Candidates(grouping.finish().build(), conditions));
+  }
+
+  private static Expr byExtremes(Comparison comparison, Aggregates.Accumulator values) {
+    Supplier<Expr> least = () -> comparison.with(values.min(comparison.inner()));
+    Supplier<Expr> greatest = () -> comparison.with(values.max(comparison.inner()));
+    return switch (comparison.function()) {
+      case LESS, LESS_OR_EQUAL -> least.get();
+      case GREATER, GREATER_OR_EQUAL -> greatest.get();
+      default -> Logic.or(List.of(least.get(), greatest.get()));
+    };
+  }
+
+  /** The distinct outer values that have a candidate, found from a second reading of the outer. */
+  private Candidates matchedValues(Candidates candidates) {
+    LogicalPlan again = outerAgain.get();
+    List<Column> copies = again.columns();
+    Map<Column, Column> copyOf = new LinkedHashMap<>();
+    candidates.conditions().stream()
+        .flatMap(Expr::columns)
+        .filter(outerColumns::contains)
+        .forEach(column -> copyOf.put(column, copies.get(outerColumns.indexOf(column))));
+    List<Expr> conditions =
+        candidates.conditions().stream()
+            .map(c -> c.substitute(column -> copyOf.getOrDefault(column, column)))
+            .toList();
+    LogicalPlan matched =
+        new PlanBuilder(ids, again)
+            .add(Aggregate.of(List.copyOf(copyOf.values()), List.of()))
+            .join(JoinKind.SEMI, candidates.plan(), conditions)
+            .build();
+    return new Candidates(
+        matched,
+        copyOf.entrySet().stream()
+            .<Expr>map(e -> Call.predicate(ScalarFunction.NOT_DISTINCT, e.getKey(), e.getValue()))
+            .toList());
+  }
+}

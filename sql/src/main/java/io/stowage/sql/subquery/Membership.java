@@ -1,0 +1,118 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/**
+ * EXISTS, IN and ANY. The answer is true if the tests hold for some candidate; otherwise it is NULL
+ * if a NULL kept them from failing for some candidate; otherwise it is false. Both questions are
+ * asked by joins with keys or with a few rows, so NOT IN is not a loop over both inputs.
+ *
+ * @param subquery gives new columns each time, since each question reads the subquery anew
+ */
+public record Membership(Existence existence, Supplier<Tested> subquery) {
+  /** A row of n values can have NULLs in 2^n - 1 ways, and each costs a copy of the subquery. */
+  private static final int MAX_EXPANDED_VALUES = 4;
+
+  /** A subquery, and the comparisons of IN or ANY with its row; none for EXISTS. */
+  public record Tested(Candidates candidates, List<Expr> tests) {
+    Candidates matches() {
+      return candidates.and(tests);
+    }
+  }
+
+  /** Keeps the outer rows for which the answer is {@code wanted}, and so not NULL. */
+  public void keep(boolean wanted) {
+    Tested tested = subquery.get();
+    existence.keep(tested.matches(), wanted);
+    if (!wanted && !tested.tests().isEmpty()) {
+      doubts().forEach(existence::dropBySummary);
+    }
+  }
+
+  public Expr value() {
+    Tested tested = subquery.get();
+    Expr matched = existence.test(tested.matches());
+    if (tested.tests().isEmpty()) {
+      return matched;
+    }
+    Expr doubted = Logic.or(doubts().stream().map(existence::test).toList());
+    return Call.of(
+        ScalarFunction.CASE,
+        DataType.BOOLEAN,
+        matched,
+        Literal.TRUE,
+        doubted,
+        Literal.nullOf(DataType.BOOLEAN),
+        Literal.FALSE);
+  }
+
+  /** The candidates for which the tests are NULL, in one or two parts. */
+  private List<Candidates> doubts() {
+    Tested tested = subquery.get();
+    List<Comparison> comparisons = comparisons(tested);
+    int size = tested.tests().size();
+    Expr unknown = Logic.isNull(Expr.and(tested.tests()));
+    if (comparisons.size() != size || size > MAX_EXPANDED_VALUES) {
+      return List.of(tested.candidates().and(List.of(unknown)));
+    }
+    if (size == 1) {
+      // "Either is NULL", as an inequality so that one row can summarize the subquery.
+      Comparison only = comparisons.getFirst();
+      Expr eitherIsNull =
+          Call.predicate(
+              ScalarFunction.GREATER_OR_EQUAL,
+              Logic.isNull(only.inner()),
+              Logic.isNotNull(only.outer()));
+      return List.of(tested.candidates().and(List.of(eitherIsNull)));
+    }
+    Expr innerHasNull = Logic.or(comparisons.stream().map(c -> Logic.isNull(c.inner())).toList());
+    return List.of(
+        tested.candidates().and(List.of(innerHasNull, unknown)), blankedLikeOuter(subquery.get()));
+  }
+
+  /** An outer row (1, NULL) is in doubt of any candidate (1, x): it equals that with x blanked. */
+  private Candidates blankedLikeOuter(Tested tested) {
+    List<Comparison> comparisons = comparisons(tested);
+    PlanBuilder plan = new PlanBuilder(existence.ids(), tested.candidates().plan());
+    List<Column> values = comparisons.stream().map(c -> plan.column(c.inner())).toList();
+    List<Column> blanked = values.stream().map(existence.ids()::like).toList();
+    List<List<Operand>> variants = new ArrayList<>();
+    for (int blanks = 1; blanks < 1 << values.size(); blanks++) {
+      List<Operand> variant = new ArrayList<>();
+      for (Column value : values) {
+        variant.add((blanks >> variant.size() & 1) == 0 ? value : Literal.nullOf(value.type()));
+      }
+      variants.add(variant);
+    }
+    plan.add(new Expand(plan.build().columns(), blanked, variants));
+    List<Expr> same =
+        IntStream.range(0, values.size())
+            .<Expr>mapToObj(
+                i ->
+                    Call.predicate(
+                        ScalarFunction.NOT_DISTINCT, comparisons.get(i).outer(), blanked.get(i)))
+            .toList();
+    return new Candidates(plan.build(), tested.candidates().conditions()).and(same);
+  }
+
+  private static List<Comparison> comparisons(Tested tested) {
+    Set<Column> inner = Set.copyOf(tested.candidates().plan().columns());
+    return tested.tests().stream()
+        .flatMap(test -> Comparison.of(test, inner::contains).stream())
+        .toList();
+  }
+}

@@ -1,0 +1,112 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** SQL's aggregates, in terms of the few that the engine computes. */
+public final class Aggregates {
+  private static final Set<String> NAMES =
+      Set.of(
+          ("count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
+                  + " stddev_samp stddev_pop")
+              .split(" "));
+
+  /** Where the engine's aggregates are computed: over a group, or over a window's frame. */
+  @FunctionalInterface
+  public interface Accumulator {
+    Expr add(AggregateFunction function, Optional<Expr> argument, DataType type);
+
+    default Expr count(Optional<Expr> argument) {
+      return add(AggregateFunction.COUNT, argument, DataType.BIGINT);
+    }
+
+    default Expr sum(Expr number) {
+      DataType type = number.type();
+      DataType widened =
+          switch (type.kind()) {
+            case SMALLINT, INTEGER -> DataType.BIGINT;
+            case BIGINT, DECIMAL -> DataType.decimal(DataType.MAX_PRECISION, type.scale());
+            default -> type;
+          };
+      return add(AggregateFunction.SUM, Optional.of(number), widened);
+    }
+
+    default Expr min(Expr value) {
+      boolean truth = value.type().kind() == Kind.BOOLEAN;
+      return add(
+          truth ? AggregateFunction.BOOL_AND : AggregateFunction.MIN,
+          Optional.of(value),
+          value.type());
+    }
+
+    default Expr max(Expr value) {
+      boolean truth = value.type().kind() == Kind.BOOLEAN;
+      return add(
+          truth ? AggregateFunction.BOOL_OR : AggregateFunction.MAX,
+          Optional.of(value),
+          value.type());
+    }
+  }
+
+  private Aggregates() {}
+
+  public static boolean exists(String name) {
+    return NAMES.contains(name);
+  }
+
+  public static Term apply(String name, List<Term> arguments, Accumulator into) {
+    Arguments a = new Arguments(name, arguments).requireSize(name.equals("count") ? 0 : 1, 1);
+    if (a.size() == 0) {
+      return Term.of(into.count(Optional.empty()));
+    }
+    if (a.get(0) instanceof Term.Span span
+        && Set.of("count", "sum", "avg", "min", "max").contains(name)) {
+      Expr result = apply(name, List.of(Term.of(Spans.micros(span))), into).value();
+      return name.equals("count")
+          ? Term.of(result)
+          : Term.Span.ofMicros(Casts.to(result, DataType.BIGINT));
+    }
+    return Term.of(
+        switch (name) {
+          case "count" -> into.count(Optional.of(a.get(0).value()));
+          case "sum" -> into.sum(a.number(0));
+          case "avg" -> average(a.number(0), into);
+          case "min", "any_value" -> into.min(a.get(0).value());
+          case "max" -> into.max(a.get(0).value());
+          case "bool_and", "every" -> into.min(Casts.condition(a.get(0)));
+          case "bool_or" -> into.max(Casts.condition(a.get(0)));
+          default -> spread(a, into);
+        });
+  }
+
+  /** Where the count is 0 the sum is NULL, so this never divides by zero. */
+  private static Expr average(Expr number, Accumulator into) {
+    Expr sum = into.sum(number);
+    Expr count = into.count(Optional.of(number));
+    if (number.type().kind() == Kind.DOUBLE) {
+      return Arithmetic.numbers(ScalarFunction.DIVIDE, sum, count);
+    }
+    DataType counted = Decimals.typeOf(count);
+    return Call.of(
+        ScalarFunction.DIVIDE,
+        Decimals.quotient(Decimals.typeOf(number), counted),
+        Casts.to(sum, Decimals.typeOf(sum)),
+        Casts.to(count, counted));
+  }
+
+  private static Expr spread(Arguments a, Accumulator into) {
+    AggregateFunction function =
+        a.function().endsWith("_pop") ? AggregateFunction.VAR_POP : AggregateFunction.VAR_SAMP;
+    Expr variance = into.add(function, Optional.of(a.real(0)), DataType.DOUBLE);
+    return a.function().startsWith("stddev")
+        ? Call.of(ScalarFunction.SQRT, DataType.DOUBLE, variance)
+        : variance;
+  }
+}

@@ -1,0 +1,85 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Reads an INTERVAL such as {@code 1 year 2.5 days 03:00}, or with {@code ago} its opposite. */
+final class SpanText {
+  private static final Pattern PART =
+      Pattern.compile(
+          "\\s*([+-]?)\\s*(?:(\\d{1,9}):(\\d\\d?)(?::(\\d\\d?(?:\\.\\d{1,9})?))?"
+              + "|(\\d{1,19}\\.?\\d{0,19}|\\.\\d{1,19})\\s*([a-z]*))\\s*");
+
+  private BigDecimal months = BigDecimal.ZERO;
+  private BigDecimal micros = BigDecimal.ZERO;
+
+  private SpanText() {}
+
+  static Term.Span parse(String text) {
+    String lower = text.strip().toLowerCase(Locale.ROOT);
+    boolean ago = lower.endsWith(" ago");
+    String parts = ago ? lower.substring(0, lower.length() - " ago".length()) : lower;
+    SpanText sum = new SpanText();
+    Matcher part = PART.matcher(parts);
+    do {
+      if (!part.lookingAt() || !sum.add(part, part.group(1).equals("-") != ago ? -1 : 1)) {
+        throw new StowageException(
+            SqlState.INVALID_DATETIME_FORMAT, "\"%s\" is not an INTERVAL".formatted(text));
+      }
+      part.region(part.end(), parts.length());
+    } while (part.regionStart() < parts.length());
+    return sum.toSpan(text);
+  }
+
+  private boolean add(Matcher part, int sign) {
+    if (part.group(2) != null) {
+      addMicros(part.group(2), sign * Spans.HOUR);
+      addMicros(part.group(3), sign * Spans.MINUTE);
+      addMicros(part.group(4) == null ? "0" : part.group(4), sign * Spans.SECOND);
+      return true;
+    }
+    String amount = part.group(5);
+    switch (part.group(6)) {
+      case "decade", "decades" -> addMonths(amount, sign * 120L);
+      case "y", "yr", "yrs", "year", "years" -> addMonths(amount, sign * 12L);
+      case "mon", "mons", "month", "months" -> addMonths(amount, sign);
+      case "w", "week", "weeks" -> addMicros(amount, sign * 7L * Spans.DAY);
+      case "d", "day", "days" -> addMicros(amount, sign * Spans.DAY);
+      case "h", "hr", "hrs", "hour", "hours" -> addMicros(amount, sign * Spans.HOUR);
+      case "m", "min", "mins", "minute", "minutes" -> addMicros(amount, sign * Spans.MINUTE);
+      case "", "s", "sec", "secs", "second", "seconds" -> addMicros(amount, sign * Spans.SECOND);
+      case "ms", "millisecond", "milliseconds" -> addMicros(amount, sign * 1000L);
+      case "us", "microsecond", "microseconds" -> addMicros(amount, sign);
+      default -> {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addMonths(String amount, long unit) {
+    months = months.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
+  }
+
+  private void addMicros(String amount, long unit) {
+    micros = micros.add(new BigDecimal(amount).multiply(BigDecimal.valueOf(unit)));
+  }
+
+  private Term.Span toSpan(String text) {
+    addMicros(months.remainder(BigDecimal.ONE).toPlainString(), 30 * Spans.DAY);
+    try {
+      return new Term.Span(
+          Literal.bigint(months.toBigInteger().intValueExact()),
+          Literal.bigint(micros.setScale(0, RoundingMode.HALF_EVEN).longValueExact()));
+    } catch (ArithmeticException e) {
+      throw new StowageException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "INTERVAL \"%s\" is out of range".formatted(text), e);
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/** What a SQL expression denotes. Two kinds exist only while binding, and never reach a plan. */
+public sealed interface Term {
+
+  /** A value of one of our types. */
+  record Typed(Expr expr) implements Term {}
+
+  /**
+   * A quoted string, a parameter, or without text NULL: its place decides its type.
+   *
+   * @param onTyped told of that type, which is how a prepared statement is described
+   */
+  record Untyped(Optional<String> text, Optional<Consumer<DataType>> onTyped) implements Term {
+    public static final Untyped NULL = of(Optional.empty());
+
+    public static Untyped of(Optional<String> text) {
+      return new Untyped(text, Optional.empty());
+    }
+
+    Literal as(DataType type) {
+      onTyped.ifPresent(listener -> listener.accept(type));
+      return new Literal(text.map(t -> ValueText.parse(type, t)).orElse(Value.NULL), type);
+    }
+  }
+
+  /** An INTERVAL, as two BIGINTs. Without time zones, a day is always 24 hours. */
+  record Span(Expr months, Expr micros) implements Term {
+    static final Literal ZERO = Literal.bigint(0);
+
+    static Span ofMicros(Expr micros) {
+      return new Span(ZERO, micros);
+    }
+
+    public boolean hasMonths() {
+      return !months.equals(ZERO);
+    }
+  }
+
+  static Term of(Expr expr) {
+    return new Typed(expr);
+  }
+
+  /** This term as a value that a column can hold: TEXT if nothing said otherwise. */
+  default Expr value() {
+    return switch (this) {
+      case Typed typed -> typed.expr();
+      case Untyped untyped -> untyped.as(DataType.TEXT);
+      case Span _ ->
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "an INTERVAL cannot be a column's value; add it to a TIMESTAMP, or take"
+                  + " EXTRACT(EPOCH FROM ...) of it");
+    };
+  }
+
+  /** This term with the expressions that it is made of replaced. */
+  default Term map(UnaryOperator<Expr> change) {
+    return switch (this) {
+      case Typed(Expr expr) -> of(change.apply(expr));
+      case Untyped untyped -> untyped;
+      case Span span ->
+          new Span(
+              span.hasMonths() ? change.apply(span.months()) : span.months(),
+              change.apply(span.micros()));
+    };
+  }
+
+  default Stream<Column> columns() {
+    return switch (this) {
+      case Typed typed -> typed.expr().columns();
+      case Untyped _ -> Stream.empty();
+      case Span span -> Stream.concat(span.months().columns(), span.micros().columns());
+    };
+  }
+
+  default boolean is(DataType.Kind kind) {
+    return this instanceof Typed(Expr expr) && expr.type().kind() == kind;
+  }
+
+  default String typeName() {
+    return switch (this) {
+      case Typed typed -> typed.expr().type().toString();
+      case Untyped _ -> "unknown";
+      case Span _ -> "INTERVAL";
+    };
+  }
+}

@@ -1,0 +1,74 @@
+package io.stowage.sql.bind;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.plan.Query;
+import io.stowage.model.plan.Result;
+import io.stowage.model.type.Value;
+import io.stowage.sql.statement.Statement;
+import io.stowage.sql.statement.StatementParser;
+import java.math.BigDecimal;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.api.TestInstance;
+
+/** Plans, both as lowered and as normalized, give DuckDB's answers when they are interpreted. */
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+class AnswersTest {
+  private static final int RANDOM_QUERIES = Integer.getInteger("queries", 400);
+
+  private final Sample sample = new Sample();
+
+  AnswersTest() throws SQLException {}
+
+  @AfterAll
+  void close() throws SQLException {
+    sample.close();
+  }
+
+  @TestFactory
+  Stream<DynamicTest> writtenQueries() {
+    return StatementParser.parse(CaseFile.resource("answers.sql")).stream()
+        .map(query -> DynamicTest.dynamicTest(query.text(), () -> agree(query.text())));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> randomSubqueries() {
+    return IntStream.range(0, RANDOM_QUERIES)
+        .mapToObj(
+            seed ->
+                DynamicTest.dynamicTest(
+                    "seed " + seed, () -> agree(new RandomSubqueries(seed).query())));
+  }
+
+  void agree(String sql) throws SQLException {
+    Statement.Planned statement = Sample.parse(sql);
+    Query lowered = sample.binder().plan(statement, List.of());
+    Result result = (Result) lowered.root().operator();
+    List<String> expected = lines(sample.reference(sql, result.fields()), result);
+    for (Query query : List.of(lowered, sample.binder().bind(statement))) {
+      PlanShape.check(query);
+      assertThat(lines(sample.run(query), result)).as(sql).isEqualTo(expected);
+    }
+  }
+
+  private static List<String> lines(List<List<Value>> rows, Result result) {
+    Stream<String> lines =
+        rows.stream().map(row -> row.stream().map(AnswersTest::rounded).toList().toString());
+    return (result.order().isEmpty() ? lines.sorted() : lines).toList();
+  }
+
+  private static String rounded(Value value) {
+    return switch (value) {
+      case Value.Real(double real) -> "%.9g".formatted(real);
+      case Value.Exact(BigDecimal exact) -> "%.9g".formatted(exact.doubleValue());
+      case Value.Whole(long whole) -> Long.toString(whole);
+      case Value.Text _, Value.Null _ -> value.toString();
+    };
+  }
+}

@@ -1,6 +1,8 @@
 package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.type.Direction;
 import java.util.List;
 
 /**
@@ -8,6 +10,11 @@ import java.util.List;
  */
 public record Series(Column column, long first, long step, long count)
     implements LogicalOperator, PhysicalOperator {
+  /** The order in which each task counts. */
+  public List<SortKey> order() {
+    return List.of(new SortKey(column, step > 0 ? Direction.ASC : Direction.DESC));
+  }
+
   @Override
   public List<Column> columns(List<List<Column>> inputs) {
     return List.of(column);

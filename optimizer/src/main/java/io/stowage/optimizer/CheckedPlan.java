@@ -1,0 +1,19 @@
+package io.stowage.optimizer;
+
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.table.Assumption;
+import java.util.List;
+
+/**
+ * A plan that the checker has accepted.
+ *
+ * @param assumptions the table versions that it relies on
+ * @param recipes how many the search tried
+ * @param budgetExhausted whether the search stopped before it had seen every join order
+ */
+public record CheckedPlan(
+    JobPlan plan,
+    List<Assumption> assumptions,
+    double cost,
+    long recipes,
+    boolean budgetExhausted) {}

@@ -1,0 +1,82 @@
+package io.stowage.optimizer;
+
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Query;
+import io.stowage.model.table.Assumption;
+import io.stowage.model.table.Tables;
+import io.stowage.optimizer.check.PlanChecker;
+import io.stowage.optimizer.search.Budget;
+import java.util.List;
+import java.util.function.LongSupplier;
+
+/** Plans jobs against one state of the catalog. */
+public final class Optimizer {
+  private final Tables tables;
+  private final Cluster cluster;
+  private final Settings settings;
+  private final LongSupplier nanoClock;
+
+  public Optimizer(Tables tables, Cluster cluster, Settings settings, LongSupplier nanoClock) {
+    this.tables = tables;
+    this.cluster = cluster;
+    this.settings = settings;
+    this.nanoClock = nanoClock;
+  }
+
+  public CheckedPlan plan(Query query) {
+    Budget budget = budget();
+    Draft draft = Draft.of(query);
+    Settings ordering = settingsForJoinOrder();
+    if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
+      return checked(planning(draft, settings, Progress.NONE, budget).build(true), budget);
+    }
+    return withJoinsAsWritten(
+        planning(draft, ordering, Progress.NONE, budget).settle(true), Progress.NONE, budget);
+  }
+
+  /** Plans again what has not run yet. The logical plan stays, and so does the byte bound. */
+  public CheckedPlan replan(JobPlan plan, Progress progress) {
+    return withJoinsAsWritten(Draft.of(plan, progress.measured().keySet()), progress, budget());
+  }
+
+  /** Likewise, with the join of a skewed input split in two. */
+  public CheckedPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
+    return withJoinsAsWritten(
+        hot.split(Draft.of(plan, progress.measured().keySet())), progress, budget());
+  }
+
+  /**
+   * The join order, and so the naive plan, depends on the catalog alone and not on a session's
+   * settings.
+   */
+  private Settings settingsForJoinOrder() {
+    return settings
+        .withBroadcast(true)
+        .with(settings.planner() == Planner.NAIVE ? Planner.AWARE : settings.planner());
+  }
+
+  private CheckedPlan withJoinsAsWritten(Draft draft, Progress progress, Budget budget) {
+    Draft settled =
+        draft.hasUndecidedLayouts()
+            ? planning(draft, settings, progress, budget).settle(false)
+            : draft;
+    return checked(planning(settled, settings, progress, budget).build(false), budget);
+  }
+
+  private Planning planning(Draft draft, Settings with, Progress progress, Budget budget) {
+    return new Planning(draft, tables, cluster, with, progress, budget);
+  }
+
+  private CheckedPlan checked(Planning.Outcome outcome, Budget budget) {
+    List<Assumption> assumptions = PlanChecker.check(outcome.plan(), tables);
+    return new CheckedPlan(
+        outcome.plan(), assumptions, outcome.cost(), budget.spent(), budget.isExhausted());
+  }
+
+  private Budget budget() {
+    long start = nanoClock.getAsLong();
+    return new Budget(
+        settings.budget(), () -> nanoClock.getAsLong() - start > settings.timeLimit().toNanos());
+  }
+}

@@ -1,0 +1,89 @@
+package io.stowage.optimizer.cost;
+
+import io.stowage.optimizer.estimate.Estimate;
+
+/**
+ * The time that each algorithm takes, summed over all its tasks, in nanoseconds of one core. A byte
+ * on the network weighs as much as its time on a gigabit link, which makes it the dearest thing.
+ */
+public final class Work {
+  private static final double NETWORK_BYTE = 8;
+  private static final double STAGE = 2e6;
+  private static final double BLOCK = 500;
+  private static final double COPIED_BYTE = 0.25;
+  private static final double SPILLED_BYTE = 4;
+  private static final double COMPARISON = 5;
+
+  private Work() {}
+
+  public static double scan(Estimate read) {
+    return read.bytes() * 0.5;
+  }
+
+  public static double compute(Estimate input) {
+    return input.rows() * 2;
+  }
+
+  public static double copy(Estimate rows) {
+    return rows.rows() + rows.bytes() * COPIED_BYTE;
+  }
+
+  public static double network(double bytes) {
+    return bytes * NETWORK_BYTE;
+  }
+
+  /** What an exchange costs before it has moved a byte. */
+  public static double stage(int senders, int receivers) {
+    return STAGE + BLOCK * senders * receivers;
+  }
+
+  public static double route(Estimate rows) {
+    return rows.rows() * 10 + network(rows.bytes());
+  }
+
+  /** Sorting rows in stretches of the given length. */
+  public static double sort(Estimate rows, double stretch) {
+    return rows.rows() * COMPARISON * log2(1 + stretch) + 4 * copy(rows);
+  }
+
+  public static double merge(Estimate rows, double runs) {
+    return runs <= 1 ? 0 : rows.rows() * COMPARISON * log2(runs) + copy(rows);
+  }
+
+  public static double topN(Estimate input, Estimate kept) {
+    return input.rows() * COMPARISON + sort(kept, kept.rows());
+  }
+
+  public static double topNPerGroup(Estimate input, Estimate kept) {
+    return probeTable(input) + input.rows() * COMPARISON + buildTable(kept);
+  }
+
+  public static double write(Estimate rows) {
+    return rows.bytes() * 2;
+  }
+
+  public static double buildTable(Estimate rows) {
+    return rows.rows() * 30 + 2 * copy(rows);
+  }
+
+  public static double probeTable(Estimate rows) {
+    return rows.rows() * 12;
+  }
+
+  public static double stream(Estimate rows) {
+    return rows.rows() * 4;
+  }
+
+  /** Testing pairs of rows one by one. */
+  public static double comparePairs(double pairs) {
+    return pairs * 3;
+  }
+
+  public static double spill(double bytes) {
+    return bytes * SPILLED_BYTE;
+  }
+
+  private static double log2(double x) {
+    return Math.log(x) / Math.log(2);
+  }
+}

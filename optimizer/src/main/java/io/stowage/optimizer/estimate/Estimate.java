@@ -1,0 +1,111 @@
+package io.stowage.optimizer.estimate;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.type.Measure;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/** A guess at an operator's output. */
+public final class Estimate {
+  /** Keeps products of many sizes finite. */
+  private static final double MOST_ROWS = 1e30;
+
+  private final double rows;
+  private final Map<Column, ColumnEstimate> columns;
+  private final double bytes;
+
+  private Estimate(double rows, Map<Column, ColumnEstimate> columns) {
+    this.rows = Math.clamp(rows, 1, MOST_ROWS);
+    this.columns = columns;
+    double width = Measure.ROW_BYTES;
+    for (ColumnEstimate column : columns.values()) {
+      width += column.bytes();
+    }
+    this.bytes = this.rows * width;
+  }
+
+  public static Estimate of(
+      double rows, List<Column> columns, Function<Column, ColumnEstimate> guess) {
+    Map<Column, ColumnEstimate> estimates = new LinkedHashMap<>();
+    columns.forEach(column -> estimates.put(column, guess.apply(column)));
+    return new Estimate(rows, estimates);
+  }
+
+  /** At least one, so that no plan looks free. */
+  public double rows() {
+    return rows;
+  }
+
+  public double bytes() {
+    return bytes;
+  }
+
+  public Measure measure() {
+    return new Measure(Math.round(rows), Math.round(bytes));
+  }
+
+  public boolean has(Column column) {
+    return columns.containsKey(column);
+  }
+
+  /** A column that has been dropped is taken to have a value of its own in each row. */
+  public ColumnEstimate column(Column column) {
+    ColumnEstimate known = columns.get(column);
+    return known != null ? known : ColumnEstimate.guess(column.type(), rows);
+  }
+
+  /**
+   * How many combinations of these keys there are. Keys tend to be correlated, so later ones count
+   * less.
+   */
+  public double groups(Collection<? extends Operand> keys) {
+    double[] counts =
+        keys.stream()
+            .flatMap(Expr::columns)
+            .mapToDouble(key -> column(key).distinct())
+            .sorted()
+            .toArray();
+    double groups = 1;
+    for (int i = 0; i < counts.length; i++) {
+      groups *= Math.pow(counts[counts.length - 1 - i], i < 2 ? 1 : 0.5);
+    }
+    return Math.min(groups, rows);
+  }
+
+  /** The share of the rows that the most frequent combination of these keys has. */
+  public double topShare(Collection<? extends Operand> keys) {
+    double share = 1;
+    for (Operand key : keys) {
+      if (key instanceof Column column) {
+        share *= column(column).topShare();
+      }
+    }
+    return Math.max(share, 1 / rows);
+  }
+
+  public Estimate withRows(double count) {
+    return new Estimate(count, columns);
+  }
+
+  /** This guess, put right by what was counted. */
+  public Estimate measured(Measure measure) {
+    double guessed = bytes / rows - Measure.ROW_BYTES;
+    double actual = (double) measure.bytes() / Math.max(1, measure.rows()) - Measure.ROW_BYTES;
+    double scale = guessed > 0 ? Math.max(0, actual) / guessed : 1;
+    return of(
+        (double) measure.rows(),
+        List.copyOf(columns.keySet()),
+        key -> {
+          ColumnEstimate old = column(key);
+          // A column that was cut down to the guessed rows grows with them.
+          double distinct = old.distinct() >= rows ? Math.max(1, measure.rows()) : old.distinct();
+          return new ColumnEstimate(
+              distinct, old.nullShare(), old.bytes() * scale, old.span(), old.heavy());
+        });
+  }
+}

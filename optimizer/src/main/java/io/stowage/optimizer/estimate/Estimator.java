@@ -1,0 +1,226 @@
+package io.stowage.optimizer.estimate;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** The estimate of each logical operator's output, from those of its inputs. */
+public final class Estimator {
+  /** Even a semi or anti join that seems to keep nothing is taken to keep this share. */
+  private static final double LEAST_KEPT = 0.05;
+
+  private static final Map<String, Double> VALUES_OF_DATE_FIELD =
+      Map.of(
+          "year", 10.0, "quarter", 4.0, "month", 12.0, "week", 53.0, "day", 31.0, "dow", 7.0,
+          "hour", 24.0);
+
+  private Estimator() {}
+
+  /** What a scan reads, before its filter. */
+  public static Estimate table(Scan scan, TableStatistics table) {
+    return Estimate.of(
+        (double) table.rows(),
+        scan.columns(),
+        column ->
+            ColumnEstimate.of(
+                table.fields().get(scan.fields().get(scan.columns().indexOf(column))),
+                table.rows()));
+  }
+
+  public static Estimate held(HeldScan scan, List<Column> heldColumns, Estimate held) {
+    return Estimate.of(
+        held.rows(),
+        scan.columns(),
+        column ->
+            held.column(heldColumns.get(scan.positions().get(scan.columns().indexOf(column)))));
+  }
+
+  /** Rows that differ in every column. */
+  public static Estimate distinctRows(long rows, List<Column> columns) {
+    return Estimate.of(
+        (double) rows, columns, column -> ColumnEstimate.guess(column.type(), (double) rows));
+  }
+
+  public static Estimate filter(Expr condition, List<Column> columns, Estimate input) {
+    double rows = input.rows() * Selectivity.of(condition, input::column);
+    Map<Column, List<Expr>> tests = new HashMap<>();
+    for (Expr conjunct : condition.conjuncts()) {
+      if (conjunct.columns().distinct().count() == 1) {
+        tests
+            .computeIfAbsent(conjunct.columns().findAny().orElseThrow(), _ -> new ArrayList<>())
+            .add(conjunct);
+      }
+    }
+    return Estimate.of(
+        rows,
+        columns,
+        column -> {
+          double kept =
+              Selectivity.of(Expr.and(tests.getOrDefault(column, List.of())), input::column);
+          ColumnEstimate before = input.column(column);
+          return before.withDistinct(Math.min(rows, before.distinct() * kept));
+        });
+  }
+
+  public static Estimate project(Project project, Estimate input) {
+    Map<Column, ColumnEstimate> values = new HashMap<>();
+    project.assignments().forEach(a -> values.put(a.column(), value(a.value(), input)));
+    return Estimate.of(
+        input.rows(), project.columns(List.of()), c -> Objects.requireNonNull(values.get(c)));
+  }
+
+  private static ColumnEstimate value(Expr value, Estimate input) {
+    return switch (value) {
+      case Column column -> input.column(column);
+      case Literal literal -> ColumnEstimate.guess(literal.type(), 1);
+      case Call call ->
+          ColumnEstimate.guess(
+              call.type(),
+              Math.min(mostValues(call), input.groups(call.columns().distinct().toList())));
+    };
+  }
+
+  private static double mostValues(Call call) {
+    if (call.function() == ScalarFunction.MODULO && call.argument(1) instanceof Literal divisor) {
+      return ColumnEstimate.number(divisor.value()).map(Math::abs).orElse(Double.MAX_VALUE);
+    }
+    if (call.function() == ScalarFunction.EXTRACT
+        && call.argument(0) instanceof Literal(Value.Text(String field), DataType _)) {
+      return VALUES_OF_DATE_FIELD.getOrDefault(field, Double.MAX_VALUE);
+    }
+    return call.function() == ScalarFunction.DATE_TRUNC ? 1000 : Double.MAX_VALUE;
+  }
+
+  public static Estimate expand(Expand expand, Estimate input) {
+    return Estimate.of(
+        input.rows() * expand.variants().size(),
+        expand.columns(List.of()),
+        column -> {
+          int position = expand.varied().indexOf(column);
+          return position < 0
+              ? input.column(column)
+              : ColumnEstimate.guess(
+                  column.type(),
+                  expand.variants().stream()
+                      .map(v -> v.get(position))
+                      .distinct()
+                      .mapToDouble(v -> value(v, input).distinct())
+                      .sum());
+        });
+  }
+
+  public static Estimate join(Join join, Estimate left, Estimate right) {
+    Function<Column, ColumnEstimate> either =
+        column -> (left.has(column) ? left : right).column(column);
+    KeyMatch match = new KeyMatch();
+    Map<Column, Double> shared = new HashMap<>();
+    double covered = 1;
+    for (Join.Key key : join.keys()) {
+      double leftValues = left.column(key.left()).distinct();
+      double rightValues = right.column(key.right()).distinct();
+      match.add(leftValues, rightValues);
+      covered = Math.min(covered, Math.min(rightValues, right.rows()) / leftValues);
+      if (join.kind() == JoinKind.INNER || join.kind() == JoinKind.SEMI) {
+        shared.put(key.left(), rightValues);
+        shared.put(key.right(), leftValues);
+      }
+    }
+    double residual = Selectivity.of(join.residual(), either);
+    double pairs = left.rows() * right.rows() * match.share(left.rows(), right.rows()) * residual;
+    double matched = Math.min(covered, pairs / left.rows());
+    double rows =
+        switch (join.kind()) {
+          case INNER -> pairs;
+          case LEFT -> Math.max(pairs, left.rows());
+          case RIGHT -> Math.max(pairs, right.rows());
+          case FULL -> Math.max(pairs, Math.max(left.rows(), right.rows()));
+          case SEMI -> left.rows() * matched;
+          case ANTI -> left.rows() * Math.max(LEAST_KEPT, 1 - matched);
+        };
+    return Estimate.of(
+        rows,
+        join.output(),
+        column -> either.apply(column).withDistinct(shared.getOrDefault(column, Double.MAX_VALUE)));
+  }
+
+  /** The rows of an aggregate with this many groups. */
+  public static Estimate aggregate(Aggregate aggregate, double groups, Estimate input) {
+    return Estimate.of(
+        groups,
+        aggregate.columns(List.of()),
+        column ->
+            aggregate.keys().contains(column)
+                ? input.column(column).withoutRepeats().withDistinct(groups)
+                : ColumnEstimate.guess(column.type(), groups));
+  }
+
+  /** What all tasks' partial aggregates ship: states, or their input if that weighs less. */
+  public static Estimate states(
+      PartialAggregate partial, Estimate input, Estimate groups, int tasks) {
+    Aggregate aggregate = partial.aggregate();
+    List<Column> shipped = new ArrayList<>(partial.columns(List.of()));
+    shipped.removeIf(
+        column -> aggregate.inputs().contains(column) && !aggregate.keys().contains(column));
+    Estimate states =
+        Estimate.of(groupsInTasks(input.rows(), groups.rows(), tasks), shipped, groups::column);
+    return states.bytes() < input.bytes() ? states : input;
+  }
+
+  /** The input's rows with new columns, about which nothing is known. */
+  public static Estimate extended(List<Column> columns, Estimate input) {
+    return Estimate.of(input.rows(), columns, input::column);
+  }
+
+  public static Estimate limit(Limit limit, List<Column> columns, Estimate input) {
+    double rows = Math.min((double) limit.count(), input.rows() - limit.offset());
+    return Estimate.of(rows, columns, column -> input.column(column).withDistinct(rows));
+  }
+
+  public static Estimate union(UnionAll union, List<Estimate> inputs) {
+    double rows = inputs.stream().mapToDouble(Estimate::rows).sum();
+    return Estimate.of(
+        rows,
+        union.columns(),
+        column -> {
+          int position = union.columns().indexOf(column);
+          double distinct = inputs.size();
+          double nulls = 0;
+          double bytes = 0;
+          for (int i = 0; i < inputs.size(); i++) {
+            ColumnEstimate source = inputs.get(i).column(union.sources().get(i).get(position));
+            distinct = Math.max(distinct, source.distinct());
+            nulls += source.nullShare() * inputs.get(i).rows();
+            bytes += source.bytes() * inputs.get(i).rows();
+          }
+          return new ColumnEstimate(
+              distinct, nulls / rows, bytes / rows, Optional.empty(), Map.of());
+        });
+  }
+
+  /** How many groups are found, summed over tasks that each see a random share of the rows. */
+  public static double groupsInTasks(double rows, double groups, int tasks) {
+    return Math.min(rows, -Math.expm1(-rows / tasks / groups) * groups * tasks);
+  }
+}

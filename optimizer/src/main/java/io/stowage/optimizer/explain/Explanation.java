@@ -1,0 +1,174 @@
+package io.stowage.optimizer.explain;
+
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.notation.Notation;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.stage.Metering;
+import io.stowage.model.table.Tables;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * A plan with a reason for each exchange and sort that it has, and for each that it does without.
+ */
+public final class Explanation {
+  private final JobPlan plan;
+  private final Notation notation;
+  private final Origins origins;
+  private final IdentityHashMap<PhysicalPlan, List<Note>> notes = new IdentityHashMap<>();
+
+  public Explanation(JobPlan plan, Tables tables) {
+    this.plan = plan;
+    this.notation = Notation.of(plan);
+    this.origins = new Origins(plan, tables, notation);
+    plan.nodes().forEach(this::explainInputs);
+  }
+
+  /**
+   * An exchange or sort has the note on itself; a skipped one is noted on the operator that it
+   * would serve.
+   */
+  public List<Note> notes(PhysicalPlan node) {
+    return List.copyOf(notes.getOrDefault(node, List.of()));
+  }
+
+  /** The plan as a tree, with its estimates. */
+  public String text() {
+    return text(
+        node ->
+            "about %,d rows, %,d bytes".formatted(node.estimate().rows(), node.estimate().bytes()));
+  }
+
+  /** The plan as a tree, with figures of the caller's for each operator. */
+  public String text(Function<PhysicalPlan, String> figures) {
+    return Notation.tree(
+        plan,
+        node -> {
+          String line =
+              "%s  {%s}  %s"
+                  .formatted(
+                      notation.operator(node.operator()),
+                      notation.delivered(node.delivered()),
+                      figures.apply(node));
+          return line.strip()
+              + notes(node).stream().map(note -> "\n  -- " + note).collect(Collectors.joining());
+        });
+  }
+
+  private void explainInputs(PhysicalPlan consumer) {
+    for (int i = 0; i < consumer.inputs().size(); i++) {
+      PhysicalPlan input = consumer.inputs().get(i);
+      Need.of(consumer.operator(), i == 0 ? Side.LEFT : Side.RIGHT, notation)
+          .ifPresent(
+              need -> {
+                if (Metering.hasNaiveTwin(consumer.operator())) {
+                  explainDistribution(consumer, input, need.distribution());
+                }
+                need.order().ifPresent(order -> explainOrder(consumer, input, order));
+              });
+    }
+  }
+
+  private void explainDistribution(PhysicalPlan consumer, PhysicalPlan input, String need) {
+    PhysicalOperator operator = input.operator();
+    boolean againstCopies =
+        !Origins.isReplicated(input) && consumer.inputs().stream().anyMatch(Origins::isReplicated);
+    if (againstCopies) {
+      note(
+          consumer,
+          Note.Subject.EXCHANGE,
+          false,
+          "one input stays where it is, because every worker has the other");
+    } else if (operator instanceof Exchange(Movement movement)) {
+      note(input, Note.Subject.EXCHANGE, true, whyMoved(movement, input.input(), need));
+    } else if (operator instanceof Sort
+        || operator instanceof TopN
+        || operator instanceof UnionAll) {
+      input.inputs().forEach(below -> explainDistribution(consumer, below, need));
+    } else {
+      note(consumer, Note.Subject.EXCHANGE, false, origins.ofDistribution(input));
+    }
+  }
+
+  private String whyMoved(Movement movement, PhysicalPlan rows, String need) {
+    return switch (movement) {
+      case Movement.Align _ ->
+          "some partitions of the inputs have no worker in common, and only those move";
+      case Movement.Broadcast _ ->
+          need + ", and a copy of this input for every worker moves less than repartitioning";
+      case Movement.Repartition _, Movement.Gather _ ->
+          "%s, but the rows are %s (%s)"
+              .formatted(
+                  need, notation.distribution(rows.distribution()), origins.ofDistribution(rows));
+    };
+  }
+
+  private void explainOrder(PhysicalPlan consumer, PhysicalPlan input, String need) {
+    if (input.operator() instanceof Sort(List<SortKey> order, int presorted) && presorted > 0) {
+      String start = notation.order(order.subList(0, presorted));
+      note(
+          input,
+          Note.Subject.SORT,
+          true,
+          "%s, but only within each (%s), because %s"
+              .formatted(need, start, origins.ofOrder(input.input())));
+    } else if (input.operator() instanceof Sort || input.operator() instanceof TopN) {
+      note(
+          input, Note.Subject.SORT, true, "%s, but %s".formatted(need, whyUnsorted(input.input())));
+    } else {
+      String origin = origins.ofOrder(input);
+      note(
+          consumer,
+          Note.Subject.SORT,
+          false,
+          origin.isEmpty() ? "the keys are constant or unique" : origin);
+      explainSortsFurtherDown(input, need);
+    }
+  }
+
+  /**
+   * A sort may be cheaper below the operator that needs it, if what lies between keeps the order.
+   */
+  private void explainSortsFurtherDown(PhysicalPlan node, String need) {
+    if (node.delivered().order().isEmpty()) {
+      return;
+    }
+    if (node.operator() instanceof Sort || node.operator() instanceof TopN) {
+      notes.putIfAbsent(
+          node, new ArrayList<>(List.of(new Note(Note.Subject.SORT, true, need + ", further up"))));
+    } else if (node.operator() instanceof HeldScan scan) {
+      explainSortsFurtherDown(plan.held(scan.held()), need);
+    } else {
+      node.inputs().forEach(input -> explainSortsFurtherDown(input, need));
+    }
+  }
+
+  private String whyUnsorted(PhysicalPlan rows) {
+    return rows.operator() instanceof Exchange
+        ? "they come out of an exchange in no order"
+        : "they do not come so (%s)".formatted(origins.ofDistribution(rows));
+  }
+
+  private void note(PhysicalPlan node, Note.Subject subject, boolean kept, String reason) {
+    List<Note> own = notes.computeIfAbsent(node, _ -> new ArrayList<>());
+    Note note = new Note(subject, kept, reason);
+    if (kept) {
+      own.removeIf(earlier -> earlier.subject() == subject && earlier.kept());
+    }
+    if (!own.contains(note)) {
+      own.add(note);
+    }
+  }
+}

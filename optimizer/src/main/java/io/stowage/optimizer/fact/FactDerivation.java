@@ -1,0 +1,179 @@
+package io.stowage.optimizer.fact;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The facts about each logical operator's rows, from those about its inputs'. */
+public final class FactDerivation {
+  private FactDerivation() {}
+
+  /** A table's rows, of which the fields at each of {@code uniqueKeys} are unique. */
+  public static Facts scan(Scan scan, List<List<Integer>> uniqueKeys) {
+    Facts facts = Facts.none(scan.columns());
+    for (List<Integer> fields : uniqueKeys) {
+      if (scan.fields().containsAll(fields)) {
+        facts = facts.withKey(fields.stream().map(f -> scan.columnOf(f).orElseThrow()).toList());
+      }
+    }
+    return filter(scan.filter(), facts);
+  }
+
+  /** What can be said of some of a held output's columns under their new ids. */
+  public static Facts held(HeldScan scan, List<Column> heldColumns, Facts held) {
+    List<Column> sources = scan.positions().stream().map(heldColumns::get).toList();
+    Function<Column, Column> renamed = source -> scan.columns().get(sources.indexOf(source));
+    ColumnSet read = ColumnSet.of(sources);
+    Facts facts = Facts.none(scan.columns());
+    for (Column source : sources) {
+      Operand first =
+          held.constant(source)
+              .map(Operand.class::cast)
+              .orElseGet(() -> renamed.apply(held.equivalent(source, read).orElseThrow()));
+      if (!first.equals(renamed.apply(source))) {
+        facts = facts.withEqual(renamed.apply(source), first);
+      }
+    }
+    return held.isUnique(sources)
+        ? facts.withKey(held.essential(sources).stream().map(renamed).toList())
+        : facts;
+  }
+
+  public static Facts values(Values values) {
+    Facts facts = Facts.none(values.columns());
+    return values.rows().size() <= 1 ? facts.withKey(List.of()) : facts;
+  }
+
+  public static Facts filter(Expr condition, Facts input) {
+    Facts facts = input;
+    for (Expr conjunct : condition.conjuncts()) {
+      if (conjunct instanceof Call call) {
+        facts = assume(call, facts);
+      }
+    }
+    return facts;
+  }
+
+  /** Only an equality makes an equivalence; any strict test rules out NULL. */
+  private static Facts assume(Call test, Facts input) {
+    Facts facts = input;
+    ScalarFunction function = test.function();
+    if (function.isStrict() || function == ScalarFunction.IS_NOT_NULL) {
+      facts =
+          facts.withNotNull(
+              test.arguments().stream()
+                  .filter(Column.class::isInstance)
+                  .map(Column.class::cast)
+                  .toList());
+    }
+    if ((function == ScalarFunction.EQUAL || function == ScalarFunction.NOT_DISTINCT)
+        && test.argument(0) instanceof Operand a
+        && test.argument(1) instanceof Operand b
+        && (a instanceof Column || b instanceof Column)
+        && a.type().keyType().equals(b.type().keyType())) {
+      facts = facts.withEqual(a, b);
+    }
+    return facts;
+  }
+
+  public static Facts project(Project project, Facts input) {
+    Facts facts = input.withColumns(project.columns(List.of()));
+    for (Project.Assignment assignment : project.assignments()) {
+      if (!assignment.isKept()) {
+        facts = define(assignment.column(), assignment.value(), facts);
+      }
+    }
+    return facts;
+  }
+
+  private static Facts define(Column column, Expr value, Facts facts) {
+    if (withoutHarmlessCast(value) instanceof Operand operand) {
+      return facts.withEqual(column, operand);
+    }
+    // -0.0 equals 0.0, yet casts to other text: equal DOUBLEs do not determine what is made of
+    // them.
+    List<Column> arguments = value.columns().toList();
+    return arguments.stream().anyMatch(argument -> argument.type().equals(DataType.DOUBLE))
+        ? facts
+        : facts.withDependency(ColumnSet.of(arguments), ColumnSet.of(column));
+  }
+
+  private static Expr withoutHarmlessCast(Expr value) {
+    return value instanceof Call call
+            && call.function() == ScalarFunction.CAST
+            && call.type().keyType().equals(call.argument(0).type().keyType())
+        ? call.argument(0)
+        : value;
+  }
+
+  public static Facts join(Join join, Facts left, Facts right) {
+    List<Facts> inputs = List.of(left, right);
+    return switch (join.kind()) {
+      case INNER -> inner(join, left, right);
+      case LEFT -> outer(join, Side.LEFT, inputs);
+      case RIGHT -> outer(join, Side.RIGHT, inputs);
+      case FULL -> left.padded().pairedWith(right.padded());
+      case SEMI -> matched(join, Side.LEFT, left);
+      case ANTI -> left;
+    };
+  }
+
+  private static Facts inner(Join join, Facts left, Facts right) {
+    Facts facts = matched(join, Side.LEFT, left).pairedWith(matched(join, Side.RIGHT, right));
+    for (Join.Key key : join.keys()) {
+      facts = facts.withEqual(key.left(), key.right());
+    }
+    return filter(join.residual(), facts);
+  }
+
+  private static Facts outer(Join join, Side kept, List<Facts> inputs) {
+    Side padded = kept.other();
+    Facts matches = matched(join, padded, padded.of(inputs));
+    return kept.of(inputs).extendedBy(matches, matches.isUnique(join.keysOn(padded)));
+  }
+
+  /** The facts about those rows of one side that have a match. */
+  private static Facts matched(Join join, Side side, Facts input) {
+    return input.withNotNull(
+        join.keys().stream().filter(key -> !key.nullSafe()).map(key -> key.on(side)).toList());
+  }
+
+  public static Facts aggregate(Aggregate aggregate, Facts input) {
+    List<Column> columns = aggregate.columns(List.of());
+    // Without keys there is a row even for no input, about which nothing needs to be true.
+    return aggregate.keys().isEmpty()
+        ? Facts.none(columns).withKey(List.of())
+        : input.groupedBy(aggregate.keys()).withColumns(columns);
+  }
+
+  public static Facts window(Window window, Facts input) {
+    Facts facts = input.withColumns(window.calls().stream().map(WindowCall::output).toList());
+    for (WindowCall call : window.calls()) {
+      if (call instanceof WindowCall.Ranking(Column number, WindowCall.Ranking.Kind kind)
+          && kind == WindowCall.Ranking.Kind.ROW_NUMBER) {
+        facts = facts.withKey(Stream.concat(window.keys().stream(), Stream.of(number)).toList());
+      }
+    }
+    return facts;
+  }
+
+  public static Facts limit(Limit limit, Facts input) {
+    return limit.count() <= 1 ? input.withKey(List.of()) : input;
+  }
+}

@@ -1,0 +1,315 @@
+package io.stowage.optimizer.memo;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.optimizer.estimate.ColumnEstimate;
+import io.stowage.optimizer.estimate.Estimate;
+import io.stowage.optimizer.estimate.KeyMatch;
+import io.stowage.optimizer.estimate.Selectivity;
+import io.stowage.optimizer.fact.Facts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A tree of inner joins taken apart: its relations, the classes of columns that it equates, and its
+ * other conditions. A set of relations is a bit mask.
+ */
+final class JoinGraph {
+  private static final int MOST_RELATIONS = Long.SIZE - 1;
+
+  private final List<Group> relations = new ArrayList<>();
+  private final Map<Column, Integer> owners = new HashMap<>();
+  private final List<KeyClass> classes = new ArrayList<>();
+  private final List<Condition> conditions = new ArrayList<>();
+  private final List<Column> output;
+  private final Map<Long, Double> rows = new HashMap<>();
+
+  /**
+   * Columns that must all be equal, one from each of {@code relations}. Any two may be joined,
+   * though the query linked them only through a third.
+   *
+   * @param members those that are returned anyway come first
+   */
+  private record KeyClass(List<Column> members, long relations) {}
+
+  private record Condition(Expr test, long relations, double selectivity) {}
+
+  private JoinGraph(List<Column> output) {
+    this.output = output;
+  }
+
+  static boolean isInnerJoin(LogicalPlan plan) {
+    return plan.operator() instanceof Join join && join.kind() == JoinKind.INNER;
+  }
+
+  static JoinGraph of(LogicalPlan tree, Function<LogicalPlan, Group> relation) {
+    JoinGraph graph = new JoinGraph(tree.columns());
+    List<Join> joins = new ArrayList<>();
+    graph.takeApart(tree, joins, relation);
+    List<Set<Column>> equated = new ArrayList<>();
+    for (Join join : joins) {
+      join.residual().conjuncts().forEach(graph::addCondition);
+      for (Join.Key key : join.keys()) {
+        if (key.nullSafe()) {
+          graph.addCondition(Call.predicate(ScalarFunction.NOT_DISTINCT, key.left(), key.right()));
+        } else {
+          equate(equated, key.left(), key.right());
+        }
+      }
+    }
+    equated.forEach(graph::addClass);
+    return graph;
+  }
+
+  private void takeApart(
+      LogicalPlan plan, List<Join> joins, Function<LogicalPlan, Group> relation) {
+    if (isInnerJoin(plan) && joins.size() + 1 < MOST_RELATIONS) {
+      joins.add((Join) plan.operator());
+      plan.inputs().forEach(input -> takeApart(input, joins, relation));
+    } else {
+      Group group = relation.apply(plan);
+      group.columns().forEach(column -> owners.put(column, relations.size()));
+      relations.add(group);
+    }
+  }
+
+  private static void equate(List<Set<Column>> equated, Column a, Column b) {
+    Set<Column> joined = new LinkedHashSet<>(List.of(a, b));
+    equated.stream()
+        .filter(set -> set.contains(a) || set.contains(b))
+        .toList()
+        .forEach(joined::addAll);
+    equated.removeIf(set -> set.contains(a) || set.contains(b));
+    equated.add(joined);
+  }
+
+  private void addClass(Set<Column> equal) {
+    Map<Integer, Column> members = new LinkedHashMap<>();
+    Comparator<Column> returnedFirst =
+        Comparator.comparing((Column c) -> !output.contains(c)).thenComparingInt(Column::id);
+    for (Column column : equal.stream().sorted(returnedFirst).toList()) {
+      Column sibling = members.putIfAbsent(owner(column), column);
+      if (sibling != null) {
+        addCondition(Call.predicate(ScalarFunction.EQUAL, sibling, column));
+      }
+    }
+    classes.add(
+        new KeyClass(List.copyOf(members.values()), relationsOf(members.values().stream())));
+  }
+
+  private void addCondition(Expr test) {
+    long read = relationsOf(test.columns());
+    conditions.add(new Condition(test, read == 0 ? 1 : read, Selectivity.of(test, this::estimate)));
+  }
+
+  int size() {
+    return relations.size();
+  }
+
+  long all() {
+    return (1L << relations.size()) - 1;
+  }
+
+  /** The relation in a set of one. */
+  Group relation(long set) {
+    return relations.get(Long.numberOfTrailingZeros(set));
+  }
+
+  /** The key classes, as a bit mask, that link two sets. */
+  long links(long left, long right) {
+    long links = 0;
+    for (int i = 0; i < classes.size(); i++) {
+      long members = classes.get(i).relations();
+      if ((members & left) != 0 && (members & right) != 0) {
+        links |= 1L << i;
+      }
+    }
+    return links;
+  }
+
+  /**
+   * For each stored routing of one relation that a join could use, the key classes that it needs.
+   */
+  List<Long> storedKeys(long single) {
+    Group relation = relation(single);
+    return relation.offers().routings().stream()
+        .map(offer -> classesOf(offer.keys(), single, relation.facts()))
+        .filter(needed -> needed != 0)
+        .toList();
+  }
+
+  private long classesOf(List<Operand> keys, long single, Facts facts) {
+    long needed = 0;
+    for (Operand key : keys) {
+      OptionalInt found =
+          IntStream.range(0, classes.size())
+              .filter(
+                  i ->
+                      (classes.get(i).relations() & single) != 0
+                          && facts.same(member(classes.get(i), single), key))
+              .findFirst();
+      if (found.isEmpty() && key instanceof Column) {
+        return 0;
+      }
+      needed |= found.isPresent() ? 1L << found.getAsInt() : 0;
+    }
+    return needed;
+  }
+
+  /** The join of two disjoint sets. */
+  Join join(long left, long right) {
+    List<Join.Key> keys = new ArrayList<>();
+    for (KeyClass keyClass : classes) {
+      if ((keyClass.relations() & left) != 0 && (keyClass.relations() & right) != 0) {
+        keys.add(new Join.Key(member(keyClass, left), member(keyClass, right), false));
+      }
+    }
+    List<Expr> residual = new ArrayList<>();
+    for (Condition condition : conditions) {
+      if (isApplied(condition, left | right)
+          && !isApplied(condition, left)
+          && !isApplied(condition, right)) {
+        nullSafeKey(condition.test(), left)
+            .ifPresentOrElse(keys::add, () -> residual.add(condition.test()));
+      }
+    }
+    return new Join(JoinKind.INNER, keys, Expr.and(residual), columns(left | right));
+  }
+
+  private Optional<Join.Key> nullSafeKey(Expr test, long left) {
+    if (test instanceof Call call
+        && call.function() == ScalarFunction.NOT_DISTINCT
+        && call.argument(0) instanceof Column a
+        && call.argument(1) instanceof Column b
+        && a.type().keyType().equals(b.type().keyType())
+        && isIn(a, left) != isIn(b, left)) {
+      return Optional.of(isIn(a, left) ? new Join.Key(a, b, true) : new Join.Key(b, a, true));
+    }
+    return Optional.empty();
+  }
+
+  /** The columns of a set that are still needed above it. */
+  List<Column> columns(long set) {
+    if (Long.bitCount(set) == 1) {
+      return relation(set).columns();
+    }
+    Set<Column> needed = new LinkedHashSet<>(output);
+    for (KeyClass keyClass : classes) {
+      if ((keyClass.relations() & set) != 0 && (keyClass.relations() & ~set) != 0) {
+        needed.add(member(keyClass, set));
+      }
+    }
+    conditions.stream()
+        .filter(c -> !isApplied(c, set))
+        .flatMap(c -> c.test().columns())
+        .forEach(needed::add);
+    return needed.stream().filter(column -> isIn(column, set)).toList();
+  }
+
+  /** The same for every order in which the set is joined. */
+  double rows(long set) {
+    if (Long.bitCount(set) == 1) {
+      return relation(set).estimate().rows();
+    }
+    Double known = rows.get(set);
+    if (known == null) {
+      known = rowsAfterJoining(set ^ Long.highestOneBit(set), Long.highestOneBit(set));
+      rows.put(set, known);
+    }
+    return known;
+  }
+
+  private double rowsAfterJoining(long earlier, long last) {
+    KeyMatch match = new KeyMatch();
+    double largestKeyHolder = 1;
+    for (KeyClass keyClass : classes) {
+      if ((keyClass.relations() & earlier) != 0 && (keyClass.relations() & last) != 0) {
+        match.add(distinct(keyClass, earlier), distinct(keyClass, last));
+        largestKeyHolder =
+            Math.max(
+                largestKeyHolder,
+                relations.get(owner(member(keyClass, earlier))).estimate().rows());
+      }
+    }
+    double count = rows(earlier) * rows(last) * match.share(largestKeyHolder, rows(last));
+    for (Condition condition : conditions) {
+      if (isApplied(condition, earlier | last) && !isApplied(condition, earlier)) {
+        count *= condition.selectivity();
+      }
+    }
+    return Math.min(count, Double.MAX_VALUE / 1e100);
+  }
+
+  Estimate estimate(long set) {
+    return Estimate.of(
+        rows(set),
+        columns(set),
+        column -> {
+          ColumnEstimate own = estimate(column);
+          return classes.stream()
+              .filter(keyClass -> keyClass.members().contains(column))
+              .findAny()
+              .map(keyClass -> own.withDistinct(distinct(keyClass, set)))
+              .orElse(own);
+        });
+  }
+
+  private ColumnEstimate estimate(Column column) {
+    return relations.get(owner(column)).estimate().column(column);
+  }
+
+  private double distinct(KeyClass keyClass, long set) {
+    double fewest = Double.MAX_VALUE;
+    for (Column member : keyClass.members()) {
+      if (isIn(member, set)) {
+        fewest = Math.min(fewest, estimate(member).distinct());
+      }
+    }
+    return fewest;
+  }
+
+  /** The member that stands for a class in a set. It is the same one in whichever half holds it. */
+  private Column member(KeyClass keyClass, long set) {
+    for (Column member : keyClass.members()) {
+      if (isIn(member, set)) {
+        return member;
+      }
+    }
+    throw new IllegalArgumentException("the class has no member in the set");
+  }
+
+  /** A condition is tested by the first join that has all its columns. */
+  private static boolean isApplied(Condition condition, long set) {
+    return Long.bitCount(set) > 1 && (condition.relations() & ~set) == 0;
+  }
+
+  private boolean isIn(Column column, long set) {
+    return (set >> owner(column) & 1) != 0;
+  }
+
+  private long relationsOf(Stream<Column> columns) {
+    return columns.mapToLong(column -> 1L << owner(column)).reduce(0, (a, b) -> a | b);
+  }
+
+  private int owner(Column column) {
+    return Objects.requireNonNull(owners.get(column), () -> "no input of the join has " + column);
+  }
+}

@@ -1,0 +1,57 @@
+package io.stowage.optimizer.memo;
+
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.Tables;
+import io.stowage.optimizer.property.Offer;
+import io.stowage.optimizer.property.Offers;
+import java.util.List;
+
+/**
+ * What a planner is told about stored tables.
+ *
+ * @param layouts whether it knows how they are partitioned and sorted
+ * @param contents whether it may rely on their unique keys, which any write can break
+ */
+public record Knowledge(Tables tables, boolean layouts, boolean contents) {
+  private static final Layout UNKNOWN =
+      new Layout(new Spread.Unpartitioned(Integer.MAX_VALUE), List.of());
+
+  public Layout layoutOf(Scan scan) {
+    return layouts ? tables.get(scan.table()).layout() : UNKNOWN;
+  }
+
+  public TableStatistics statisticsOf(Scan scan) {
+    return tables.get(scan.table()).statistics();
+  }
+
+  List<List<Integer>> uniqueKeysOf(Scan scan) {
+    return contents ? tables.get(scan.table()).uniqueKeys() : List.of();
+  }
+
+  /** The table's layout in the scan's columns, as far as the scan reads them. */
+  public Offers offersOf(Scan scan) {
+    Layout layout = layoutOf(scan);
+    List<SortKey> order =
+        layout.order().stream()
+            .takeWhile(step -> scan.fields().contains(step.field()))
+            .map(step -> new SortKey(scan.columnOf(step.field()).orElseThrow(), step.direction()))
+            .toList();
+    return switch (layout.spread()) {
+      case Spread.Partitioned spread when scan.fields().containsAll(spread.keys()) -> {
+        List<Operand> keys =
+            spread.keys().stream().<Operand>map(key -> scan.columnOf(key).orElseThrow()).toList();
+        Offer offer = new Offer(spread.slices(), keys, true, (double) statisticsOf(scan).bytes());
+        yield new Offers(List.of(offer), List.of(order), false, false);
+      }
+      case Spread.Partitioned _ -> new Offers(List.of(), List.of(order), false, false);
+      case Spread.Unpartitioned(int partitions) ->
+          new Offers(List.of(), List.of(order), partitions == 1, false);
+      case Spread.Replicated _ -> new Offers(List.of(), List.of(order), true, true);
+    };
+  }
+}

@@ -1,0 +1,130 @@
+package io.stowage.optimizer.property;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.optimizer.fact.ColumnSet;
+import io.stowage.optimizer.fact.Facts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/** Compares keys and orders in the light of what is known about some rows. */
+public record Matcher(Facts facts, ColumnSet returned) {
+
+  /** The one spelling of a requirement under which the search remembers it. */
+  public Required canonical(Required required) {
+    Wanted distribution = required.distribution();
+    if (distribution instanceof Wanted.Routed routed) {
+      boolean nullsMatter =
+          routed.nullsTogether() && !routed.keys().stream().allMatch(facts::isNotNull);
+      distribution = new Wanted.Routed(routed.scheme(), canonicalKeys(routed.keys()), nullsMatter);
+    }
+    return new Required(distribution, canonicalOrder(required.order()));
+  }
+
+  /** Each key as a constant if it is one, or else as a column that is still returned. */
+  public List<Operand> canonicalKeys(List<? extends Operand> keys) {
+    List<Operand> canonical = new ArrayList<>(keys.size());
+    for (Operand key : keys) {
+      Optional<Literal> constant = facts.constant(key);
+      canonical.add(constant.isPresent() ? constant.get() : representative((Column) key));
+    }
+    return canonical;
+  }
+
+  /** The order without the keys that earlier ones determine. */
+  public List<SortKey> canonicalOrder(List<SortKey> order) {
+    List<SortKey> canonical = new ArrayList<>(order.size());
+    ColumnSet known = facts.closure(ColumnSet.EMPTY);
+    for (SortKey key : order) {
+      if (!known.contains(key.column())) {
+        canonical.add(new SortKey(representative(key.column()), key.direction()));
+        known = facts.closure(known.with(key.column()));
+      }
+    }
+    return canonical;
+  }
+
+  private Column representative(Column column) {
+    return facts
+        .equivalent(column, returned)
+        .or(() -> facts.equivalent(column, facts.scope()))
+        .orElse(column);
+  }
+
+  /** How many of the wanted keys rows in the given order are sorted by already. */
+  public int presorted(List<SortKey> given, List<SortKey> wanted) {
+    ColumnSet known = facts.closure(ColumnSet.EMPTY);
+    int next = 0;
+    for (int i = 0; i < wanted.size(); i++) {
+      SortKey key = wanted.get(i);
+      if (known.contains(key.column())) {
+        continue;
+      }
+      while (next < given.size() && known.contains(given.get(next).column())) {
+        next++;
+      }
+      if (next == given.size() || !same(given.get(next), key)) {
+        return i;
+      }
+      known = facts.closure(known.with(key.column()));
+    }
+    return wanted.size();
+  }
+
+  public boolean implies(List<SortKey> given, List<SortKey> wanted) {
+    return presorted(given, wanted) == wanted.size();
+  }
+
+  /** The shortest start of the given order that implies the wanted one, if any does. */
+  public Optional<List<SortKey>> startImplying(List<SortKey> given, List<SortKey> wanted) {
+    if (!implies(given, wanted)) {
+      return Optional.empty();
+    }
+    int length = given.size();
+    while (length > 0 && implies(given.subList(0, length - 1), wanted)) {
+      length--;
+    }
+    return Optional.of(given.subList(0, length));
+  }
+
+  /** The longest start of an order that never separates rows with equal keys. */
+  public List<SortKey> startWithin(List<SortKey> order, List<Column> keys) {
+    ColumnSet determined = facts.closure(ColumnSet.of(keys));
+    return order.stream().takeWhile(key -> determined.contains(key.column())).toList();
+  }
+
+  /**
+   * An order that groups rows by {@code keys} and sorts each group by {@code within}. It keeps as
+   * much of the given order as it can, and appends only what is missing.
+   */
+  public List<SortKey> complete(List<SortKey> given, List<Column> keys, List<SortKey> within) {
+    if (facts.isUnique(keys)) {
+      return List.of();
+    }
+    List<SortKey> order = new ArrayList<>(startWithin(given, keys));
+    keys.stream()
+        .sorted(Comparator.comparingInt(Column::id))
+        .map(SortKey::ascending)
+        .forEach(order::add);
+    order.addAll(within);
+    return canonicalOrder(order);
+  }
+
+  /** Whether these keys can be read from the rows, to route by them. */
+  public boolean canRoute(List<Operand> keys) {
+    return returned.containsAll(ColumnSet.of(keys));
+  }
+
+  /** Whether these keys can be read from the rows, to compare them. */
+  public boolean canCompare(List<SortKey> order) {
+    return order.stream().allMatch(key -> returned.contains(key.column()));
+  }
+
+  private boolean same(SortKey a, SortKey b) {
+    return a.direction().equals(b.direction()) && facts.same(a.column(), b.column());
+  }
+}

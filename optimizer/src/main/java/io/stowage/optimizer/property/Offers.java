@@ -1,0 +1,126 @@
+package io.stowage.optimizer.property;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
+import io.stowage.optimizer.fact.ColumnSet;
+import io.stowage.optimizer.fact.Facts;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * The properties that are worth asking a result for, because they can be had from below. They are
+ * hints, collected bottom-up, that spare the search every subset and permutation of an operator's
+ * keys. A wrong one wastes a request; it cannot make a plan wrong.
+ *
+ * @param single whether all rows may come from one task
+ * @param replicated whether every worker may have all rows
+ */
+public record Offers(
+    List<Offer> routings, List<List<SortKey>> orders, boolean single, boolean replicated) {
+  public static final Offers NONE = new Offers(List.of(), List.of(), false, false);
+  public static final Offers SINGLE = new Offers(List.of(), List.of(), true, false);
+
+  private static final int MOST_ROUTINGS = 8;
+  private static final int MOST_ORDERS = 6;
+
+  public Offers {
+    routings = List.copyOf(routings);
+    orders = List.copyOf(orders);
+  }
+
+  /** The routings and orders of both. */
+  public Offers plus(Offers other) {
+    return new Offers(
+        Stream.concat(routings.stream(), other.routings.stream()).toList(),
+        Stream.concat(orders.stream(), other.orders.stream()).toList(),
+        single,
+        replicated);
+  }
+
+  /** The offered routings under which rows that agree in {@code keys} are in one task. */
+  public List<Offer> clusteredOn(List<Column> keys, Facts facts) {
+    ColumnSet determined = facts.closure(ColumnSet.of(keys));
+    return routings.stream()
+        .flatMap(
+            offer ->
+                offer
+                    .narrowedTo(
+                        key -> !(key instanceof Column column) || determined.contains(column))
+                    .stream())
+        .toList();
+  }
+
+  /**
+   * These offers as an operator's own: without repeats, without the useless, and the weightiest
+   * first.
+   */
+  public Offers tidied(Matcher rows) {
+    ColumnSet usable = rows.facts().closure(rows.returned());
+    List<Offer> ranked = new ArrayList<>(routings);
+    ranked.sort(
+        Comparator.comparing((Offer offer) -> !offer.stored())
+            .thenComparingDouble(offer -> -offer.bytes()));
+    Map<Wanted, Offer> distinct = new LinkedHashMap<>();
+    for (Offer offer : ranked) {
+      offer
+          .withKeys(rows.canonicalKeys(offer.keys()))
+          .narrowedTo(key -> !(key instanceof Column column) || usable.contains(column))
+          .ifPresent(tidy -> distinct.merge(tidy.wanted(true), tidy, Offers::moreFlexible));
+    }
+    return new Offers(
+        distinct.values().stream().limit(MOST_ROUTINGS).toList(),
+        orders.stream()
+            .map(
+                order ->
+                    rows.canonicalOrder(order).stream()
+                        .takeWhile(key -> usable.contains(key.column()))
+                        .toList())
+            .filter(order -> !order.isEmpty())
+            .distinct()
+            .limit(MOST_ORDERS)
+            .toList(),
+        single,
+        replicated);
+  }
+
+  private static Offer moreFlexible(Offer first, Offer second) {
+    return new Offer(
+        first.scheme(), first.keys(), first.stored() && second.stored(), first.bytes());
+  }
+
+  /** Routings and orders with their columns replaced, as far as there are replacements. */
+  public Offers renamed(Function<Column, Optional<Column>> replacement) {
+    Function<Operand, Optional<? extends Operand>> rename =
+        key -> key instanceof Column column ? replacement.apply(column) : Optional.of(key);
+    return new Offers(
+        routings.stream()
+            .flatMap(offer -> offer.narrowedTo(key -> rename.apply(key).isPresent()).stream())
+            .map(
+                offer ->
+                    offer.withKeys(
+                        offer.keys().stream()
+                            .<Operand>map(key -> rename.apply(key).orElseThrow())
+                            .toList()))
+            .toList(),
+        orders.stream()
+            .map(
+                order ->
+                    order.stream()
+                        .takeWhile(key -> replacement.apply(key.column()).isPresent())
+                        .map(
+                            key ->
+                                new SortKey(
+                                    replacement.apply(key.column()).orElseThrow(), key.direction()))
+                        .toList())
+            .toList(),
+        single,
+        replicated);
+  }
+}

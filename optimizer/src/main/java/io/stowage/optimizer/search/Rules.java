@@ -1,0 +1,13 @@
+package io.stowage.optimizer.search;
+
+import io.stowage.optimizer.memo.Expression;
+import java.util.List;
+
+/** Lists the ways to meet a goal. */
+public interface Rules {
+  /** The recipes that put a sort or an exchange over the same group. */
+  List<Recipe> enforcers(Goal goal);
+
+  /** The recipes that compute one of the group's expressions with the goal's properties. */
+  List<Recipe> implementations(Goal goal, Expression expression);
+}

@@ -30,6 +30,7 @@
     <module>protocol</module>
     <module>catalog</module>
     <module>worker</module>
+    <module>coordinator</module>
 
     <!-- Ways in -->
 

@@ -23,4 +23,9 @@ public record Table(
     fields = List.copyOf(fields);
     uniqueKeys = List.copyOf(uniqueKeys);
   }
+
+  /** This version as if it had another layout. */
+  public Table with(Layout other) {
+    return new Table(name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics);
+  }
 }

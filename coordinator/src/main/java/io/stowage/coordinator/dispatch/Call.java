@@ -1,0 +1,17 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** The tasks of one stage that went to one worker in one message. */
+record Call(
+    WorkerId worker,
+    List<SlotRun> slots,
+    long startedAt,
+    CompletableFuture<List<TaskOutcome>> outcomes) {
+  StageRun stage() {
+    return slots.getFirst().stage();
+  }
+}

@@ -1,0 +1,274 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.coordinator.tiling.Feed;
+import io.stowage.coordinator.tiling.Homes;
+import io.stowage.coordinator.tiling.Unavailable;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs one attempt's stages. A task that fails for its worker's sake runs again on another holder
+ * of its data, and a piece that is lost is made again when something needs it, never waited for.
+ */
+public final class Dispatcher {
+  private static final int MOST_LAUNCHES = 8;
+
+  private final long attempt;
+  private final Execution execution;
+  private final Holdings holdings;
+  private final Pacer pacer;
+  private final Messages messages;
+  private final Stragglers stragglers = new Stragglers();
+  private final Set<Call> running = new LinkedHashSet<>();
+
+  /** Holds at most one entry for each running call. */
+  private final BlockingQueue<Call> ended = new LinkedBlockingQueue<>();
+
+  private Unavailable lastRefusal = Unavailable.noWorker();
+  private long repeatedBytes;
+  private int retries;
+
+  /** A dispatcher that numbers its tasks from {@code firstTask}. */
+  public Dispatcher(
+      long attempt, Execution execution, Holdings holdings, Pacer pacer, int firstTask) {
+    this.attempt = attempt;
+    this.execution = execution;
+    this.holdings = holdings;
+    this.pacer = pacer;
+    this.messages = new Messages(attempt, holdings, firstTask);
+  }
+
+  /** Runs these stages side by side until each of their slots has reported. */
+  public void run(List<StageRun> stages) throws InterruptedException {
+    stages.forEach(holdings::add);
+    complete(stages.stream().flatMap(stage -> stage.runs().stream()).toList(), SlotRun::isReported);
+  }
+
+  /** Makes again whatever these finished stages have lost. */
+  public void restore(Collection<Integer> held) throws InterruptedException {
+    holdings.refresh();
+    complete(
+        held.stream().flatMap(id -> holdings.stage(id).runs().stream()).toList(),
+        run -> run.isAvailable(holdings));
+  }
+
+  /** Frees a stage's output, which must not be read again. */
+  public void release(StageRun stage) {
+    execution.release(stage.pieces());
+  }
+
+  /** The shuffled bytes of tasks whose work had been done before. */
+  public long repeatedBytes() {
+    return repeatedBytes;
+  }
+
+  /** How many tasks were started beyond the first of their slot. */
+  public int retries() {
+    return retries;
+  }
+
+  private void complete(List<SlotRun> targets, Predicate<SlotRun> isDone)
+      throws InterruptedException {
+    try {
+      boolean settled = false;
+      while (!targets.stream().allMatch(isDone)) {
+        if (!settled || running.isEmpty()) {
+          launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
+        }
+        Optional<Call> call = pacer.await(ended, Stragglers.GRACE.dividedBy(4));
+        settled = call.isPresent() ? receive(call.get()) : watch();
+      }
+    } finally {
+      for (Call call : running) {
+        call.outcomes().cancel(true);
+        call.slots().forEach(run -> run.ended(call.worker()));
+      }
+      running.clear();
+    }
+  }
+
+  /**
+   * Those of the wanted slots that can start now, and those that must be run again before the rest
+   * can.
+   */
+  private Set<SlotRun> startable(List<SlotRun> wanted) {
+    Set<SlotRun> startable = new LinkedHashSet<>();
+    Map<Integer, List<SlotRun>> lostOf = new HashMap<>();
+    Set<SlotRun> seen = new HashSet<>(wanted);
+    Deque<SlotRun> open = new ArrayDeque<>(wanted);
+    while (!open.isEmpty()) {
+      SlotRun run = open.poll();
+      if (run.runners() == 0) {
+        List<SlotRun> missing = missingInputs(run, lostOf);
+        missing.stream().filter(seen::add).forEach(open::add);
+        if (missing.isEmpty()) {
+          startable.add(run);
+        }
+      }
+    }
+    return startable;
+  }
+
+  private List<SlotRun> missingInputs(SlotRun run, Map<Integer, List<SlotRun>> lostOf) {
+    List<SlotRun> missing = new ArrayList<>();
+    for (Feed feed : run.slot().feeds().values()) {
+      missing.addAll(
+          switch (feed) {
+            case Feed.Senders(int held) ->
+                lostOf.computeIfAbsent(held, _ -> lost(holdings.stage(held).runs().stream()));
+            case Feed.Local(int held, List<Integer> pieces) ->
+                lost(pieces.stream().map(holdings.stage(held).runs()::get));
+            case Feed.Aligned(int held, List<Integer> pieces) ->
+                lost(pieces.stream().map(holdings.stage(held).runs()::get));
+            case Feed.Files _, Feed.Stretch _ -> List.<SlotRun>of();
+          });
+    }
+    return missing;
+  }
+
+  private List<SlotRun> lost(Stream<SlotRun> runs) {
+    return runs.filter(run -> !run.isAvailable(holdings)).toList();
+  }
+
+  /**
+   * One message for each stage, set of cuts and worker. A slot that is not needed may find no seat.
+   */
+  private void launch(Collection<SlotRun> runs, boolean needed) {
+    record Part(StageRun stage, Optional<Scheme> cuts) {}
+    Homes homes = new Homes(holdings.topology(), attempt);
+    Map<WorkerId, Long> load = new HashMap<>();
+    Map<Part, List<SlotRun>> parts =
+        runs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    run -> new Part(run.stage(), run.slot().cuts()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    parts.forEach(
+        (part, slots) -> {
+          Stage stage = messages.stage(part.stage(), part.cuts(), Messages.exchanges(slots));
+          Map<WorkerId, List<SlotRun>> seated = new LinkedHashMap<>();
+          for (SlotRun run : slots) {
+            Optional<WorkerId> seat =
+                run.slot()
+                    .seats(holdings, worker -> load.getOrDefault(worker, 0L))
+                    .filter(run::mayTry)
+                    .findFirst()
+                    .filter(_ -> run.launches() < MOST_LAUNCHES);
+            if (seat.isPresent()) {
+              load.merge(seat.get(), 1L, Long::sum);
+              seated.computeIfAbsent(seat.get(), _ -> new ArrayList<>()).add(run);
+            } else if (needed) {
+              throw lastRefusal;
+            }
+          }
+          seated.forEach((worker, own) -> send(stage, worker, own, homes));
+        });
+  }
+
+  private void send(Stage stage, WorkerId worker, List<SlotRun> runs, Homes homes) {
+    List<Task> tasks = runs.stream().map(run -> messages.task(run, worker, homes)).toList();
+    for (SlotRun run : runs) {
+      retries += run.launches() > 0 ? 1 : 0;
+      run.started(worker);
+    }
+    Call call = new Call(worker, runs, pacer.nanos(), execution.run(stage, tasks));
+    running.add(call);
+    var _ = call.outcomes().whenComplete((_, _) -> ended.add(call));
+  }
+
+  /** Takes in a call's outcomes, and tells whether they leave nothing new to start. */
+  private boolean receive(Call call) {
+    if (!running.remove(call)) {
+      return true;
+    }
+    stragglers.ended(call, pacer.nanos());
+    List<TaskOutcome> outcomes = call.outcomes().join();
+    boolean settled = true;
+    for (int i = 0; i < outcomes.size(); i++) {
+      SlotRun run = call.slots().get(i);
+      run.ended(call.worker());
+      settled &= !run.isReported() && outcomes.get(i) instanceof TaskOutcome.Done;
+      switch (outcomes.get(i)) {
+        case TaskOutcome.Done(TaskReport report) -> accept(run, report, call.worker());
+        case TaskOutcome.Failed(Fault fault) -> learnFrom(fault, run, call.worker());
+      }
+    }
+    return settled;
+  }
+
+  private void accept(SlotRun run, TaskReport report, WorkerId worker) {
+    if (run.isReported()) {
+      repeatedBytes += report.counters().shuffledBytes();
+    }
+    if (!run.isReported() || (!run.isAvailable(holdings) && report.files().isEmpty())) {
+      run.accept(report, worker);
+    }
+  }
+
+  private void learnFrom(Fault fault, SlotRun run, WorkerId worker) {
+    switch (fault) {
+      case Fault.WorkerLost(WorkerId culprit) -> holdings.lose(culprit);
+      case Fault.BadCopy(FileId file, String reason) -> {
+        holdings.distrust(file, worker);
+        lastRefusal = new Unavailable(SqlState.DATA_CORRUPTED, reason);
+      }
+      case Fault.Declined(SqlState state, String reason) -> {
+        run.declinedBy(worker);
+        lastRefusal = new Unavailable(state, reason);
+      }
+      case Fault.JobError(SqlState state, String message) ->
+          throw new StowageException(state, message);
+    }
+  }
+
+  /** While nothing ends: gives up on workers that are gone, and gives stragglers a rival. */
+  private boolean watch() {
+    holdings.refresh();
+    for (Call call : List.copyOf(running)) {
+      if (!holdings.isUsable(call.worker())) {
+        running.remove(call);
+        call.outcomes().cancel(true);
+        call.slots().forEach(run -> run.ended(call.worker()));
+      }
+    }
+    Map<Integer, List<SlotRun>> lostOf = new HashMap<>();
+    launch(
+        stragglers.among(running, pacer.nanos()).stream()
+            .flatMap(call -> call.slots().stream())
+            .filter(
+                run ->
+                    run.runners() == 1
+                        && !run.isAvailable(holdings)
+                        && missingInputs(run, lostOf).isEmpty())
+            .toList(),
+        false);
+    return false;
+  }
+}

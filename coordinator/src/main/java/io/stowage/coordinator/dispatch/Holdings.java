@@ -1,0 +1,117 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.catalog.placement.Topology;
+import io.stowage.coordinator.tiling.Whereabouts;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.WorkerId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * What one attempt knows of where things are: its pinned files, its pieces, and who has let it
+ * down.
+ */
+public final class Holdings implements Whereabouts {
+  private final Map<String, Manifest> manifests;
+  private final Supplier<Topology> topologies;
+  private final Map<Integer, StageRun> stages = new HashMap<>();
+  private final Set<WorkerId> lost = new HashSet<>();
+  private final Set<Copy> damaged = new LinkedHashSet<>();
+  private Topology topology;
+
+  /** One worker's copy of a file. */
+  public record Copy(FileId file, WorkerId worker) {}
+
+  public Holdings(Map<String, Manifest> manifests, Supplier<Topology> topologies) {
+    this.manifests = Map.copyOf(manifests);
+    this.topologies = topologies;
+    this.topology = topologies.get();
+  }
+
+  @Override
+  public Topology topology() {
+    return topology;
+  }
+
+  @Override
+  public Manifest manifest(String table) {
+    return Objects.requireNonNull(manifests.get(table), () -> "table " + table + " is not pinned");
+  }
+
+  public Collection<Manifest> manifests() {
+    return manifests.values();
+  }
+
+  @Override
+  public boolean isUsable(WorkerId worker) {
+    return !lost.contains(worker) && topology.serves(worker);
+  }
+
+  @Override
+  public List<WorkerId> holders(DataFile file) {
+    return file.holders().stream()
+        .filter(
+            worker ->
+                isUsable(worker)
+                    && (damaged.isEmpty() || !damaged.contains(new Copy(file.id(), worker))))
+        .toList();
+  }
+
+  @Override
+  public List<Piece> pieces(int held) {
+    return stage(held).pieces();
+  }
+
+  public StageRun stage(int id) {
+    return Objects.requireNonNull(stages.get(id), () -> "stage " + id + " has not run");
+  }
+
+  /** The copies that tasks found missing or damaged, for repair to hear of. */
+  public Set<Copy> damaged() {
+    return Set.copyOf(damaged);
+  }
+
+  void add(StageRun stage) {
+    stages.put(stage.id(), stage);
+  }
+
+  /**
+   * Takes in the latest topology. A worker that has died or restarted since has none of its pieces.
+   */
+  void refresh() {
+    Topology latest = topologies.get();
+    if (latest.version() != topology.version()) {
+      topology
+          .workers()
+          .forEach(
+              (id, was) -> {
+                if (was.serves()
+                    && latest
+                        .worker(id)
+                        .filter(now -> now.serves() && now.incarnation() == was.incarnation())
+                        .isEmpty()) {
+                  lost.add(id);
+                }
+              });
+      topology = latest;
+    }
+  }
+
+  void lose(WorkerId worker) {
+    lost.add(worker);
+  }
+
+  void distrust(FileId file, WorkerId worker) {
+    damaged.add(new Copy(file, worker));
+  }
+}

@@ -1,0 +1,83 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.coordinator.tiling.Feed;
+import io.stowage.coordinator.tiling.Homes;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** Turns slots into what a worker is sent, as things stand now. */
+final class Messages {
+  private final long attempt;
+  private final Holdings holdings;
+  private int nextTask;
+
+  Messages(long attempt, Holdings holdings, int firstTask) {
+    this.attempt = attempt;
+    this.holdings = holdings;
+    this.nextTask = firstTask;
+  }
+
+  /** The stage for those of its slots that have these cuts and read these exchanges. */
+  Stage stage(StageRun run, Optional<Scheme> cuts, Map<Integer, Integer> exchanges) {
+    Map<String, Stage.Shape> tables = new HashMap<>();
+    run.plan()
+        .nodes()
+        .forEach(
+            node -> {
+              if (node.operator() instanceof TableScan scan) {
+                Table table = holdings.manifest(scan.scan().table()).table();
+                tables.put(table.name(), new Stage.Shape(table.fields(), table.layout()));
+              }
+            });
+    Map<Integer, List<Piece>> senders = new HashMap<>();
+    exchanges.forEach(
+        (node, held) ->
+            senders.put(
+                node,
+                holdings.pieces(held).stream()
+                    .filter(piece -> piece.measure().rows() > 0)
+                    .toList()));
+    return new Stage(attempt, run.id(), run.plan(), cuts, tables, senders, run.sampling());
+  }
+
+  Task task(SlotRun run, WorkerId worker, Homes homes) {
+    Map<Integer, Source> sources = new HashMap<>();
+    run.slot().feeds().forEach((node, feed) -> sources.put(node, feed.source(holdings)));
+    List<Destination> destinations =
+        run.stage().plan().operator() instanceof TableWrite write
+            ? homes.destinations(
+                write, run.stage().slots(), run.index(), worker, holdings::isUsable)
+            : List.of();
+    return new Task(nextTask++, worker, run.slot().partition(), sources, destinations);
+  }
+
+  /** The held output that each exchange of these slots reads, by node. */
+  static Map<Integer, Integer> exchanges(Collection<SlotRun> runs) {
+    Map<Integer, Integer> exchanges = new TreeMap<>();
+    for (SlotRun run : runs) {
+      run.slot()
+          .feeds()
+          .forEach(
+              (node, feed) -> {
+                if (feed instanceof Feed.Senders(int held)) {
+                  exchanges.put(node, held);
+                }
+              });
+    }
+    return exchanges;
+  }
+}

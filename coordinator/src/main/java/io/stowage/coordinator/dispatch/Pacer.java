@@ -1,0 +1,28 @@
+package io.stowage.coordinator.dispatch;
+
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.TimeUnit;
+
+/** The passing of time, which a simulation replaces. */
+public interface Pacer {
+  Pacer REAL =
+      new Pacer() {
+        @Override
+        public long nanos() {
+          return System.nanoTime();
+        }
+
+        @Override
+        public <T> Optional<T> await(BlockingQueue<T> events, Duration patience)
+            throws InterruptedException {
+          return Optional.ofNullable(events.poll(patience.toNanos(), TimeUnit.NANOSECONDS));
+        }
+      };
+
+  long nanos();
+
+  /** The next event, unless patience runs out first. */
+  <T> Optional<T> await(BlockingQueue<T> events, Duration patience) throws InterruptedException;
+}

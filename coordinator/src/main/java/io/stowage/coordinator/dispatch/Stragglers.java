@@ -1,0 +1,41 @@
+package io.stowage.coordinator.dispatch;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+
+/**
+ * Tells which calls have taken so much longer than their stage's others that a second try is worth
+ * it.
+ */
+final class Stragglers {
+  static final Duration GRACE = Duration.ofSeconds(1);
+  private static final int TIMES_THE_MEDIAN = 3;
+
+  private final Map<StageRun, List<Long>> durations = new HashMap<>();
+
+  void ended(Call call, long now) {
+    durations.computeIfAbsent(call.stage(), _ -> new ArrayList<>()).add(now - call.startedAt());
+  }
+
+  List<Call> among(Collection<Call> running, long now) {
+    List<Call> late = new ArrayList<>();
+    running.stream()
+        .collect(Collectors.groupingBy(Call::stage, LinkedHashMap::new, Collectors.toList()))
+        .forEach(
+            (stage, calls) -> {
+              List<Long> ended =
+                  durations.getOrDefault(stage, List.of()).stream().sorted().toList();
+              if (ended.size() >= calls.size()) {
+                long limit = GRACE.toNanos() + TIMES_THE_MEDIAN * ended.get(ended.size() / 2);
+                calls.stream().filter(call -> now - call.startedAt() > limit).forEach(late::add);
+              }
+            });
+    return late;
+  }
+}

@@ -1,0 +1,235 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.coordinator.dispatch.Holdings;
+import io.stowage.coordinator.dispatch.StageRun;
+import io.stowage.coordinator.tiling.Homes;
+import io.stowage.coordinator.tiling.Inputs;
+import io.stowage.coordinator.tiling.Slot;
+import io.stowage.coordinator.tiling.Tiler;
+import io.stowage.coordinator.tiling.Tiling;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Metering;
+import io.stowage.model.stage.Stage;
+import io.stowage.optimizer.HotKeys;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Decides, from what has been measured, whether a fragment may run as planned. */
+record Adaptation(
+    Holdings holdings, Ledger ledger, Homes homes, Limits limits, boolean mayBroadcast) {
+  /** A key is hot if it alone would give its task this many times its share. */
+  private static final double HOT_SHARES = 2;
+
+  /** Counting reads rows twice, so it is only worth it for a small part of an input. */
+  private static final int COUNT_AT_MOST_ONE_IN = 8;
+
+  Move decide(Fragments.Fragment fragment) {
+    return openBounds(fragment.plan())
+        .or(() -> hotKeys(fragment.plan()))
+        .orElseGet(() -> seat(fragment.plan(), fragment.plan(), fragment.exchange()));
+  }
+
+  /** Whether an exchange's input has run, and has been measured as the exchange needs. */
+  boolean isFed(PhysicalPlan exchange) {
+    return isMeasured(exchange.input())
+        && openMovement(exchange)
+            .map(open -> sample(exchange, Sample.columnsOf(open)).isPresent())
+            .orElse(true);
+  }
+
+  private Optional<Move> openBounds(PhysicalPlan fragment) {
+    return fragment
+        .nodes()
+        .flatMap(
+            node ->
+                openMovement(node)
+                    .map(open -> sample(node, Sample.columnsOf(open)).orElseThrow().close(open))
+                    .stream())
+        .findFirst()
+        .map(Move.CloseBounds::new);
+  }
+
+  private Optional<Move> hotKeys(PhysicalPlan fragment) {
+    return fragment
+        .nodes()
+        .filter(_ -> mayBroadcast)
+        .flatMap(node -> Stream.of(Side.values()).flatMap(side -> hotKeys(node, side).stream()))
+        .findFirst()
+        .map(Move.SplitJoin::new);
+  }
+
+  private Optional<HotKeys> hotKeys(PhysicalPlan node, Side side) {
+    if (!(node.operator() instanceof HashJoin(Join join, Side _))
+        || join.kind().tracksMatchesOf(side.other())
+        || !(side.of(node.inputs()).operator()
+            instanceof Exchange(Movement.Repartition movement))) {
+      return Optional.empty();
+    }
+    PhysicalPlan exchange = side.of(node.inputs());
+    StageRun input = senders(exchange);
+    double tooMany =
+        Math.max(
+            (double) limits.hotKeyRows(),
+            HOT_SHARES * input.output().rows() / movement.scheme().partitions());
+    return sample(exchange, join.keysOn(side))
+        .filter(_ -> !HotKeys.isHalf(input.plan()))
+        .map(
+            sample -> new HotKeys(input.id(), sample.hashesWithAtLeast(join.keysOn(side), tooMany)))
+        .filter(hot -> !hot.hashes().isEmpty());
+  }
+
+  private Move seat(PhysicalPlan subtree, PhysicalPlan stage, Optional<Exchange> reader) {
+    return switch (Tiler.tile(stage, holdings, homes)) {
+      case Tiling.Unreplicated(String table) -> new Move.TreatAsOrdinary(table);
+      case Tiling.Apart(PhysicalPlan input) when isMeasured(input) -> {
+        PhysicalPlan aligned =
+            new PhysicalPlan(
+                new Exchange(new Movement.Align()),
+                List.of(input),
+                input.delivered(),
+                input.estimate());
+        yield seat(subtree, Fragments.replace(stage, input, aligned), reader);
+      }
+      case Tiling.Apart(PhysicalPlan input) -> runFirst(input, subtree, stage);
+      case Tiling.Tiled(List<Slot> slots) -> {
+        refuseIfTooLargeToReplicate(stage);
+        long shortfall = ledger.shortfall(stage, slots);
+        yield shortfall > 0
+            ? makeUp(shortfall, subtree, stage, slots)
+            : new Move.Launch(subtree, stage, slots, sampling(reader, slots));
+      }
+    };
+  }
+
+  private void refuseIfTooLargeToReplicate(PhysicalPlan stage) {
+    if (stage.operator() instanceof TableWrite write
+        && write.layout().spread() instanceof Spread.Replicated
+        && ledger.proven(stage.input()) > limits.replicatedBytes()) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "table \"%s\" would have more than the %,d bytes that may be replicated; partition it instead"
+              .formatted(write.write().table(), limits.replicatedBytes()));
+    }
+  }
+
+  /**
+   * Proves more of what the inputs that stay in place save, or else gives up the dearest broadcast.
+   */
+  private Move makeUp(long shortfall, PhysicalPlan subtree, PhysicalPlan stage, List<Slot> slots) {
+    List<PhysicalPlan> unproven =
+        stage
+            .nodes()
+            .filter(node -> Metering.hasNaiveTwin(node.operator()))
+            .flatMap(Inputs::of)
+            .filter(
+                input ->
+                    !(input.operator() instanceof Exchange)
+                        && !Inputs.isReplicated(input)
+                        && !isMeasured(input)
+                        && hope(input) > 0)
+            .toList();
+    if (unproven.stream().mapToLong(this::hope).sum() < shortfall) {
+      return new Move.RefuseBroadcast(dearestBroadcast(stage, slots));
+    }
+    PhysicalPlan input =
+        unproven.stream()
+            .max(Comparator.comparing(Adaptation::movesNothing).thenComparingLong(this::hope))
+            .orElseThrow();
+    long needed = ledger.proven(input) + shortfall;
+    boolean counted = ledger.measured().containsKey(input);
+    return !counted && streams(input) && needed < input.estimate().bytes() / COUNT_AT_MOST_ONE_IN
+        ? new Move.Count(input, needed)
+        : runFirst(input, subtree, stage);
+  }
+
+  /** Makes a stage of an input, as it stood before anything in it was aligned. */
+  private Move runFirst(PhysicalPlan input, PhysicalPlan subtree, PhysicalPlan stage) {
+    List<PhysicalPlan> aligned =
+        stage
+            .nodes()
+            .filter(node -> !(node.operator() instanceof Exchange(Movement.Align _)))
+            .toList();
+    int position =
+        IntStream.range(0, aligned.size())
+            .filter(i -> Fragments.isSame(aligned.get(i), input))
+            .findFirst()
+            .orElseThrow();
+    PhysicalPlan original = subtree.nodes().skip(position).findFirst().orElseThrow();
+    return seat(original, original, Optional.empty());
+  }
+
+  private int dearestBroadcast(PhysicalPlan stage, List<Slot> slots) {
+    List<PhysicalPlan> nodes = stage.nodes().toList();
+    return IntStream.range(0, nodes.size())
+        .filter(number -> nodes.get(number).operator() instanceof Exchange(Movement.Broadcast _))
+        .boxed()
+        .max(Comparator.comparingLong(number -> ledger.moved(nodes.get(number), number, slots)))
+        .map(number -> senders(nodes.get(number)).id())
+        .orElseThrow(
+            () -> new IllegalStateException("only a broadcast can move more than the naive plan"));
+  }
+
+  /** What measuring an input is expected to add to the proof. */
+  private long hope(PhysicalPlan input) {
+    return input.estimate().bytes() - ledger.proven(input);
+  }
+
+  private static boolean movesNothing(PhysicalPlan input) {
+    return input.nodes().noneMatch(node -> node.operator() instanceof Exchange);
+  }
+
+  /** Whether the first rows of an input come at little cost. */
+  private static boolean streams(PhysicalPlan input) {
+    return movesNothing(input)
+        && input
+            .nodes()
+            .noneMatch(
+                node ->
+                    node.operator() instanceof Sort || node.operator() instanceof HashAggregate);
+  }
+
+  private boolean isMeasured(PhysicalPlan input) {
+    return input.operator() instanceof HeldScan scan
+        && ledger.isWhole(scan)
+        && holdings.stage(scan.held()).plan().columns().equals(scan.columns());
+  }
+
+  private static Optional<Stage.Sampling> sampling(Optional<Exchange> reader, List<Slot> slots) {
+    return reader.flatMap(
+        exchange ->
+            exchange.movement() instanceof Movement.Repartition movement
+                ? Sample.wantedBy(movement, slots.size())
+                : Optional.empty());
+  }
+
+  private static Optional<Movement.Repartition> openMovement(PhysicalPlan node) {
+    return node.operator() instanceof Exchange(Movement.Repartition movement)
+            && movement.scheme().isOpen()
+        ? Optional.of(movement)
+        : Optional.empty();
+  }
+
+  private Optional<Sample> sample(PhysicalPlan exchange, List<Column> keys) {
+    return Sample.of(senders(exchange), keys);
+  }
+
+  private StageRun senders(PhysicalPlan exchange) {
+    return holdings.stage(((HeldScan) exchange.input().operator()).held());
+  }
+}

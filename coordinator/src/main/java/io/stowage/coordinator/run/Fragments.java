@@ -1,0 +1,128 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Finds the parts of a plan that can run now, and cuts them out. */
+final class Fragments {
+  private Fragments() {}
+
+  /**
+   * A subtree that waits for nothing.
+   *
+   * @param exchange the exchange that it feeds, if it is not a whole held plan or the root
+   */
+  record Fragment(PhysicalPlan plan, Optional<Exchange> exchange) {}
+
+  static List<Fragment> ready(JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isFed) {
+    List<Fragment> ready = new ArrayList<>();
+    Stream.concat(
+            plan.held().entrySet().stream()
+                .filter(held -> !finished.contains(held.getKey()))
+                .map(Map.Entry::getValue),
+            Stream.of(plan.root()))
+        .forEach(
+            top -> {
+              if (waitsForNothing(top, finished, isFed, ready)) {
+                ready.add(new Fragment(top, Optional.empty()));
+              }
+            });
+    return ready;
+  }
+
+  private static boolean waitsForNothing(
+      PhysicalPlan node,
+      Set<Integer> finished,
+      Predicate<PhysicalPlan> isFed,
+      List<Fragment> ready) {
+    if (node.operator() instanceof HeldScan scan) {
+      return finished.contains(scan.held());
+    }
+    boolean free = true;
+    for (PhysicalPlan input : node.inputs()) {
+      free &= waitsForNothing(input, finished, isFed, ready);
+    }
+    if (free && node.operator() instanceof Exchange exchange && !isFed.test(node)) {
+      ready.add(new Fragment(node.input(), Optional.of(exchange)));
+      return false;
+    }
+    return free;
+  }
+
+  /** The held outputs that a subtree reads. */
+  static Set<Integer> heldInputs(PhysicalPlan plan) {
+    return plan.nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof HeldScan scan ? Stream.of(scan.held()) : Stream.empty())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * The tree with one node, known by identity, replaced. Untouched subtrees keep their identity.
+   */
+  static PhysicalPlan replace(PhysicalPlan tree, PhysicalPlan node, PhysicalPlan replacement) {
+    if (isSame(tree, node)) {
+      return replacement;
+    }
+    List<PhysicalPlan> inputs =
+        tree.inputs().stream().map(input -> replace(input, node, replacement)).toList();
+    return IntStream.range(0, inputs.size())
+            .allMatch(i -> isSame(inputs.get(i), tree.inputs().get(i)))
+        ? tree
+        : tree.withInputs(inputs);
+  }
+
+  static JobPlan replace(JobPlan plan, PhysicalPlan node, PhysicalPlan replacement) {
+    SequencedMap<Integer, PhysicalPlan> held = new LinkedHashMap<>();
+    plan.held().forEach((id, tree) -> held.put(id, replace(tree, node, replacement)));
+    return new JobPlan(held, replace(plan.root(), node, replacement));
+  }
+
+  /** The id under which a subtree is held, if it is a whole held plan. */
+  static Optional<Integer> idOf(JobPlan plan, PhysicalPlan subtree) {
+    return plan.held().entrySet().stream()
+        .filter(held -> isSame(held.getValue(), subtree))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /**
+   * The plan in which a subtree has become the held output {@code id}, computed by {@code stage}.
+   */
+  static JobPlan hold(
+      JobPlan plan, PhysicalPlan subtree, int id, PhysicalPlan stage, Set<Integer> finished) {
+    PhysicalPlan scan =
+        new PhysicalPlan(
+            HeldScan.whole(id, subtree.columns()),
+            List.of(),
+            subtree.delivered(),
+            subtree.estimate());
+    JobPlan cut = replace(plan, subtree, scan);
+    SequencedMap<Integer, PhysicalPlan> held = new LinkedHashMap<>(cut.held());
+    held.keySet().retainAll(finished);
+    held.put(id, stage);
+    cut.held().forEach(held::putIfAbsent);
+    return new JobPlan(held, cut.root());
+  }
+
+  /** Two branches of a plan may be equal and still be different work. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isSame(PhysicalPlan a, PhysicalPlan b) {
+    return a == b;
+  }
+}

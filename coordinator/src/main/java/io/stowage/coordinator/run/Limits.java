@@ -1,0 +1,14 @@
+package io.stowage.coordinator.run;
+
+/**
+ * The thresholds of a running job.
+ *
+ * @param hotKeyRows the fewest rows of one join key that are worth splitting the join for
+ * @param replicatedBytes the largest table that may be replicated
+ * @param workerMemory what one job may count on at one worker
+ */
+public record Limits(long hotKeyRows, long replicatedBytes, long workerMemory) {
+  public static Limits of(long workerMemory) {
+    return new Limits(1 << 19, 256 << 20, workerMemory);
+  }
+}

@@ -1,0 +1,149 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.coordinator.dispatch.Holdings;
+import io.stowage.coordinator.dispatch.Pacer;
+import io.stowage.coordinator.dispatch.StageRun;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Tables;
+import io.stowage.model.type.Measure;
+import io.stowage.optimizer.HotKeys;
+import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.Progress;
+import io.stowage.optimizer.Settings;
+import io.stowage.optimizer.check.PlanChecker;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * The plan of a running job, and what the job has learned that the next version of it must heed.
+ */
+final class Replanner {
+  private final Holdings holdings;
+  private final Cluster cluster;
+  private final Settings settings;
+  private final Pacer pacer;
+  private final Map<Integer, Measure> measured = new HashMap<>();
+  private final Set<Integer> unbroadcastable = new HashSet<>();
+  private final Set<String> ordinary = new HashSet<>();
+  private Optional<Scheme> bounds = Optional.empty();
+  private JobPlan plan;
+  private int changes;
+  private long nanos;
+
+  Replanner(JobPlan plan, Holdings holdings, Cluster cluster, Settings settings, Pacer pacer) {
+    this.plan = plan;
+    this.holdings = holdings;
+    this.cluster = cluster;
+    this.settings = settings;
+    this.pacer = pacer;
+  }
+
+  JobPlan plan() {
+    return plan;
+  }
+
+  Set<Integer> finished() {
+    return measured.keySet();
+  }
+
+  /** How many re-plans changed an algorithm, an exchange or its width. */
+  int changes() {
+    return changes;
+  }
+
+  Duration time() {
+    return Duration.ofNanos(nanos);
+  }
+
+  /** Puts a launch's aligning exchanges into the plan, which must still pass the checker. */
+  void adopt(Move.Launch launch) {
+    if (!Fragments.isSame(launch.subtree(), launch.stage())) {
+      plan = Fragments.replace(plan, launch.subtree(), launch.stage());
+      PlanChecker.check(plan, tables());
+    }
+  }
+
+  /** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
+  int idFor(PhysicalPlan subtree, int offset) {
+    return Fragments.idOf(plan, subtree)
+        .orElseGet(
+            () -> plan.held().keySet().stream().max(Integer::compare).orElse(0) + 1 + offset);
+  }
+
+  /** Replaces finished stages by their measured outputs, and plans the rest again. */
+  void advance(List<StageRun> stages) {
+    for (StageRun stage : stages) {
+      plan = Fragments.hold(plan, stage.plan(), stage.id(), stage.plan(), finished());
+      measured.put(stage.id(), stage.output());
+    }
+    replan(Optional.empty());
+  }
+
+  void heed(Move.Replan move) {
+    switch (move) {
+      case Move.CloseBounds(Scheme scheme) -> bounds = Optional.of(scheme);
+      case Move.RefuseBroadcast(int held) -> unbroadcastable.add(held);
+      case Move.TreatAsOrdinary(String table) -> ordinary.add(table);
+      case Move.SplitJoin _ -> {}
+    }
+    replan(move instanceof Move.SplitJoin(HotKeys keys) ? Optional.of(keys) : Optional.empty());
+  }
+
+  private void replan(Optional<HotKeys> hot) {
+    long start = pacer.nanos();
+    Optimizer optimizer = new Optimizer(tables(), cluster, settings, pacer::nanos);
+    Progress progress = new Progress(measured, unbroadcastable, bounds);
+    JobPlan next =
+        (hot.isPresent()
+                ? optimizer.replan(plan, progress, hot.get())
+                : optimizer.replan(plan, progress))
+            .plan();
+    changes += outline(next).equals(outline(plan)) ? 0 : 1;
+    plan = next;
+    nanos += pacer.nanos() - start;
+  }
+
+  /** The pinned tables. A replicated one that some worker lacks is one partition like any other. */
+  private Tables tables() {
+    return Tables.of(
+        holdings.manifests().stream()
+            .map(Manifest::table)
+            .map(
+                table ->
+                    ordinary.contains(table.name())
+                        ? table.with(
+                            new Layout(new Spread.Unpartitioned(1), table.layout().order()))
+                        : table)
+            .toList());
+  }
+
+  private static List<Object> outline(JobPlan plan) {
+    return plan.nodes()
+        .<Object>map(
+            node ->
+                switch (node.operator()) {
+                  case Exchange(Movement.Repartition(Scheme scheme, List<Operand> _))
+                      when scheme.routing() instanceof Routing.Hash ->
+                      scheme.partitions();
+                  case Exchange(Movement movement) -> movement.getClass();
+                  case PhysicalOperator other -> other.getClass();
+                })
+        .toList();
+  }
+}

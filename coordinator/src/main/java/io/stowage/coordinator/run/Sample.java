@@ -1,0 +1,118 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.coordinator.dispatch.StageRun;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/** The keys that a stage's tasks sampled, each standing for so many rows. */
+record Sample(List<Column> keys, List<Weighted> rows, long total) {
+  private static final int ROWS = 1024;
+  private static final int ROWS_PER_PARTITION = 32;
+  private static final int FEWEST_PER_TASK = 4;
+
+  record Weighted(List<Value> values, double weight) {}
+
+  /** What to sample of rows that this exchange will route. */
+  static Optional<Stage.Sampling> wantedBy(Movement.Repartition movement, int tasks) {
+    List<Column> keys = columnsOf(movement);
+    int rows =
+        Math.max(
+            ROWS,
+            movement.scheme().isOpen() ? ROWS_PER_PARTITION * movement.scheme().partitions() : 0);
+    return keys.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            new Stage.Sampling(keys, Math.max(FEWEST_PER_TASK, rows / Math.max(1, tasks))));
+  }
+
+  /** The sample that a stage took, if it has all these keys. */
+  static Optional<Sample> of(StageRun stage, List<Column> keys) {
+    List<Column> sampled = stage.sampling().map(Stage.Sampling::keys).orElse(List.of());
+    if (!sampled.containsAll(keys)) {
+      return Optional.empty();
+    }
+    List<Weighted> rows = new ArrayList<>();
+    for (TaskReport report : stage.reports()) {
+      report
+          .sample()
+          .forEach(
+              values ->
+                  rows.add(
+                      new Weighted(
+                          values, (double) report.output().rows() / report.sample().size())));
+    }
+    return Optional.of(new Sample(sampled, rows, stage.output().rows()));
+  }
+
+  static List<Column> columnsOf(Movement.Repartition movement) {
+    return movement.keys().stream().flatMap(Expr::columns).distinct().toList();
+  }
+
+  /**
+   * An open scheme, closed at the quantiles. Equal keys never straddle a bound, so there may be
+   * fewer.
+   */
+  Scheme close(Movement.Repartition open) {
+    Routing routing = open.scheme().routing();
+    NavigableMap<Point, Double> weights = new TreeMap<>(routing::compare);
+    rows.forEach(
+        row ->
+            weights.merge(routing.pointOf(valuesOf(open.keys(), row)), row.weight(), Double::sum));
+    int partitions = open.scheme().partitions();
+    List<Point> bounds = new ArrayList<>();
+    double before = 0;
+    for (Map.Entry<Point, Double> key : weights.entrySet()) {
+      if (before > 0
+          && bounds.size() + 1 < partitions
+          && before + key.getValue() / 2 >= (bounds.size() + 1.0) * total / partitions) {
+        bounds.add(key.getKey());
+      }
+      before += key.getValue();
+    }
+    return Scheme.of(routing, bounds);
+  }
+
+  /** The hashes of the values of these keys that each have at least so many rows. */
+  List<Long> hashesWithAtLeast(List<Column> columns, double rowCount) {
+    Map<Long, Double> weights = new TreeMap<>();
+    Map<Long, Integer> sightings = new HashMap<>();
+    for (Weighted row : rows) {
+      long hash = KeyHash.of(valuesOf(columns, row));
+      weights.merge(hash, row.weight(), Double::sum);
+      sightings.merge(hash, 1, Integer::sum);
+    }
+    // A key that was drawn once or twice may be rare, however many rows its draws stand for.
+    return weights.entrySet().stream()
+        .filter(key -> key.getValue() >= rowCount && sightings.getOrDefault(key.getKey(), 0) > 2)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  private List<Value> valuesOf(List<? extends Operand> operands, Weighted row) {
+    return operands.stream()
+        .map(
+            operand ->
+                switch (operand) {
+                  case Column column -> row.values().get(keys.indexOf(column));
+                  case Literal literal -> literal.value();
+                })
+        .toList();
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.model.stage.FieldSummary;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.datasketches.hll.HllSketch;
+import org.apache.datasketches.hll.HllUnion;
+
+/** Merges what the tasks of a write learned about each field. */
+public final class Summaries {
+  private static final int LOG_REGISTERS = 12;
+  private static final int MOST_HEAVY_VALUES = 8;
+  private static final double HEAVY_SHARE = 0.01;
+
+  private Summaries() {}
+
+  public static List<FieldStatistics> merge(List<TaskReport> reports, int fields) {
+    List<TaskReport> writers =
+        reports.stream().filter(report -> !report.files().isEmpty()).toList();
+    long rows =
+        writers.stream().flatMap(report -> report.files().stream()).mapToLong(DataFile::rows).sum();
+    return IntStream.range(0, fields)
+        .mapToObj(
+            field ->
+                merge(writers.stream().map(report -> report.summaries().get(field)).toList(), rows))
+        .toList();
+  }
+
+  private static FieldStatistics merge(List<FieldSummary> summaries, long rows) {
+    List<FieldStatistics> parts = summaries.stream().map(FieldSummary::statistics).toList();
+    HllUnion distinct = new HllUnion(LOG_REGISTERS);
+    summaries.forEach(
+        summary -> distinct.update(HllSketch.heapify(summary.distinctValues().toArray())));
+    long nulls = parts.stream().mapToLong(FieldStatistics::nulls).sum();
+    return new FieldStatistics(
+        nulls,
+        parts.stream().mapToLong(FieldStatistics::bytes).sum(),
+        Math.min(rows - nulls, Math.round(distinct.getEstimate())),
+        known(parts.stream().map(FieldStatistics::min)).min(Value::compare).orElse(Value.NULL),
+        known(parts.stream().map(FieldStatistics::max)).max(Value::compare).orElse(Value.NULL),
+        heavy(parts, rows));
+  }
+
+  private static Stream<Value> known(Stream<Value> values) {
+    return values.filter(value -> !(value instanceof Value.Null));
+  }
+
+  private static List<FieldStatistics.HeavyValue> heavy(List<FieldStatistics> parts, long rows) {
+    Map<Value, Long> counts = new TreeMap<>(Value::compare);
+    parts.forEach(
+        part ->
+            part.heavy().forEach(heavy -> counts.merge(heavy.value(), heavy.rows(), Long::sum)));
+    return counts.entrySet().stream()
+        .filter(count -> count.getValue() >= HEAVY_SHARE * rows)
+        .sorted(Map.Entry.<Value, Long>comparingByValue().reversed())
+        .limit(MOST_HEAVY_VALUES)
+        .map(count -> new FieldStatistics.HeavyValue(count.getKey(), count.getValue()))
+        .toList();
+  }
+}

@@ -1,0 +1,58 @@
+package io.stowage.coordinator.tiling;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.table.DataFile;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** Checks, apart from how they were made, that a stage's slots read every row exactly once. */
+final class Coverage {
+  private Coverage() {}
+
+  static void check(Leaf leaf, List<Slot> slots) {
+    List<Slot> readers =
+        slots.stream().filter(slot -> slot.feeds().containsKey(leaf.number())).toList();
+    Map<Object, List<Slot>> readersOf = new HashMap<>();
+    for (Slot slot : readers) {
+      contents(Objects.requireNonNull(slot.feeds().get(leaf.number())))
+          .forEach(item -> readersOf.computeIfAbsent(item, _ -> new ArrayList<>()).add(slot));
+    }
+    List<?> all = contents(leaf.whole());
+    for (int i = 0; i < all.size(); i++) {
+      require(leaf, readersOf.getOrDefault(all.get(i), List.of()), leaf.items().get(i).interval());
+    }
+    if (leaf.whole() instanceof Feed.Senders) {
+      require(leaf, readers, Interval.ALL);
+    }
+  }
+
+  /** One slot without an interval, or one for each partition that the rows can be in. */
+  private static void require(Leaf leaf, List<Slot> readers, Interval rows) {
+    List<Integer> needed =
+        readers.stream()
+            .findFirst()
+            .flatMap(Slot::cuts)
+            .map(cuts -> cuts.partitionsOf(rows).boxed().toList())
+            .orElse(List.of(0));
+    if (!readers.stream().map(Slot::partition).toList().equals(needed)) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "the tasks of a stage do not read %s of its node %d exactly once"
+              .formatted(rows, leaf.number()));
+    }
+  }
+
+  private static List<?> contents(Feed feed) {
+    return switch (feed) {
+      case Feed.Files files -> files.files().stream().map(DataFile::id).toList();
+      case Feed.Local local -> local.pieces();
+      case Feed.Aligned aligned -> aligned.pieces();
+      case Feed.Senders _, Feed.Stretch _ -> List.of();
+    };
+  }
+}

@@ -1,0 +1,145 @@
+package io.stowage.coordinator.tiling;
+
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.Placement;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Where an attempt's tasks had best run, and where the files that they write belong. */
+public final class Homes {
+  private static final int SPARES = 2;
+
+  private final Topology topology;
+  private final Placement placement;
+  private final List<WorkerId> up;
+
+  /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
+  private final int start;
+
+  public Homes(Topology topology, long attempt) {
+    this.topology = topology;
+    this.placement = topology.placement();
+    this.up = topology.up().stream().map(Worker::id).toList();
+    this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
+  }
+
+  /** For an interval within a partition of the scheme. */
+  List<WorkerId> of(Scheme scheme, Interval interval) {
+    int partition = partitionOf(scheme, interval);
+    return placement.binds(scheme)
+        ? placement.homeOfSlice(scheme, partition).members()
+        : anywhere(partition, scheme.partitions());
+  }
+
+  /** For a stage's only task. */
+  List<WorkerId> ofSingle(PhysicalPlan stage) {
+    return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
+        ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+        : anywhere(0, 1);
+  }
+
+  /** For one of several tasks that no data draws to any worker. */
+  List<WorkerId> anywhere(int index, int count) {
+    return up.isEmpty()
+        ? List.of()
+        : List.of(up.get((start + index * Math.max(1, up.size() / count)) % up.size()));
+  }
+
+  /** The parts of the table that one of a stage's slots fills, if it runs on this worker. */
+  public List<Destination> destinations(
+      TableWrite write, List<Slot> slots, int index, WorkerId writer, Predicate<WorkerId> usable) {
+    Copier copier = new Copier(writer, usable);
+    return switch (write.layout().spread()) {
+      case Spread.Partitioned spread -> {
+        Interval own = slots.get(index).interval();
+        List<WorkerId> home =
+            placement.binds(spread.slices()) ? of(spread.slices(), own) : near(writer);
+        Scheme cuts = spread.scheme();
+        yield cuts.partitionsOf(own)
+            .mapToObj(
+                cut ->
+                    copier.destination(overlap(own, cuts.interval(cut), cuts.routing()), 0, home))
+            .toList();
+      }
+      case Spread.Replicated _ -> List.of(copier.destination(Interval.ALL, 0, up));
+      case Spread.Unpartitioned _ when write.write().spread().isEmpty() ->
+          List.of(copier.destination(Interval.ALL, index, near(writer)));
+      case Spread.Unpartitioned(int partitions) -> {
+        List<WorkerId> home =
+            partitions == 1
+                ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+                : near(writer);
+        int first = (int) ((long) index * partitions / slots.size());
+        int end = Math.max(first + 1, (int) ((index + 1L) * partitions / slots.size()));
+        yield IntStream.range(first, end)
+            .mapToObj(partition -> copier.destination(Interval.ALL, partition, home))
+            .toList();
+      }
+    };
+  }
+
+  private List<WorkerId> near(WorkerId writer) {
+    return placement
+        .homeOfWorker(writer)
+        .map(Copyset::members)
+        .orElseGet(() -> topology.spares(List.of(writer), SPARES));
+  }
+
+  private static boolean hasOneDeclaredPartition(TableWrite write) {
+    return write.write().spread().filter(new Spread.Unpartitioned(1)::equals).isPresent();
+  }
+
+  private static int partitionOf(Scheme scheme, Interval interval) {
+    return interval.from().map(scheme::partitionOf).orElse(0);
+  }
+
+  private static Interval overlap(Interval a, Interval b, Routing routing) {
+    return new Interval(
+        Stream.concat(a.from().stream(), b.from().stream()).max(routing::compare),
+        Stream.concat(a.to().stream(), b.to().stream()).min(routing::compare));
+  }
+
+  /** Chooses who gets copies of one writer's files. Only another machine makes a second copy. */
+  private final class Copier {
+    private final WorkerId writer;
+    private final Predicate<WorkerId> usable;
+
+    Copier(WorkerId writer, Predicate<WorkerId> usable) {
+      this.writer = writer;
+      this.usable = usable;
+    }
+
+    Destination destination(Interval interval, int partition, List<WorkerId> home) {
+      Set<String> own = topology.liveMachines(List.of(writer));
+      List<WorkerId> copies =
+          home.stream()
+              .filter(usable)
+              .filter(worker -> !topology.liveMachines(List.of(worker)).equals(own))
+              .toList();
+      List<WorkerId> taken = Stream.concat(Stream.of(writer), copies.stream()).toList();
+      List<WorkerId> spares =
+          topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList();
+      if (copies.isEmpty() && spares.isEmpty()) {
+        throw new Unavailable(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "an output needs copies on two machines, but only one can be reached; start another and try again");
+      }
+      return new Destination(interval, partition, copies, spares);
+    }
+  }
+}

@@ -1,0 +1,59 @@
+package io.stowage.coordinator.tiling;
+
+import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.WorkerId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * The work of one task, however often and wherever it is run.
+ *
+ * @param cuts the scheme that it is a partition of, if it has an interval
+ * @param feeds by node
+ * @param preferred where it had best run, the best first
+ */
+public record Slot(
+    Optional<Scheme> cuts, int partition, Map<Integer, Feed> feeds, List<WorkerId> preferred) {
+
+  public Interval interval() {
+    return cuts.map(scheme -> scheme.interval(partition)).orElse(Interval.ALL);
+  }
+
+  /** The workers that could run it, the best first; {@code load} settles ties. */
+  public Stream<WorkerId> seats(Whereabouts whereabouts, ToLongFunction<WorkerId> load) {
+    Optional<Set<WorkerId>> confinement = Feed.confinement(feeds.values(), whereabouts);
+    Supplier<Stream<WorkerId>> others =
+        () ->
+            confinement
+                .map(Set::stream)
+                .orElseGet(() -> whereabouts.topology().workers().keySet().stream())
+                .sorted(Comparator.comparingLong(load));
+    return Stream.concat(preferred.stream(), Stream.of(others).flatMap(Supplier::get))
+        .filter(
+            worker ->
+                whereabouts.isUsable(worker)
+                    && confinement.map(allowed -> allowed.contains(worker)).orElse(true));
+  }
+
+  Slot with(Map<Integer, Feed> more) {
+    Map<Integer, Feed> all = new TreeMap<>(feeds);
+    all.putAll(more);
+    return new Slot(cuts, partition, all, preferred);
+  }
+
+  Slot seatedOn(WorkerId worker) {
+    return new Slot(
+        cuts,
+        partition,
+        feeds,
+        Stream.concat(Stream.of(worker), preferred.stream()).distinct().toList());
+  }
+}

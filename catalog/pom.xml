@@ -11,6 +11,10 @@
   <artifactId>stowage-catalog</artifactId>
   <description>Tables, jobs, nodes and placement: a pure state machine, and the Raft group that replicates it.</description>
 
+  <properties>
+    <test.jvm.flags>-Dorg.slf4j.simpleLogger.defaultLogLevel=error -Djava.util.logging.config.file=/dev/null -Djunit.jupiter.execution.parallel.enabled=true -Djunit.jupiter.execution.parallel.config.strategy=fixed -Djunit.jupiter.execution.parallel.config.fixed.parallelism=4</test.jvm.flags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
@@ -39,6 +43,11 @@
     <dependency>
       <groupId>org.apache.ratis</groupId>
       <artifactId>ratis-server</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.slf4j</groupId>
+      <artifactId>slf4j-simple</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,0 +1,178 @@
+package io.stowage.catalog.client;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.Status;
+import io.grpc.StatusRuntimeException;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.disk.Durably;
+import io.stowage.catalog.disk.ImageFile;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.Request;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.wire.CatalogProto.CatalogReply;
+import io.stowage.protocol.wire.CatalogProto.MemberStatus;
+import io.stowage.protocol.wire.CatalogServiceGrpc;
+import io.stowage.protocol.wire.CatalogServiceGrpc.CatalogServiceBlockingStub;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * The catalog's members, as one catalog. It finds the leader, and sends a request again until it is
+ * answered or patience ends.
+ */
+public final class RemoteCatalog implements Catalog {
+  /** Outlasts several elections. */
+  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+
+  /**
+   * Short, so that a frozen leader is soon left; doubled for a member that lets it pass, so that a
+   * slow request still ends.
+   */
+  private static final Duration FIRST_DEADLINE = Duration.ofSeconds(2);
+
+  private static final Duration BACKUP_DEADLINE = Duration.ofMinutes(30);
+  private static final long PAUSE_MILLIS = 25;
+
+  private final Transport transport;
+  private final List<Address> members;
+  private final Duration patience;
+  private volatile Address leader;
+
+  public RemoteCatalog(Transport transport, List<Address> members) {
+    this(transport, members, DEFAULT_PATIENCE);
+  }
+
+  public RemoteCatalog(Transport transport, List<Address> members, Duration patience) {
+    this.transport = transport;
+    this.members = List.copyOf(members);
+    this.patience = patience;
+    leader = members.getFirst();
+  }
+
+  @Override
+  public <R> R call(Request<R> request) {
+    BytesValue message = BytesValue.of(UnsafeByteOperations.unsafeWrap(Codec.encode(request)));
+    SqlState unanswered =
+        request instanceof Command
+            ? SqlState.STATEMENT_COMPLETION_UNKNOWN
+            : SqlState.CONNECTION_FAILURE;
+    return Codec.decodeReply(
+        request,
+        atLeader(unanswered, (member, deadline) -> stub(member, deadline).call(message))
+            .getAnswer()
+            .toByteArray());
+  }
+
+  /** Writes the catalog as it now is to a file, which appears whole and checked or not at all. */
+  public void backUp(Path file) {
+    Path draft = file.resolveSibling(file.getFileName() + ".part");
+    try {
+      atLeader(SqlState.CONNECTION_FAILURE, (member, _) -> download(member, draft));
+      ImageFile.verify(draft);
+      Durably.move(draft, file);
+    } catch (IOException | UncheckedIOException e) {
+      throw new StowageException(
+          SqlState.IO_ERROR,
+          "cannot write the backup to %s: %s".formatted(file, e.getMessage()),
+          e);
+    }
+  }
+
+  /** What one member says of itself; empty if it does not answer. */
+  public Optional<MemberStatus> describe(Address member) {
+    try {
+      return Optional.of(stub(member, FIRST_DEADLINE).describe(Empty.getDefaultInstance()));
+    } catch (StatusRuntimeException _) {
+      return Optional.empty();
+    }
+  }
+
+  private CatalogReply download(Address member, Path file) {
+    try (OutputStream out = Files.newOutputStream(file)) {
+      CatalogReply last = CatalogReply.getDefaultInstance();
+      for (Iterator<CatalogReply> pieces =
+              stub(member, BACKUP_DEADLINE).backup(Empty.getDefaultInstance());
+          pieces.hasNext(); ) {
+        last = pieces.next();
+        last.getAnswer().writeTo(out);
+      }
+      return last;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private CatalogReply atLeader(
+      SqlState unanswered, BiFunction<Address, Duration, CatalogReply> send) {
+    long end = System.nanoTime() + patience.toNanos();
+    Map<Address, String> excuses = new TreeMap<>();
+    Map<Address, Duration> deadlines = new HashMap<>();
+    Address member = leader;
+    for (int tries = 1; System.nanoTime() - end < 0 && pause(tries); tries++) {
+      Duration deadline = deadlines.getOrDefault(member, FIRST_DEADLINE);
+      Address next = members.get(tries % members.size());
+      try {
+        CatalogReply reply =
+            send.apply(
+                member,
+                Collections.min(List.of(deadline, Duration.ofNanos(end - System.nanoTime()))));
+        if (reply.hasAnswer()) {
+          leader = member;
+          return reply;
+        }
+        MemberStatus status = reply.getDeclined();
+        excuses.put(member, member + ": " + status.getDetail());
+        next = status.getLeader().isEmpty() ? next : Address.parse(status.getLeader());
+      } catch (StatusRuntimeException e) {
+        StowageException failure = RpcErrors.translate(e, member);
+        if (failure.state() != SqlState.CONNECTION_FAILURE) {
+          throw failure;
+        }
+        excuses.putIfAbsent(member, String.valueOf(failure.getMessage()));
+        if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+          deadlines.put(member, deadline.multipliedBy(2));
+        }
+        next = next.equals(member) ? members.get((tries + 1) % members.size()) : next;
+      }
+      member = next;
+    }
+    throw new StowageException(
+        unanswered,
+        "the catalog gave no answer in %d s; a majority of its members must be up (%s)"
+            .formatted(patience.toSeconds(), String.join("; ", excuses.values())));
+  }
+
+  /** Lets the first tries follow each other at once. False if the caller is interrupted. */
+  private boolean pause(int tries) {
+    try {
+      Thread.sleep(tries <= members.size() ? 0 : Math.min(tries, 4 * PAUSE_MILLIS) + PAUSE_MILLIS);
+      return true;
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
+  private CatalogServiceBlockingStub stub(Address member, Duration deadline) {
+    return CatalogServiceGrpc.newBlockingStub(transport.channel(member))
+        .withDeadlineAfter(deadline);
+  }
+}

@@ -1,0 +1,153 @@
+package io.stowage.catalog.disk;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Address;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * All that one member keeps, locked for one process: a small card that says whose it is, and
+ * Ratis's log and snapshots under {@code raft}.
+ */
+public final class MemberFolder implements AutoCloseable {
+  /** Whose folder it is. Members are numbered by their addresses, so those must never change. */
+  public record Owner(UUID cluster, List<Address> members, Address self) {}
+
+  /**
+   * What a member remembers beside its log.
+   *
+   * @param promised the highest epoch that may be in use
+   * @param blank whether the folder has been empty, and has not been caught up since
+   */
+  record Card(Owner owner, long promised, boolean blank) {}
+
+  private final Path root;
+  private final FileChannel lock;
+  private Card card;
+
+  private MemberFolder(Path root, FileChannel lock, Card card) {
+    this.root = root;
+    this.lock = lock;
+    this.card = card;
+  }
+
+  public static MemberFolder open(Path root, Owner owner) throws IOException {
+    FileChannel lock =
+        FileChannel.open(
+            Files.createDirectories(root).resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lock)) {
+        throw new StowageException(
+            SqlState.IO_ERROR,
+            "another catalog node is using %s; stop it, or choose another folder".formatted(root));
+      }
+      Card card = readCard(root.resolve("card")).orElse(new Card(owner, 0, true));
+      if (!card.owner().equals(owner)) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s belongs to member %s of %s in cluster %s; start it with those addresses and that cluster's secrets"
+                .formatted(
+                    root, card.owner().self(), card.owner().members(), card.owner().cluster()));
+      }
+      return new MemberFolder(
+          root,
+          lock,
+          Files.exists(root.resolve("raft")) ? card : new Card(owner, card.promised(), true));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Path raft() {
+    return root.resolve("raft");
+  }
+
+  public synchronized long promised() {
+    return card.promised();
+  }
+
+  public synchronized boolean isBlank() {
+    return card.blank();
+  }
+
+  public synchronized void promise(long epoch) throws IOException {
+    if (epoch > card.promised()) {
+      write(new Card(card.owner(), epoch, card.blank()));
+    }
+  }
+
+  public synchronized void markCaughtUp() throws IOException {
+    if (card.blank()) {
+      write(new Card(card.owner(), card.promised(), false));
+    }
+  }
+
+  /**
+   * Moves a log that cannot be read to {@code damaged}, in place of the last such, and starts
+   * blank.
+   */
+  public synchronized void setAside() throws IOException {
+    write(new Card(card.owner(), card.promised(), true));
+    Path aside = root.resolve("damaged");
+    if (Files.exists(aside)) {
+      MoreFiles.deleteRecursively(aside);
+    }
+    Durably.move(raft(), aside);
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private void write(Card next) throws IOException {
+    byte[] bytes = Codec.encode(next);
+    byte[] checked =
+        ByteBuffer.allocate(Integer.BYTES + bytes.length)
+            .putInt(checksum(bytes))
+            .put(bytes)
+            .array();
+    Durably.move(Files.write(root.resolve("card.new"), checked), root.resolve("card"));
+    card = next;
+  }
+
+  /** A damaged card is no better than none. */
+  private static Optional<Card> readCard(Path file) throws IOException {
+    byte[] checked = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    if (checked.length <= Integer.BYTES) {
+      return Optional.empty();
+    }
+    byte[] bytes = Arrays.copyOfRange(checked, Integer.BYTES, checked.length);
+    return ByteBuffer.wrap(checked).getInt() == checksum(bytes)
+        ? Optional.of(Codec.decode(bytes, Card.class))
+        : Optional.empty();
+  }
+
+  private static int checksum(byte[] bytes) {
+    return Hashing.crc32c().hashBytes(bytes).asInt();
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+}

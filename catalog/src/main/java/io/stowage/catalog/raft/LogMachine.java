@@ -1,0 +1,145 @@
+package io.stowage.catalog.raft;
+
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.disk.Durably;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+
+/** Feeds the committed log to the catalog's state, and keeps the log short. */
+final class LogMachine extends BaseStateMachine {
+  /**
+   * A snapshot is due after this much log, or a quarter of the last snapshot's size if that is
+   * more.
+   */
+  private static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
+
+  private static final System.Logger LOGGER = System.getLogger(LogMachine.class.getName());
+
+  /** A log entry: a command, and the leader's time. */
+  record Entry(long millis, Command<?> command) {}
+
+  /**
+   * A command's reply or rejection. It goes to a caller in this process, and so is never encoded.
+   */
+  record Applied(Supplier<?> reply) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final Snapshots snapshots;
+  private volatile CatalogState state = new CatalogState();
+  private long bytesSinceSnapshot;
+
+  LogMachine(Snapshots snapshots) {
+    this.snapshots = snapshots;
+  }
+
+  CatalogState state() {
+    return state;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  /** Ratis is about to replace the snapshot with one that it has received, but not synced. */
+  @Override
+  public synchronized void pause() {
+    try {
+      Durably.syncTree(snapshots.getTmpDir().toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    // Lets go of the old state first: two may not fit the heap.
+    state = new CatalogState();
+    state = new CatalogState(snapshots.load());
+    SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    bytesSinceSnapshot = 0;
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
+    Applied applied = apply(Codec.decode(bytes, Entry.class));
+    bytesSinceSnapshot += bytes.length;
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(applied);
+  }
+
+  private Applied apply(Entry entry) {
+    try {
+      Object reply = state.apply(entry.command(), entry.millis());
+      return new Applied(() -> reply);
+    } catch (RuntimeException rejection) {
+      // Even a defect strikes every member alike. Stopping for it would stop them all, at every
+      // replay.
+      if (!(rejection instanceof StowageException)) {
+        LOGGER.log(
+            System.Logger.Level.ERROR,
+            "cannot apply a " + entry.command().getClass().getSimpleName(),
+            rejection);
+      }
+      return new Applied(
+          () -> {
+            throw rejection;
+          });
+    }
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    if (getLifeCycleState() != LifeCycle.State.RUNNING) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    if (!snapshots.isDrafting()
+        && bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4)) {
+      snapshots.startDraft(state.image(), getLastAppliedTermIndex());
+      bytesSinceSnapshot = 0;
+    }
+    return snapshots.publishDraft().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  @Override
+  public Snapshots getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public synchronized void close() {
+    snapshots.awaitDraft();
+  }
+}

@@ -1,0 +1,199 @@
+package io.stowage.catalog.raft;
+
+import com.google.protobuf.BytesValue;
+import com.google.protobuf.Empty;
+import com.google.protobuf.Int64Value;
+import com.google.protobuf.UnsafeByteOperations;
+import io.grpc.StatusRuntimeException;
+import io.stowage.catalog.rejoin.Standing;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.wire.CatalogPeerGrpc;
+import io.stowage.protocol.wire.CatalogPeerGrpc.CatalogPeerBlockingStub;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's messages over the cluster's transport. So a member has one port, every message
+ * carries the credential, and a member that may not vote cannot stand either.
+ */
+public final class PeerRpc implements RaftServerRpc, ServerFactory {
+  private static final String PARAMETER = "stowage.rpc";
+  private static final Duration VOTE_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration ENTRIES_DEADLINE = Duration.ofSeconds(10);
+
+  /** Ratis makes one of these by reflection. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public ServerFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER, PeerRpc.class);
+    }
+  }
+
+  private final Group group;
+  private final Transport transport;
+  private final Supplier<Standing> standing;
+
+  PeerRpc(Group group, Transport transport, Supplier<Standing> standing) {
+    this.group = group;
+    this.transport = transport;
+    this.standing = standing;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER, this, PeerRpc.class);
+    return parameters;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!standing.get().votes()) {
+      throw new IOException("this member has not caught up, and does not stand");
+    }
+    return RequestVoteReplyProto.parseFrom(
+        send(
+            request.getServerRequest(),
+            request,
+            VOTE_DEADLINE,
+            CatalogPeerBlockingStub::requestVote));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        send(
+            request.getServerRequest(),
+            request,
+            ENTRIES_DEADLINE,
+            CatalogPeerBlockingStub::appendEntries));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    return InstallSnapshotReplyProto.parseFrom(
+        send(
+            request.getServerRequest(),
+            request,
+            ENTRIES_DEADLINE.multipliedBy(6),
+            CatalogPeerBlockingStub::installSnapshot));
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("the catalog never hands over leadership");
+  }
+
+  /** Whether this member and enough others say, just now, that they have seen no later term. */
+  boolean majorityIsNotPast(long term) {
+    List<Address> others =
+        group.members().stream()
+            .filter(member -> !member.equals(group.members().get(group.self())))
+            .toList();
+    BlockingQueue<Future<Int64Value>> answered = new ArrayBlockingQueue<>(group.members().size());
+    for (Address other : others) {
+      var call =
+          CatalogPeerGrpc.newFutureStub(transport.channel(other))
+              .withDeadlineAfter(VOTE_DEADLINE)
+              .readTerm(Empty.getDefaultInstance());
+      call.addListener(() -> answered.add(call), Runnable::run);
+    }
+    int needed = group.members().size() / 2;
+    try {
+      for (int left = others.size(); needed > 0 && left > 0; left--) {
+        Future<Int64Value> call = answered.take();
+        needed -=
+            call.state() == Future.State.SUCCESS && call.resultNow().getValue() <= term ? 1 : 0;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return needed == 0;
+  }
+
+  private ByteBuffer send(
+      RaftRpcRequestProto header,
+      MessageLite request,
+      Duration deadline,
+      BiFunction<CatalogPeerBlockingStub, BytesValue, BytesValue> method)
+      throws IOException {
+    Address peer = group.address(RaftPeerId.valueOf(header.getReplyId())).orElseThrow();
+    var stub = CatalogPeerGrpc.newBlockingStub(transport.channel(peer)).withDeadlineAfter(deadline);
+    try {
+      return method
+          .apply(stub, BytesValue.of(UnsafeByteOperations.unsafeWrap(request.toByteArray())))
+          .getValue()
+          .asReadOnlyByteBuffer();
+    } catch (StatusRuntimeException e) {
+      String reason = RpcErrors.translate(e, peer).getMessage();
+      throw Thread.currentThread().isInterrupted()
+          ? new InterruptedIOException(reason)
+          : new IOException(reason);
+    }
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return group.members().get(group.self()).resolve();
+  }
+
+  // The transport listens, connects and reconnects by itself.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

@@ -1,0 +1,61 @@
+package io.stowage.catalog.raft;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.apache.ratis.RaftConfigKeys;
+import org.apache.ratis.conf.RaftProperties;
+import org.apache.ratis.server.RaftServerConfigKeys;
+import org.apache.ratis.util.SizeInBytes;
+import org.apache.ratis.util.TimeDuration;
+
+/** Where we depart from Ratis's defaults, and why. */
+final class RatisSettings {
+  static final int MAX_BATCH_BYTES = 16 << 20;
+
+  private RatisSettings() {}
+
+  static RaftProperties forFolder(Path folder) {
+    RaftProperties properties = new RaftProperties();
+    RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
+    RaftConfigKeys.Rpc.setType(properties, new PeerRpc.Type());
+
+    // Members may share their cores with workers, so a short silence is no death.
+    RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(600));
+    RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(1200));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(150));
+    RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMax(properties, millis(400));
+    RaftServerConfigKeys.Rpc.setSleepTime(properties, millis(100));
+    RaftServerConfigKeys.LeaderElection.setLeaderStepDownWaitTime(properties, millis(1200));
+    // A paused member has forgotten nothing, and may simply go on.
+    RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(365, TimeUnit.DAYS));
+
+    // Commands are idempotent by themselves, and their replies are large.
+    RaftServerConfigKeys.RetryCache.setExpiryTime(properties, millis(1000));
+    // Recording the commit index would cost a second sync for each command.
+    RaftServerConfigKeys.Log.setLogMetadataEnabled(properties, false);
+    // A log that ends early is only an old disk, which rejoining repairs.
+    RaftServerConfigKeys.Log.setCorruptionPolicy(
+        properties, RaftServerConfigKeys.Log.CorruptionPolicy.WARN_AND_RETURN);
+    RaftServerConfigKeys.Log.Appender.setBufferByteLimit(
+        properties, SizeInBytes.valueOf(MAX_BATCH_BYTES));
+    RaftServerConfigKeys.Log.setWriteBufferSize(
+        properties, SizeInBytes.valueOf(MAX_BATCH_BYTES + 8));
+    RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
+        properties, SizeInBytes.valueOf(Tutor.CHUNK_BYTES));
+    RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4 << 20));
+
+    // Ratis offers a snapshot at every entry, and Snapshots decides. An absent member must not hold
+    // back the purge.
+    RaftServerConfigKeys.Snapshot.setAutoTriggerEnabled(properties, true);
+    RaftServerConfigKeys.Snapshot.setAutoTriggerThreshold(properties, 1);
+    RaftServerConfigKeys.Snapshot.setTriggerWhenStopEnabled(properties, false);
+    RaftServerConfigKeys.Log.setPurgeUptoSnapshotIndex(properties, true);
+    RaftServerConfigKeys.Log.setPurgeGap(properties, 1);
+    return properties;
+  }
+
+  private static TimeDuration millis(long millis) {
+    return TimeDuration.valueOf(millis, TimeUnit.MILLISECONDS);
+  }
+}

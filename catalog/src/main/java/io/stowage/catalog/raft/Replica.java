@@ -1,0 +1,320 @@
+package io.stowage.catalog.raft;
+
+import com.google.common.base.Throwables;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.disk.Durably;
+import io.stowage.catalog.rejoin.Position;
+import io.stowage.catalog.rejoin.Standing;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Transport;
+import java.io.FileNotFoundException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.SizeInBytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of Ratis on a member's folder. No message gets in or out that the member's standing does
+ * not allow.
+ */
+public final class Replica implements AutoCloseable {
+  private static final int MAX_COMMAND_BYTES = RatisSettings.MAX_BATCH_BYTES - 1024;
+  private static final long COMMIT_SECONDS = 30;
+
+  private final Group group;
+  private final Path groupFolder;
+  private final Supplier<Standing> standing;
+  private final LogMachine machine;
+  private final PeerRpc rpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+
+  /**
+   * Ratis checks a message's term before it appends the entries, and not with them. A fence must
+   * not fall between.
+   */
+  private final ReadWriteLock fencing = new ReentrantReadWriteLock();
+
+  /**
+   * Loads the snapshot and the log.
+   *
+   * @throws StowageException with DATA_CORRUPTED if they cannot be used
+   */
+  public Replica(Group group, Path folder, Transport transport, Supplier<Standing> standing)
+      throws IOException {
+    this.group = group;
+    this.standing = standing;
+    groupFolder = groupFolder(group, folder);
+    machine = new LogMachine(new Snapshots(groupFolder));
+    rpc = new PeerRpc(group, transport, standing);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(group.peer(group.self()))
+            .setGroup(group.toRatis())
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.forFolder(folder))
+            .setParameters(rpc.asParameters())
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(group.id());
+      if (division.getRaftLog().getStartIndex() > snapshotEnd().index() + 1) {
+        throw new IllegalStateException("the log does not start where the snapshot ends");
+      }
+      Durably.syncTree(folder);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw explain(e, folder);
+    }
+  }
+
+  /**
+   * Lays a restored image in an empty folder, at a position that marks it as never having been in
+   * any epoch.
+   */
+  public static void seed(Group group, Path folder, CatalogImage image, long now)
+      throws IOException {
+    Path groupFolder = groupFolder(group, folder);
+    // Ratis clears a folder that it has not formatted itself.
+    try (RaftStorage storage =
+        RaftStorage.newBuilder()
+            .setDirectory(groupFolder.toFile())
+            .setOption(RaftStorage.StartupOption.FORMAT)
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+            .build()) {
+      storage.initialize();
+    }
+    new Snapshots(groupFolder).seed(image, TermIndex.valueOf(1, now));
+    Durably.syncTree(folder);
+  }
+
+  public long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  public Optional<Address> leader() {
+    return group.address(division.getInfo().getLeaderId());
+  }
+
+  /** False once Ratis has stopped itself, as it does when it cannot write. */
+  public boolean isAlive() {
+    return division.getInfo().isAlive();
+  }
+
+  public Position logEnd() {
+    return orSnapshotEnd(division.getRaftLog().getLastEntryTermIndex());
+  }
+
+  public Position syncedLogEnd() {
+    RaftLog log = division.getRaftLog();
+    // A snapshot that has just been received counts only once its message has been dealt with.
+    fencing.writeLock().lock();
+    try {
+      return orSnapshotEnd(log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
+    } finally {
+      fencing.writeLock().unlock();
+    }
+  }
+
+  /** Raises the term, on disk, to at least this fence. */
+  public void fence(long fence) throws IOException {
+    fencing.writeLock().lock();
+    try {
+      if (term() < fence) {
+        server.appendEntries(Tutor.under(fence, group, group.self()).build());
+      }
+    } finally {
+      fencing.writeLock().unlock();
+    }
+  }
+
+  public void teach(int pupil, Standing.Learning lesson) throws IOException {
+    new Tutor(
+            division,
+            group,
+            pupil,
+            lesson.fence(),
+            () -> standing.get().mayTeach(lesson, term(), logEnd()))
+        .teachUpTo(logEnd().index());
+  }
+
+  public byte[] onRequestVote(ByteBuffer bytes) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(bytes);
+    return admit(request.getServerRequest(), Standing::votes, () -> server.requestVote(request));
+  }
+
+  public byte[] onAppendEntries(ByteBuffer bytes) throws IOException {
+    var request = AppendEntriesRequestProto.parseFrom(bytes);
+    return admit(
+        request.getServerRequest(),
+        now -> now.acceptsEntries(request.getLeaderTerm()),
+        () -> server.appendEntries(request));
+  }
+
+  public byte[] onInstallSnapshot(ByteBuffer bytes) throws IOException {
+    var request = InstallSnapshotRequestProto.parseFrom(bytes);
+    return admit(
+        request.getServerRequest(),
+        now -> now.acceptsEntries(request.getLeaderTerm()),
+        () -> {
+          var reply = server.installSnapshot(request);
+          if (request.getSnapshotChunk().getDone()) {
+            Durably.sync(groupFolder);
+            machine.getStateMachineStorage().scan();
+          }
+          return reply;
+        });
+  }
+
+  /**
+   * Commits a command. Empty if this member does not lead, or stopped leading; the command may then
+   * still take effect.
+   */
+  @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
+  public <R> Optional<R> apply(Command<R> command, long millis) {
+    byte[] entry = Codec.encode(new LogMachine.Entry(millis, command));
+    if (entry.length > MAX_COMMAND_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a %s of %d bytes is more than the catalog takes at once; use fewer partitions or files"
+              .formatted(command.getClass().getSimpleName(), entry.length));
+    }
+    return submit(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+        .map(reply -> (R) ((LogMachine.Applied) reply.getMessage()).reply().get());
+  }
+
+  /**
+   * A state with every command that has been answered, once a majority has confirmed that this
+   * member still leads.
+   *
+   * <p>Ratis's own linearizable read skips that confirmation if nothing has been committed since
+   * the last, so a leader that is cut off would answer from the past.
+   */
+  public Optional<CatalogState> currentState() {
+    long term = term();
+    CatalogState state = machine.state();
+    boolean leads = leads() && term() == term;
+    return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private boolean leads() {
+    return standing.get().votes() && division.getInfo().isLeaderReady();
+  }
+
+  private Optional<RaftClientReply> submit(Message message) {
+    if (!leads()) {
+      return Optional.empty();
+    }
+    var request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(group.id())
+            .setCallId(CallId.getAndIncrement())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(message)
+            .build();
+    try {
+      return Optional.of(
+              server.submitClientRequestAsync(request).get(COMMIT_SECONDS, TimeUnit.SECONDS))
+          .filter(RaftClientReply::isSuccess);
+    } catch (IOException | ExecutionException | TimeoutException _) {
+      return Optional.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  private interface Delivery {
+    MessageLite toRatis() throws IOException;
+  }
+
+  private byte[] admit(RaftRpcRequestProto header, Predicate<Standing> allowed, Delivery delivery)
+      throws IOException {
+    fencing.readLock().lock();
+    try {
+      if (!header.getReplyId().equals(server.getId().toByteString())
+          || !allowed.test(standing.get())) {
+        throw new IOException("this member is rejoining, or is not the one addressed");
+      }
+      return delivery.toRatis().toByteArray();
+    } finally {
+      fencing.readLock().unlock();
+    }
+  }
+
+  private Position orSnapshotEnd(@Nullable TermIndex entry) {
+    Position snapshot = snapshotEnd();
+    return entry == null || entry.getIndex() <= snapshot.index()
+        ? snapshot
+        : new Position(entry.getTerm(), entry.getIndex());
+  }
+
+  private Position snapshotEnd() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    return snapshot == null
+        ? Position.EMPTY
+        : new Position(snapshot.getTerm(), snapshot.getIndex());
+  }
+
+  private static Path groupFolder(Group group, Path folder) {
+    return folder.resolve(group.cluster().toString());
+  }
+
+  /**
+   * A disk that is full or failing says nothing about what is on it. Anything else that stops Ratis
+   * from starting does.
+   */
+  private static StowageException explain(Exception failure, Path folder) {
+    Throwable root = Throwables.getRootCause(failure);
+    boolean outside =
+        root instanceof Error
+            || root instanceof InterruptedException
+            || root instanceof FileSystemException
+            || root instanceof FileNotFoundException
+            || root.getClass() == IOException.class;
+    return new StowageException(
+        outside ? SqlState.IO_ERROR : SqlState.DATA_CORRUPTED,
+        "cannot load the catalog in %s: %s".formatted(folder, root),
+        failure);
+  }
+}

@@ -1,0 +1,163 @@
+package io.stowage.catalog.rejoin;
+
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One life of a member, from its start to its first vote.
+ *
+ * <p>Raft trusts a member to remember its votes and the entries that it acknowledged. An old disk
+ * looks like a good one, so a member that starts trusts neither. It
+ *
+ * <ol>
+ *   <li>finds an epoch later than any that it can have taken part in, and has it promised, so that
+ *       whoever rejoins next finds a later one still;
+ *   <li>fences the others into that epoch, which voids its forgotten votes and acknowledgements;
+ *   <li>catches up with the best log among them, and only then votes.
+ * </ol>
+ *
+ * <p>Whatever a majority knows is known to one of those asked, as long as the silent and the
+ * forgetful are together a minority. Every question is put twice, and only members that answer all
+ * from one life count. Otherwise answers could be gathered one by one from members that each forget
+ * in turn.
+ */
+public final class Rejoin {
+  static final List<Question.Step> ROUNDS =
+      Arrays.stream(Question.Step.values()).flatMap(step -> Stream.of(step, step)).toList();
+
+  private final int self;
+  private final int members;
+  private final long life;
+  private final boolean founding;
+  private final List<Question.Step> rounds;
+  private final SortedMap<Integer, Report> earlier = new TreeMap<>();
+  private final SortedMap<Integer, Report> answers = new TreeMap<>();
+  private Standing standing = new Standing.Inquiring("asking the other members");
+  private int asked;
+  private int round;
+  private long epoch;
+
+  /**
+   * Starts a life.
+   *
+   * @param self from 0 up to {@code members}
+   * @param founding whether an operator has said that this is a new or a restored cluster
+   */
+  public Rejoin(int self, int members, long life, boolean founding) {
+    this(self, members, life, founding, ROUNDS);
+  }
+
+  Rejoin(int self, int members, long life, boolean founding, List<Question.Step> rounds) {
+    this.self = self;
+    this.members = members;
+    this.life = life;
+    this.founding = founding;
+    this.rounds = rounds;
+  }
+
+  public Standing standing() {
+    return standing;
+  }
+
+  /** The question of this round, while inquiring. */
+  public Question question() {
+    return new Question(life, asked, rounds.get(round), epoch);
+  }
+
+  /** The members whose answer to it is still wanted. */
+  public List<Integer> awaited() {
+    return IntStream.range(0, members)
+        .filter(
+            member -> (round == 0 || earlier.containsKey(member)) && !answers.containsKey(member))
+        .boxed()
+        .toList();
+  }
+
+  public void hear(Report report) {
+    Report before = earlier.get(report.member());
+    boolean sameLife = round == 0 || (before != null && before.life() == report.life());
+    if (standing instanceof Standing.Inquiring
+        && report.question().equals(question())
+        && sameLife) {
+      answers.putIfAbsent(report.member(), report);
+    }
+  }
+
+  /**
+   * Ends the round with the answers heard so far. If they are too few, starts over and returns
+   * false.
+   *
+   * @param patient whether to hold out for silent members as long as any disk would have to be
+   *     believed
+   */
+  public boolean closeRound(boolean patient) {
+    if (!answers.containsKey(self) || !suffice(patient)) {
+      startOver(shortfall());
+      return false;
+    }
+    if (rounds.get(round) == Question.Step.LOOK) {
+      epoch = 1 + answers.values().stream().mapToLong(Report::epoch).max().orElseThrow();
+    }
+    earlier.clear();
+    earlier.putAll(answers);
+    answers.clear();
+    asked++;
+    if (round + 1 < rounds.size()) {
+      round++;
+    } else {
+      Report best =
+          Collections.max(
+              earlier.values(), Comparator.comparing(Report::log).thenComparing(Report::memory));
+      standing = new Standing.Learning(Epochs.fence(epoch), best.log(), best.member());
+    }
+    return true;
+  }
+
+  /** Tells how far the member's own log now reaches on disk. */
+  public void logReaches(Position synced) {
+    if (standing instanceof Standing.Learning learning && synced.reaches(learning.goal())) {
+      standing = new Standing.Voting();
+    }
+  }
+
+  /** For a learner that neither a leader nor its tutor is teaching. */
+  public void startOver(String reason) {
+    standing = new Standing.Inquiring(reason);
+    earlier.clear();
+    answers.clear();
+    asked++;
+    round = 0;
+  }
+
+  private boolean suffice(boolean patient) {
+    int silent = members - answers.size();
+    if (silent == 0
+        && founding
+        && answers.values().stream().allMatch(report -> Epochs.of(report.log().term()) == 0)) {
+      return true;
+    }
+    long doubtful =
+        patient && silent > 0 ? answers.size() - count(Report.Memory.SOUND) : members > 1 ? 1 : 0;
+    return silent + Math.max(count(Report.Memory.BLANK), doubtful) <= members / 2;
+  }
+
+  private String shortfall() {
+    long blank = count(Report.Memory.BLANK);
+    if (blank > members / 2) {
+      return "%d of %d members have empty folders, and empty disks never start a cluster; bring back their disks, or restore a backup"
+          .formatted(blank, members);
+    }
+    return "only %d of %d members answer, too few to be sure that no write is lost; start the others, if need be on empty folders"
+        .formatted(answers.size(), members);
+  }
+
+  private long count(Report.Memory memory) {
+    return answers.values().stream().filter(report -> report.memory() == memory).count();
+  }
+}

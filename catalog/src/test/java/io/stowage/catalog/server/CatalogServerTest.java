@@ -1,0 +1,207 @@
+package io.stowage.catalog.server;
+
+import static io.stowage.catalog.client.Scenario.w;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.client.Scenario;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.Transport;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+@Execution(ExecutionMode.CONCURRENT)
+class CatalogServerTest {
+  @TempDir Path root;
+
+  @Test
+  void oneMemberKeepsItsTablesAcrossARestartAndRefusesStrangers() {
+    try (LocalGroup group = new LocalGroup(root, 1).found();
+        Transport stranger = new Transport(Secrets.generate())) {
+      Scenario s = new Scenario(group.catalog, 2);
+      FileId file = s.write("t", w(0), w(1));
+      group.stop(0);
+      group.start(0);
+
+      assertThat(s.files("t")).extracting(DataFile::id).containsExactly(file);
+      assertThatThrownBy(() -> s.cancel(99))
+          .isInstanceOfSatisfying(
+              StowageException.class,
+              e -> assertThat(e.state()).isEqualTo(SqlState.UNDEFINED_OBJECT));
+      assertThatThrownBy(() -> new RemoteCatalog(stranger, group.seeds).topology())
+          .hasMessageContaining("credential");
+      assertThatThrownBy(() -> group.start(0))
+          .hasMessageContaining("another catalog node is using");
+    }
+  }
+
+  @Test
+  void goesOnWithoutItsLeaderButNotWithoutAMajority() {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      s.write("a", w(0), w(1));
+      int first = group.leader();
+      group.stop(first);
+      s.write("b", w(0), w(1));
+      int follower = 3 - first - group.leader();
+      group.stop(follower);
+
+      Catalog hasty = new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(2));
+      assertThatThrownBy(hasty::topology)
+          .hasMessageContaining("a majority of its members must be up");
+      assertThatThrownBy(() -> hasty.call(new NodeCommand.Rebalance(0)))
+          .isInstanceOfSatisfying(
+              StowageException.class,
+              e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
+      group.start(first, follower);
+      assertThat(names(group)).containsExactly("a", "b");
+    }
+  }
+
+  /** Plain Ratis lets 1 and 2 elect a leader here, and so loses the write. */
+  @Test
+  void aMemberOnAnOldDiskDoesNotOutvoteAnAcknowledgedWrite() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      group.stop(1);
+      group.keepDisk(1);
+      group.start(1);
+      group.awaitUp();
+      group.stop(2);
+      s.write("acknowledged", w(0), w(1));
+      group.stop(0, 1);
+      group.rollBack(1);
+
+      group.start(1, 2);
+      assertStaysDown(group, "too few to be sure");
+      group.start(0);
+      assertThat(names(group)).containsExactly("acknowledged");
+      group.awaitUp();
+      group.stop(0);
+      assertThat(names(group)).containsExactly("acknowledged");
+    }
+  }
+
+  /** Plain Ratis lets them, and serves an empty catalog. */
+  @Test
+  void twoEmptiedMembersDoNotElectEachOther() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      new Scenario(group.catalog, 2).write("t", w(0), w(1));
+      group.stop(0, 1, 2);
+      group.keepDisk(2);
+      group.wipe(1);
+      group.wipe(2);
+
+      group.start(1, 2);
+      assertStaysDown(group, "empty disks never start a cluster");
+      group.stop(2);
+      group.rollBack(2);
+      group.start(0, 2);
+      assertThat(names(group)).containsExactly("t");
+    }
+  }
+
+  @Test
+  void fiveMembersComeBackWithOneMissingAndOneOld() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 5).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      group.stop(1);
+      group.keepDisk(1);
+      group.start(1);
+      group.awaitUp();
+      group.stop(3, 4);
+      s.write("t", w(0), w(1));
+      group.stop(0, 1, 2);
+      group.rollBack(1);
+
+      group.start(1, 2, 3, 4);
+      assertThat(names(group)).containsExactly("t");
+      group.awaitUp();
+    }
+  }
+
+  @Test
+  void theLogStaysShortAndASnapshotMendsAnEmptiedOrDamagedMember() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      for (int i = 0; i < 60; i++) {
+        group.catalog.call(
+            new JobCommand.Refuse(
+                s.submission("x".repeat(500_000), Optional.empty()), Scenario.FAILURE));
+      }
+      s.write("t", w(0), w(1));
+      group.stop(0);
+      assertThat(group.files(0, "log_").stream().mapToLong(file -> file.toFile().length()).sum())
+          .isLessThan(20_000_000);
+
+      group.wipe(0);
+      group.start(0);
+      group.awaitUp();
+      group.stop(1);
+      Path snapshot = group.files(1, "snapshot.").getFirst();
+      byte[] bytes = Files.readAllBytes(snapshot);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(snapshot, bytes);
+      group.start(1);
+      group.awaitUp();
+      group.stop(2);
+
+      assertThat(names(group)).containsExactly("t");
+      assertThat(group.catalog.allJobs()).hasSize(61);
+      assertThat(group.folder(1).resolve("damaged")).exists();
+    }
+  }
+
+  @Test
+  void aBackupRestoresWithCollectionSuspended() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      s.write("saved", w(0), w(1));
+      Path backup = root.resolve("backup");
+      group.catalog.backUp(backup);
+      var later = new Query.FindGarbage(w(0), List.of(s.write("later", w(0), w(1))));
+      group.stop(0, 1, 2);
+      assertThatThrownBy(() -> CatalogServer.restore(backup, group.config(1, true)))
+          .hasMessageContaining("already holds a catalog");
+      for (int member = 0; member < 3; member++) {
+        group.wipe(member);
+      }
+
+      CatalogServer.restore(backup, group.config(1, true));
+      group.found().stop(1);
+      assertThat(names(group)).containsExactly("saved");
+      assertThat(group.catalog.call(later).dead()).isEmpty();
+      group.catalog.call(new CopyCommand.SuspendCollection(false));
+      assertThat(group.catalog.call(later).dead()).hasSize(1);
+    }
+  }
+
+  private static List<String> names(LocalGroup group) {
+    return group.catalog.allTables().map(summary -> summary.table().name()).toList();
+  }
+
+  /** For longer than an election, and than a member holds out for the others. */
+  private static void assertStaysDown(LocalGroup group, String why) {
+    assertThatThrownBy(
+            () -> new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(5)).topology())
+        .hasMessageContaining(why);
+  }
+}

@@ -1,0 +1,138 @@
+package io.stowage.catalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.Transport;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A catalog's members in this process, on real sockets and folders. */
+final class LocalGroup implements AutoCloseable {
+  final Secrets secrets = Secrets.generate();
+  final Transport transport = new Transport(secrets);
+  final List<Address> seeds;
+  final RemoteCatalog catalog;
+
+  private final Path root;
+  private final Map<Integer, CatalogServer> running = new ConcurrentHashMap<>();
+
+  LocalGroup(Path root, int members) {
+    this.root = root;
+    seeds = Stream.generate(LocalGroup::freeAddress).distinct().limit(members).sorted().toList();
+    catalog = new RemoteCatalog(transport, seeds, Duration.ofSeconds(60));
+  }
+
+  LocalGroup found() {
+    IntStream.range(0, seeds.size())
+        .forEach(member -> running.put(member, CatalogServer.start(config(member, true))));
+    awaitUp();
+    return this;
+  }
+
+  CatalogConfig config(int member, boolean founding) {
+    return new CatalogConfig(
+        seeds.get(member), seeds.get(member), seeds, folder(member), secrets, founding);
+  }
+
+  Path folder(int member) {
+    return root.resolve("member" + member);
+  }
+
+  void start(int... members) {
+    IntStream.of(members)
+        .forEach(member -> running.put(member, CatalogServer.start(config(member, false))));
+  }
+
+  void stop(int... members) {
+    IntStream.of(members)
+        .parallel()
+        .forEach(member -> Objects.requireNonNull(running.remove(member)).close());
+  }
+
+  int leader() {
+    catalog.topology();
+    return running.keySet().stream()
+        .filter(
+            member ->
+                catalog
+                    .describe(seeds.get(member))
+                    .orElseThrow()
+                    .getLeader()
+                    .equals(seeds.get(member).toString()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  void awaitUp() {
+    await(() -> running.values().stream().allMatch(CatalogServer::isUp));
+  }
+
+  void wipe(int member) throws IOException {
+    MoreFiles.deleteRecursively(folder(member));
+  }
+
+  /** Keeps a stopped member's folder as it is, for {@link #rollBack}. */
+  void keepDisk(int member) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder(member))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, root.resolve("old" + member).resolve(folder(member).relativize(path)));
+      }
+    }
+  }
+
+  void rollBack(int member) throws IOException {
+    wipe(member);
+    Files.move(root.resolve("old" + member), folder(member));
+  }
+
+  List<Path> files(int member, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder(member).resolve("raft"))) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  static void await(BooleanSupplier condition) {
+    for (int waited = 0; !condition.getAsBoolean(); waited += 10) {
+      assertThat(waited).as("milliseconds waited").isLessThan(60_000);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+    transport.close();
+  }
+
+  /** Below the ports that outgoing connections take, so that it is still free after a restart. */
+  private static Address freeAddress() {
+    for (int tries = 0; tries < 100; tries++) {
+      try (ServerSocket socket =
+          new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
+        return Address.loopback(socket.getLocalPort());
+      } catch (IOException _) {
+        // Taken; draw another.
+      }
+    }
+    throw new IllegalStateException("no free port");
+  }
+}

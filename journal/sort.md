@@ -23,7 +23,7 @@ packed, from as many keys as fit, above the row's number in one word, and ties a
 The JDK's sort tied with the radix sort, which came as a surprise and nearly deleted it. But the JDK uses AVX-512 here. With
 `-XX:UseAVX=2`, as on many servers, the first three rows were 107, 169 and 159 for the JDK and 43, 51 and 52 for radix, which stays.
 
-With an eighth or so of the memory that the rows take, the two-key sort costs 320 to 460. That has not been profiled.
+With a tenth of the memory that the rows take, the two-key sort costs 320 to 460. That has not been profiled.
 With ten rows to a presorted segment it costs 36 to 48: segments inside a batch are sorted in place by the same code.
 
 ## Merging

@@ -15,7 +15,8 @@ The aggregates' accumulators can combine but not subtract. A segment tree would 
 stacks one state for each row of the frame. Here the front stack is limited to a block of 1,024 rows, and whole blocks are queued in
 the same way, so a row costs a constant and a frame one state for each block. The alternatives were reasoned about, not measured.
 
-Nanoseconds per row on one core, from `WindowBenchmark` over 2M sorted rows, on a shared and busy machine: the range of two runs.
+Nanoseconds per row on one core, from `WindowBenchmark` over 2M sorted rows, on a shared and busy machine: the range of two runs,
+one before and one after the change described below.
 DuckDB 2.0 ran on one thread over a table in the same order. **It cannot use that order and sorts again**, so this shows what a job
 gains from its layout, not whose window operator is faster.
 
@@ -33,7 +34,7 @@ accumulator for each row, where a loop written for one type would add and subtra
 
 ## What did not help
 RANK at 17 looked like the cost of mispredicted branches and of arrays that nobody read. Without branches and with the arrays filled
-on demand it measured 8.9, but the old code, run beside it, measured 9.6: the machine had become quieter. The change also brought a
+on demand it measured 8.9, but the old code, run beside it, measured 9.6: the gain was the machine's noise. The change also brought a
 fault in the second page's first group, which the comparison with the definitions caught in 20 tries.
 
 ## Not done

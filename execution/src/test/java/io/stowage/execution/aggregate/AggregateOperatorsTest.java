@@ -3,6 +3,7 @@ package io.stowage.execution.aggregate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Samples;
 import io.stowage.execution.operator.Coalesce;
@@ -24,6 +25,7 @@ import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -152,6 +154,49 @@ class AggregateOperatorsTest {
         assertThat(scratch.context().counters().spilledBytes()).isPositive();
         assertThat(scratch.pool().peak()).isLessThan(scratch.pool().capacity());
       }
+    }
+  }
+
+  @Test
+  void aPartialAggregateThatWasAheadStopsBeforeLongStatesOvertakeTheRows() {
+    double[] farApart = {1e300, 1e280, 1e260, 1e-300};
+    Column real = new Column(2, "real", DataType.DOUBLE);
+    AggregateCall sum =
+        new AggregateCall(
+            new Column(3, "sum", DataType.DOUBLE),
+            AggregateFunction.SUM,
+            Optional.of(real),
+            Optional.empty());
+    PartialAggregate plan =
+        new PartialAggregate(RandomAggregate.withStates(Aggregate.of(List.of(KEY), List.of(sum))));
+    for (int easyBatches : List.of(3, 4, 5, 60)) {
+      List<Batch> batches = new ArrayList<>();
+      for (int b = 0; b < easyBatches + 40; b++) {
+        long firstKey = (long) b * Batch.TARGET_ROWS;
+        boolean easy = b < easyBatches;
+        long[] keys = new long[Batch.TARGET_ROWS];
+        double[] values = new double[Batch.TARGET_ROWS];
+        Arrays.setAll(keys, row -> easy ? 0 : firstKey + row / farApart.length);
+        Arrays.setAll(values, row -> easy ? 1 : farApart[row % farApart.length]);
+        batches.add(Batch.of(keys.length, LongVector.of(keys), DoubleVector.of(values)));
+      }
+      try (Scratch scratch = new Scratch(Streams.PLENTY)) {
+        assertThat(shrink(scratch, plan, Operator.of(List.of(KEY, real), batches))).isNotEmpty();
+      }
+    }
+  }
+
+  @Test
+  void smallSegmentsKeepTheirPlaceAfterOneThatSpilled() {
+    try (Scratch scratch = new Scratch(4096)) {
+      Operator input = Streams.series(COLUMNS, 20_000, i -> i < 10_000 ? 0 : i / 3, i -> i, _ -> 1);
+      StreamAggregate plan = new StreamAggregate(SUM_BY_KEYS, List.of(SEGMENT));
+      List<List<Value>> rows =
+          Streams.rows(new StreamAggregateOperator(scratch.context(), plan, input));
+      assertThat(rows.stream().map(List::getFirst).toList())
+          .hasSize(20_000)
+          .isSortedAccordingTo(Value::compare);
+      assertThat(scratch.context().counters().spilledBytes()).isPositive();
     }
   }
 

@@ -7,8 +7,11 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.sample.Scratch;
 import io.stowage.execution.sample.Streams;
+import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
@@ -82,6 +85,21 @@ class LargeJoinTest {
         assertThat(scratch.context().counters().spilledBytes()).isPositive();
         assertThat(scratch.pool().peak()).isLessThan(MEMORY * 3 / 2);
       }
+    }
+  }
+
+  @Test
+  void aSemiJoinFindsAMatchThatComesManyBatchesIntoOneRowsCandidates() {
+    Expr residual = Call.predicate(ScalarFunction.LESS, LEFT.get(1), RIGHT.get(1));
+    Join semi = new Join(JoinKind.SEMI, JOIN.keys(), residual, List.of(LEFT.get(1)));
+    try (Scratch scratch = new Scratch(Streams.PLENTY)) {
+      Operator left = Streams.series(LEFT, 4, _ -> 1, i -> i * 9_000);
+      Operator right = Streams.series(RIGHT, 20_000, _ -> 1, i -> i);
+      List<long[]> result =
+          read(
+              new HashJoinOperator(
+                  scratch.context(), new HashJoin(semi, Side.RIGHT), left, right, true));
+      assertThat(result.getFirst()).containsExactly(0, 9_000, 18_000);
     }
   }
 

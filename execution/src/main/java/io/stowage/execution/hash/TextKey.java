@@ -74,15 +74,18 @@ final class TextKey implements KeyColumn {
 
   private long[] idsByRow(TextVector text) {
     long[] ids = new long[text.size()];
-    int[] hashes = new int[text.size()];
-    for (int from = 0; from < ids.length; from += HashedIndex.STRIDE) {
-      int to = Math.min(from + HashedIndex.STRIDE, ids.length);
-      for (int row = from; row < to; row++) {
-        hashes[row] = TextTable.hash(text, row);
+    int[] hashes = new int[Math.min(ids.length, HashedIndex.STRIDE)];
+    int[] guesses = new int[hashes.length];
+    for (int from = 0; from < ids.length; from += hashes.length) {
+      int rows = Math.min(hashes.length, ids.length - from);
+      for (int i = 0; i < rows; i++) {
+        hashes[i] = TextTable.hash(text, from + i);
       }
-      table.prefetch(hashes, from, to);
-      for (int row = from; row < to; row++) {
-        ids[row] = text.isNull(row) ? TextTable.NULL : idOf(text, row, hashes[row]);
+      table.guess(hashes, rows, guesses);
+      for (int i = 0, row = from; i < rows; i++, row++) {
+        if (!text.isNull(row)) {
+          ids[row] = table.isAt(guesses[i], text, row) ? guesses[i] : idOf(text, row, hashes[i]);
+        }
       }
     }
     return ids;

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
 /** Numbers distinct strings from 1 up, and keeps one copy of each. */
 final class TextTable {
   static final int NULL = 0;
-  private static final int FEWEST_TO_PREFETCH = 1 << 14;
 
   private @Nullable TextEntries entries;
 
@@ -28,26 +27,29 @@ final class TextTable {
   }
 
   /**
-   * Brings into the cache what looking up these hashes will read: slots, offsets and bytes. Each
-   * depends on the one before, so each has a pass of its own.
+   * Writes for each hash the id of a string that has it, or {@link #NULL}, and brings that string
+   * into the cache. Slot, offset and bytes each depend on the one before, so each has its own pass.
    */
-  void prefetch(int[] hashes, int from, int to) {
-    if (count < FEWEST_TO_PREFETCH) {
-      return;
+  void guess(int[] hashes, int rows, int[] ids) {
+    int[] next = new int[rows];
+    for (int i = 0; i < rows; i++) {
+      next[i] = hashes[i] & (slots.length - 1);
     }
-    int mask = slots.length - 1;
-    int[] next = new int[to - from];
-    for (int i = 0; i < next.length; i++) {
-      next[i] = hashes[from + i] & mask;
+    Prefetch.of(slots, 1, next, 0, rows);
+    for (int i = 0; i < rows; i++) {
+      ids[i] = (int) slots[nextWithHash(next[i], hashes[i])];
     }
-    Prefetch.of(slots, 1, next, 0, next.length);
-    for (int i = 0; i < next.length; i++) {
-      next[i] = (int) slots[nextWithHash(next[i], hashes[from + i])];
+    for (int i = 0; i < rows; i++) {
+      next[i] = offsets[ids[i]];
     }
-    for (int i = 0; i < next.length; i++) {
-      next[i] = offsets[next[i]];
-    }
-    Prefetch.of(bytes, next, 0, next.length);
+    Prefetch.of(bytes, next, 0, rows);
+  }
+
+  /** Whether the row's string is the one with this id. */
+  boolean isAt(int id, TextVector text, int row) {
+    return id != NULL
+        && ValueOrder.equal(
+            bytes, offsets[id], offsets[id + 1], text.bytes(), text.start(row), text.end(row));
   }
 
   /** The first slot from this one on that has the hash or is empty. */
@@ -81,9 +83,7 @@ final class TextTable {
   private int slotOf(TextVector text, int row, int hash) {
     for (int slot = nextWithHash(hash, hash); ; slot = nextWithHash(slot + 1, hash)) {
       int id = (int) slots[slot];
-      if (id == 0
-          || ValueOrder.equal(
-              bytes, offsets[id], offsets[id + 1], text.bytes(), text.start(row), text.end(row))) {
+      if (id == 0 || isAt(id, text, row)) {
         return slot;
       }
     }

@@ -6,6 +6,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the distinct keys of rows that are all known beforehand, and is then only read, by any
@@ -24,6 +25,7 @@ public final class KeyIndex {
   private final Lanes lanes;
   private final Packing packing;
   private final Index index;
+  private final @Nullable BloomFilter filter;
   private final int size;
 
   /**
@@ -42,6 +44,7 @@ public final class KeyIndex {
     packing.pack(values, rows, words);
     index = indexFor(Arrays.stream(bits).sum(), words, rows);
     size = index.insert(words, rows, ids, words, 0);
+    filter = index instanceof HashedIndex ? new BloomFilter(words, size) : null;
   }
 
   private static Index indexFor(int bits, long[][] words, int rows) {
@@ -69,17 +72,28 @@ public final class KeyIndex {
   }
 
   public long bytes() {
-    return index.bytes() + lanes.bytes();
+    return index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
   }
 
   public Lookup lookup() {
     return new Lookup();
   }
 
+  private static int countAbsent(int[] ids, int rows) {
+    int absent = 0;
+    for (int row = 0; row < rows; row++) {
+      absent += ids[row] >>> 31;
+    }
+    return absent;
+  }
+
   /** One thread's way into the index. */
   public final class Lookup {
     private final Lanes reader = lanes.reader();
     private long[][] words = new long[1][0];
+
+    /** The filter only costs time unless most keys are absent, as they were in the last batch. */
+    private boolean mostlyAbsent;
 
     private Lookup() {}
 
@@ -89,7 +103,12 @@ public final class KeyIndex {
       long[][] values = reader.encode(keys);
       words = packing.room(words, rows);
       boolean allFit = packing.pack(values, rows, words);
-      index.find(words, rows, ids);
+      if (filter != null && mostlyAbsent) {
+        filter.find(index, words, rows, ids);
+      } else {
+        index.find(words, rows, ids);
+      }
+      mostlyAbsent = filter != null && 2 * countAbsent(ids, rows) > rows;
       if (!allFit) {
         packing.rejectMisfits(values, rows, ids);
       }

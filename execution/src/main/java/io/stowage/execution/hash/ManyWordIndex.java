@@ -11,12 +11,7 @@ final class ManyWordIndex extends HashedIndex {
 
   @Override
   void hash(long[][] words, int from, int to, int[] homes) {
-    long[] hashes = new long[to - from];
-    for (long[] word : words) {
-      for (int i = 0; i < hashes.length; i++) {
-        hashes[i] = Mixing.mix(hashes[i] + word[from + i]);
-      }
-    }
+    long[] hashes = Mixing.mix(words, from, to);
     for (int i = 0; i < hashes.length; i++) {
       homes[from + i] = ((int) hashes[i] & mask) * width;
     }

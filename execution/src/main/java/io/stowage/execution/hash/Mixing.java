@@ -15,4 +15,15 @@ final class Mixing {
     mixed = (mixed ^ (mixed >>> 29)) * ODD;
     return mixed ^ (mixed >>> 32);
   }
+
+  /** A hash of all the words of each row in a range. */
+  static long[] mix(long[][] words, int from, int to) {
+    long[] hashes = new long[to - from];
+    for (long[] word : words) {
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = mix(hashes[i] + word[from + i]);
+      }
+    }
+    return hashes;
+  }
 }

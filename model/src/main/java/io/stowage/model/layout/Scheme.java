@@ -2,6 +2,7 @@ package io.stowage.model.layout;
 
 import io.stowage.model.type.DataType;
 import java.math.BigInteger;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -26,10 +27,17 @@ public final class Scheme {
   private final int partitions;
   private final int hashCode;
 
+  /** A hash scheme's bounds again, in a form that is quick to compare. */
+  private final long[] hashBounds;
+
   private Scheme(Routing routing, List<Point> bounds, int partitions) {
     this.routing = routing;
     this.bounds = List.copyOf(bounds);
     this.partitions = partitions;
+    this.hashBounds =
+        routing instanceof Routing.Hash
+            ? bounds.stream().mapToLong(Point::hash).toArray()
+            : new long[0];
     int middle = bounds.isEmpty() ? 0 : bounds.get(bounds.size() / 2).hashCode();
     this.hashCode = Objects.hash(routing, partitions, middle);
   }
@@ -139,7 +147,9 @@ public final class Scheme {
         && hashCode == that.hashCode
         && partitions == that.partitions
         && routing.equals(that.routing)
-        && bounds.equals(that.bounds);
+        && (routing instanceof Routing.Hash
+            ? Arrays.equals(hashBounds, that.hashBounds)
+            : bounds.equals(that.bounds));
   }
 
   @Override

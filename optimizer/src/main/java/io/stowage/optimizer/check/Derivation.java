@@ -55,6 +55,9 @@ final class Derivation {
     List<Rows> inputs = new ArrayList<>();
     node.inputs().forEach(input -> inputs.add(rows(input)));
     try {
+      if (inputs.size() == 1) {
+        Ordering.requireSameCut(node.operator(), node.input(), inputs.getFirst());
+      }
       return truth(node.operator(), inputs, node.delivered()).claiming(node.delivered());
     } catch (Rejection rejection) {
       throw rejection.at(node.operator());

@@ -1,9 +1,15 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.Window;
+import io.stowage.model.stage.Metering;
 import java.util.List;
 
 /**
@@ -32,6 +38,34 @@ final class Ordering {
   static Rows firstRows(Rows input) {
     input.requireOneCopy();
     return input;
+  }
+
+  /**
+   * Rows that are dropped early for a limit or a window must be dropped by that operator's order.
+   */
+  static void requireSameCut(PhysicalOperator operator, PhysicalPlan below, Rows input) {
+    if (!(operator instanceof Limit || operator instanceof Window)) {
+      return;
+    }
+    boolean same =
+        switch (below.operator()) {
+          case TopN top when operator instanceof Limit limit ->
+              input.implies(top.order(), List.of(), limit.order());
+          case PartialLimit _ when operator instanceof Limit limit ->
+              input.implies(below.input().delivered().order(), List.of(), limit.order());
+          case TopNPerGroup top when operator instanceof Window window ->
+              input.facts().determine(top.keys(), window.keys())
+                  && input.implies(top.order(), top.keys(), window.order())
+                  && input.implies(window.order(), top.keys(), top.order());
+          case PhysicalOperator _ -> true;
+        };
+    Rejection.require(
+        same, "rows below it were dropped by another order or other keys than its own");
+    if (below.operator() instanceof Exchange
+        || below.operator() instanceof Sort
+        || Metering.shrinks(below.operator())) {
+      requireSameCut(operator, below.input(), input);
+    }
   }
 
   static Rows limit(Limit limit, Rows input) {

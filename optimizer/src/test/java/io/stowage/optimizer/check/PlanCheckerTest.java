@@ -18,6 +18,7 @@ import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TopN;
@@ -276,6 +277,9 @@ class PlanCheckerTest {
     p.accepts(p.node(limit, "single sorted(av)", p.move("single sorted(av)", top.apply(5))));
     p.rejects(
         "TopN", "drops rows", p.node(limit, "single", p.move("single sorted(av)", top.apply(3))));
+    PhysicalPlan anyFive = p.node(new PartialLimit(5), "scattered", scan("byK", "a"));
+    p.rejects(
+        "Limit", "another order", p.node(limit, "single", p.sort("av", p.move("single", anyFive))));
     p.rejects("Limit", "one task", p.node(limit, "scattered", top.apply(5)));
     p.rejects("Limit", "sorted by av", p.node(limit, "single", p.move("single", top.apply(5))));
   }

@@ -72,7 +72,7 @@ public final class RemoveRenames {
     return List.copyOf(firsts.values());
   }
 
-  /** A root's layout and its readers name outputs by their columns, so those must stay distinct. */
+  /** Readers of a shared subplan take its outputs by position, so two must not become one. */
   private List<Assignment> keepApart(List<Column> outputs) {
     Set<Column> taken = new HashSet<>(outputs);
     List<Assignment> copies = new ArrayList<>();

@@ -1,0 +1,33 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.notation.Notation;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.TestFactory;
+
+/** SQL over the sample tables in, normalized plan out. */
+class NormalizedPlansTest {
+  @TestFactory
+  Stream<DynamicTest> filters() throws IOException, SQLException {
+    return plans("plans-filters.sql");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> joins() throws IOException, SQLException {
+    return plans("plans-joins.sql");
+  }
+
+  @TestFactory
+  Stream<DynamicTest> shapes() throws IOException, SQLException {
+    return plans("plans-shapes.sql");
+  }
+
+  private static Stream<DynamicTest> plans(String file) throws IOException, SQLException {
+    try (Sample sample = new Sample()) {
+      Binder binder = sample.binder();
+      return CaseFile.tests(file, sql -> Notation.tree(binder.bind(Sample.parse(sql))));
+    }
+  }
+}

@@ -40,6 +40,10 @@ public sealed interface Statement {
       String text, String table, IfExists ifExists, List<Field> fields, LayoutClauses layout)
       implements Statement {}
 
+  /** CREATE TABLE ... FROM STDIN, which creates a table and fills it as COPY would, in one step. */
+  record CreateTableFrom(String text, CreateTable definition, CopyOptions options)
+      implements Statement {}
+
   /** CREATE TABLE ... AS, in which {@code columns} rename the query's first columns. */
   record CreateTableAs(
       String text,
@@ -99,6 +103,7 @@ public sealed interface Statement {
     return switch (this) {
       case CreateTable create -> Optional.of(create.table());
       case CreateTableAs create -> Optional.of(create.table());
+      case CreateTableFrom create -> create.definition().writes();
       case Insert insert -> Optional.of(insert.table());
       case CopyIn copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
@@ -120,7 +125,8 @@ public sealed interface Statement {
       case SetLayout alter -> Set.of(alter.table());
       case SplitPartition alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
-      case CreateTable _, CopyIn _, DropTable _, SetSetting _, ResetSetting _ -> Set.of();
+      case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
+      case SetSetting _, ResetSetting _ -> Set.of();
       case ShowSetting _, Begin _, Commit _, Rollback _, Empty _ -> Set.of();
     };
   }

@@ -86,7 +86,12 @@ public final class StatementParser {
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<Field> fields = tokens.list(() -> field(taken));
-      return new Statement.CreateTable(text, table, ifExists, fields, layout());
+      var definition = new Statement.CreateTable(text, table, ifExists, fields, layout());
+      if (!tokens.accept("from")) {
+        return definition;
+      }
+      expectClient("stdin");
+      return new Statement.CreateTableFrom(text, definition, CopyOptionsParser.parse(tokens));
     }
     List<Token> columns = columns();
     LayoutClauses layout = layout();

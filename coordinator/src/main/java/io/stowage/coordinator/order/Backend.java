@@ -1,0 +1,19 @@
+package io.stowage.coordinator.order;
+
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.Description;
+import io.stowage.sql.statement.Statement;
+import java.util.List;
+import java.util.Optional;
+
+/** What sessions hand their statements to, other than those about the session itself. */
+public interface Backend {
+  Description describe(Statement statement, List<Optional<DataType>> declared);
+
+  Reply execute(Order order, Cancellation cancellation);
+
+  /** Records as a failed job a text that never got as far as being executed. */
+  void recordFailure(Terms terms, String text, StowageException failure);
+}

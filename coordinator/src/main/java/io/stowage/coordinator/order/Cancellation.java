@@ -1,0 +1,78 @@
+package io.stowage.coordinator.order;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Calls one statement off, from any thread. It interrupts the statement's thread only where that
+ * has said that it may, and so never in the middle of a word with the catalog.
+ */
+public final class Cancellation {
+  private @Nullable String reason;
+  private @Nullable Thread waiting;
+
+  /** Work that stops when its thread is interrupted. */
+  public interface Interruptible<T> {
+    T run() throws InterruptedException;
+  }
+
+  /** The first reason stands. It completes the words "the statement was cancelled". */
+  public synchronized void cancel(String why) {
+    if (reason == null) {
+      reason = why;
+      if (waiting != null) {
+        waiting.interrupt();
+      }
+    }
+  }
+
+  /** Throws QUERY_CANCELED if the statement has been called off. */
+  public synchronized void check() {
+    if (reason != null) {
+      throw cancelled();
+    }
+  }
+
+  /** Runs work that a cancellation ends with QUERY_CANCELED. */
+  public <T> T during(Interruptible<T> work) {
+    admit(Thread.currentThread());
+    try {
+      return work.run();
+    } catch (InterruptedException e) {
+      cancel("because its thread was interrupted");
+      throw cancelled();
+    } catch (RuntimeException e) {
+      // Libraries report an interrupt in their own ways.
+      check();
+      throw e;
+    } finally {
+      dismiss();
+    }
+  }
+
+  public void sleep(Duration time) {
+    during(
+        () -> {
+          Thread.sleep(time);
+          return time;
+        });
+  }
+
+  private synchronized void admit(Thread thread) {
+    check();
+    waiting = thread;
+  }
+
+  private synchronized void dismiss() {
+    waiting = null;
+    if (reason != null) {
+      var _ = Thread.interrupted();
+    }
+  }
+
+  private synchronized StowageException cancelled() {
+    return new StowageException(SqlState.QUERY_CANCELED, "the statement was cancelled " + reason);
+  }
+}

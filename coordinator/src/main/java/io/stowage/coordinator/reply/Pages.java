@@ -1,0 +1,73 @@
+package io.stowage.coordinator.reply;
+
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import io.stowage.protocol.engine.TextRows;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Turns values into pages of a result, and back. */
+public final class Pages {
+  private static final int ROWS_PER_PAGE = 1024;
+  private static final int NULL_LENGTH = -1;
+
+  private Pages() {}
+
+  public static Stream<TextRows> encode(List<Field> fields, List<List<Value>> rows) {
+    return rows.stream()
+        .gather(Gatherers.windowFixed(ROWS_PER_PAGE))
+        .map(page -> page(fields, page));
+  }
+
+  public static List<List<Value>> decode(List<Field> fields, TextRows page) {
+    ByteBuffer values = ByteBuffer.wrap(page.values().toArray());
+    List<List<Value>> rows = new ArrayList<>();
+    for (int i = 0; i < page.rows(); i++) {
+      List<Value> row = new ArrayList<>();
+      for (Field field : fields) {
+        byte[] text = take(values);
+        row.add(
+            text == null
+                ? Value.NULL
+                : ValueText.parse(field.type(), new String(text, StandardCharsets.UTF_8)));
+      }
+      rows.add(row);
+    }
+    return rows;
+  }
+
+  /** The next value of a page; null for NULL. */
+  static byte @Nullable [] take(ByteBuffer values) {
+    int length = values.getInt();
+    if (length == NULL_LENGTH) {
+      return null;
+    }
+    byte[] text = new byte[length];
+    values.get(text);
+    return text;
+  }
+
+  private static TextRows page(List<Field> fields, List<List<Value>> rows) {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    ByteBuffer length = ByteBuffer.allocate(Integer.BYTES);
+    for (List<Value> row : rows) {
+      for (int i = 0; i < fields.size(); i++) {
+        boolean isNull = row.get(i) instanceof Value.Null;
+        byte[] text =
+            (isNull ? "" : ValueText.format(fields.get(i).type(), row.get(i)))
+                .getBytes(StandardCharsets.UTF_8);
+        out.writeBytes(length.putInt(0, isNull ? NULL_LENGTH : text.length).array());
+        out.writeBytes(text);
+      }
+    }
+    return new TextRows(rows.size(), Bytes.copyOf(out.toByteArray()));
+  }
+}

@@ -1,0 +1,147 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.order.Backend;
+import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.reply.CopyLines;
+import io.stowage.coordinator.reply.CopySink;
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.reply.Tag;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.Description;
+import io.stowage.sql.bind.Parameter;
+import io.stowage.sql.statement.Statement;
+import io.stowage.sql.statement.StatementParser;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * What one connection talks to. Its calls block, and come from one thread at a time, which must not
+ * be interrupted: {@link #cancel} and {@link #close} may come from any other.
+ */
+public final class Session implements AutoCloseable {
+  private final String user;
+  private final Backend backend;
+  private final SessionSettings settings = new SessionSettings();
+  private final Transaction transaction = new Transaction();
+  private final Underway underway = new Underway();
+
+  public Session(String user, Backend backend) {
+    this.user = user;
+    this.backend = backend;
+  }
+
+  public String user() {
+    return user;
+  }
+
+  /** As SET does, for the settings that a client sends when it connects. */
+  public void set(String name, String value) {
+    settings.set(name, value);
+  }
+
+  /** The settings that a client expects to be told of, at the start and whenever they change. */
+  public Map<String, String> reportedSettings() {
+    return settings.reported();
+  }
+
+  /** Whether a BEGIN has not been ended. An error does not spoil the block. */
+  public boolean inTransaction() {
+    return transaction.isOpen();
+  }
+
+  /** The statements of a text, at least one. A text that has none to run is a failed job. */
+  public List<Statement> parse(String text) {
+    try {
+      return StatementParser.parse(text);
+    } catch (StowageException e) {
+      backend.recordFailure(settings.take(user, true), text, e);
+      throw e;
+    }
+  }
+
+  /**
+   * The types of a statement's parameters, and the fields of its {@link Reply.Rows}. This binds a
+   * SELECT, as executing it does again: where both are wanted at once, take the fields from the
+   * reply.
+   */
+  public Description describe(Statement statement, List<Optional<DataType>> declared) {
+    if (statement instanceof Statement.ShowSetting show) {
+      return new Description(List.of(), Optional.of(SessionSettings.fields(show)));
+    }
+    try {
+      return backend.describe(statement, declared);
+    } catch (StowageException e) {
+      if (Order.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+        backend.recordFailure(settings.take(user, true), statement.text(), e);
+      }
+      throw e;
+    }
+  }
+
+  /** Runs a statement. After a reply with rows, {@link Tag#of} gives the tag. */
+  public Reply execute(Statement statement, List<Parameter> parameters) {
+    switch (statement) {
+      case Statement.SetSetting set -> settings.set(set.name(), set.value());
+      case Statement.ResetSetting reset -> settings.reset(reset.name());
+      case Statement.Begin _ -> transaction.begin();
+      case Statement.Commit _ -> transaction.commit();
+      case Statement.Rollback _ -> transaction.rollBack();
+      case Statement.Empty _ -> {}
+      case Statement.ShowSetting show -> {
+        return new Reply.Rows(settings.show(show));
+      }
+      case Statement.Planned _,
+          Statement.Explain _,
+          Statement.CreateTable _,
+          Statement.CreateTableFrom _,
+          Statement.CopyIn _,
+          Statement.DropTable _,
+          Statement.SplitPartition _ -> {
+        return place(new Order(settings.take(user, Order.isJob(statement)), statement, parameters));
+      }
+    }
+    return new Reply.Done(Tag.of(statement, 0));
+  }
+
+  /** Cancels the statement that is running, if one is. It may succeed all the same. */
+  public void cancel() {
+    underway.cancel();
+  }
+
+  /**
+   * Says that the client has gone. A running job is cancelled unless it has a key, and open results
+   * and sinks are closed, which may block.
+   */
+  @Override
+  public void close() {
+    underway.close();
+  }
+
+  private Reply place(Order order) {
+    Underway.Entry entry = underway.start(order.terms().key().isPresent());
+    settings.timeout().ifPresent(entry::limitTo);
+    try {
+      return switch (transaction.run(
+          order.statement(), () -> backend.execute(order, entry.cancellation()))) {
+        case Reply.Done done -> {
+          entry.end();
+          yield done;
+        }
+        case Reply.Rows(RowStream rows) -> new Reply.Rows(OpenRows.of(rows, entry));
+        case Reply.CopyOut(RowStream rows, CopyLines lines) ->
+            new Reply.CopyOut(OpenRows.of(rows, entry), lines);
+        case Reply.CopyIn(int columns, CopySink sink) ->
+            new Reply.CopyIn(
+                columns,
+                OpenSink.of(sink, entry, () -> transaction.run(order.statement(), sink::finish)));
+      };
+    } catch (RuntimeException e) {
+      entry.end();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.Statement;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * A transaction block, which drivers open as a matter of course. Each statement in it is published
+ * on its own, so all that it must do is refuse to pretend that a write was undone.
+ */
+final class Transaction {
+  private boolean open;
+  private Optional<String> written = Optional.empty();
+
+  boolean isOpen() {
+    return open;
+  }
+
+  void begin() {
+    open = true;
+  }
+
+  /** Runs a statement, which counts as having written unless it is known to have failed. */
+  <T> T run(Statement statement, Supplier<T> work) {
+    try {
+      T result = work.get();
+      if (!(result instanceof Reply.CopyIn)) {
+        note(statement);
+      }
+      return result;
+    } catch (StowageException e) {
+      if (e.state() == SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+        note(statement);
+      }
+      throw e;
+    }
+  }
+
+  void commit() {
+    open = false;
+    written = Optional.empty();
+  }
+
+  void rollBack() {
+    Optional<String> table = written;
+    commit();
+    if (table.isPresent()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "ROLLBACK cannot undo the change to table \"%s\": every statement is published when it returns"
+              .formatted(table.get()));
+    }
+  }
+
+  private void note(Statement statement) {
+    if (open) {
+      written = written.or(statement::writes);
+    }
+  }
+}

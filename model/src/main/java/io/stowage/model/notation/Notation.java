@@ -118,7 +118,7 @@ public final class Notation {
   private static <N> Stream<String> lines(
       N node, String indent, Function<N, List<N>> inputs, Function<N, String> line) {
     return Stream.concat(
-        Stream.of(indent + line.apply(node)),
+        line.apply(node).lines().map(text -> indent + text),
         inputs.apply(node).stream().flatMap(input -> lines(input, indent + INDENT, inputs, line)));
   }
 }

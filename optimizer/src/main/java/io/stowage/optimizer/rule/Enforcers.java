@@ -120,7 +120,8 @@ final class Enforcers {
           case Wanted.Replicated _ -> new Movement.Broadcast();
           case Wanted.Routed routed -> new Movement.Repartition(routed.scheme(), routed.keys());
         };
-    double merge = required.order().isEmpty() ? 0 : Work.merge(rows, costs.cluster().slices());
+    // Twice a scan's merge: each sender is a stream of its own, of small blocks.
+    double merge = required.order().isEmpty() ? 0 : 2 * Work.merge(rows, costs.cluster().slices());
     double cost = costs.exchange(rows, wanted) + costs.of(merge, rows, wanted);
     return new Step(
         new Exchange(movement),

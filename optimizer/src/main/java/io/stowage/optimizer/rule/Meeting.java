@@ -73,7 +73,9 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
       return List.of();
     }
     return Stream.of(Side.LEFT, Side.RIGHT)
-        .filter(side -> !(routed.nullsTogether() && join.kind().pads(side)))
+        .filter(
+            side ->
+                !join.kind().pads(side) || (!routed.nullsTogether() && hasColumn(routed.keys())))
         .flatMap(
             side ->
                 pair(routed.scheme(), routed.keys(), side, join, goal.group().facts())
@@ -114,7 +116,13 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
                         key -> key instanceof Literal || keyFor(key, side, join, facts).isPresent())
                     .stream())
         .flatMap(offer -> pair(offer.scheme(), offer.keys(), side, join, facts).stream())
+        .filter(pairing -> hasColumn(pairing.left()))
         .toList();
+  }
+
+  /** A padded row is told by a NULL key, and a constant is never NULL. */
+  private static boolean hasColumn(List<Operand> keys) {
+    return keys.stream().anyMatch(Column.class::isInstance);
   }
 
   private static Optional<Pairing> commonCut(Pairing a, Pairing b) {

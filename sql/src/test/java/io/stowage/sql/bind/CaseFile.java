@@ -20,14 +20,19 @@ import org.junit.jupiter.api.DynamicTest;
  * expected. Lines that start with {@code #} are comments. With {@code -Drewrite}, the file in the
  * source tree gets the actual results instead.
  */
-final class CaseFile {
+public final class CaseFile {
   private static final String DIVIDER = "\n----\n";
-  private static final Path SOURCES = Path.of("src/test/resources/io/stowage/sql/bind");
+  private static final Path SOURCES = Path.of("src/test/resources");
 
   private CaseFile() {}
 
   static String resource(String name) {
-    try (InputStream in = Objects.requireNonNull(CaseFile.class.getResourceAsStream(name), name)) {
+    return resource(CaseFile.class, name);
+  }
+
+  /** A file in the package of a class. */
+  public static String resource(Class<?> beside, String name) {
+    try (InputStream in = Objects.requireNonNull(beside.getResourceAsStream(name), name)) {
       return new String(in.readAllBytes(), StandardCharsets.UTF_8);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -35,7 +40,12 @@ final class CaseFile {
   }
 
   static Stream<DynamicTest> tests(String name, UnaryOperator<String> actual) throws IOException {
-    List<String> cases = List.of(resource(name).strip().split("\n\n", -1));
+    return tests(CaseFile.class, name, actual);
+  }
+
+  public static Stream<DynamicTest> tests(
+      Class<?> beside, String name, UnaryOperator<String> actual) throws IOException {
+    List<String> cases = List.of(resource(beside, name).strip().split("\n\n", -1));
     UnaryOperator<String> redo =
         text -> {
           String question = text.split(DIVIDER, -1)[0];
@@ -45,7 +55,7 @@ final class CaseFile {
         };
     if (System.getProperty("rewrite") != null) {
       Files.writeString(
-          SOURCES.resolve(name),
+          SOURCES.resolve(beside.getPackageName().replace('.', '/')).resolve(name),
           cases.stream().map(redo).collect(Collectors.joining("\n\n", "", "\n")));
       return Stream.empty();
     }

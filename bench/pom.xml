@@ -14,6 +14,14 @@
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
+      <artifactId>stowage-optimizer</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-sql</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
       <artifactId>stowage-storage</artifactId>
     </dependency>
     <dependency>

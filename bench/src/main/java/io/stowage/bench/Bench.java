@@ -2,9 +2,12 @@ package io.stowage.bench;
 
 import io.stowage.bench.freight.Freight;
 import io.stowage.bench.kernels.KernelBenchmarks;
+import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.tpch.Tpch;
+import io.stowage.optimizer.Settings;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.Optional;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -54,6 +57,32 @@ public final class Bench {
       @Mixin Run run)
       throws SQLException, IOException, InterruptedException {
     return run.measure("night", new Freight(run.scale, run.seed), jobs);
+  }
+
+  @Command(
+      description = "Plans generated jobs for 600 workers, on one warm thread.",
+      showDefaultValues = true)
+  void planning(
+      @Option(
+              names = "--jobs",
+              defaultValue = "9000",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Option(
+              names = "--seed",
+              defaultValue = "1",
+              paramLabel = "N",
+              description = "Chooses tables and jobs.")
+          long seed,
+      @Option(
+              names = "--budget",
+              paramLabel = "N",
+              description = "Recipes that one search may try.")
+          Optional<Long> budget) {
+    System.out.print(
+        PlanningBenchmark.run(
+            jobs, seed, budget.map(Settings.DEFAULT::withBudget).orElse(Settings.DEFAULT)));
   }
 
   @Command(description = "TPC-H, in rounds of its 22 queries.", showDefaultValues = true)

@@ -61,7 +61,12 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
 
   /** The normalized plan, rooted in a Result or a Write. */
   public Query bind(Statement.Planned statement, List<Parameter> parameters) {
-    return Normalizer.normalize(plan(statement, parameters.stream().map(Binder::term).toList()));
+    Query plan = plan(statement, parameters.stream().map(Binder::term).toList());
+    try {
+      return Normalizer.normalize(plan);
+    } catch (StackOverflowError e) {
+      throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, QuerySyntax.TOO_DEEP, e);
+    }
   }
 
   /**
@@ -131,7 +136,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
     };
   }
 
-  /** Whatever goes wrong in a library reaches the user as an error with a place, and no more. */
+  /** Whatever goes wrong here, Calcite included, reaches the user as a plain error. */
   private static Query lower(
       QueryText text, Environment environment, List<Field> targets, Function<Lowered, Query> root) {
     Token start = text.tokens().getFirst();
@@ -144,7 +149,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
     } catch (StowageException e) {
       throw e;
     } catch (StackOverflowError e) {
-      throw QuerySyntax.tooDeep(start);
+      throw start.error(SqlState.STATEMENT_TOO_COMPLEX, QuerySyntax.TOO_DEEP);
     } catch (RuntimeException | AssertionError e) {
       throw unwrap(e);
     }
@@ -158,8 +163,8 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
       }
     }
     return new StowageException(
-        SqlState.FEATURE_NOT_SUPPORTED,
-        "a query of this shape cannot be planned; try it with fewer nested subqueries",
+        SqlState.INTERNAL_ERROR,
+        "planning failed on this query; please report it, and try writing it another way",
         failure);
   }
 

@@ -84,7 +84,7 @@ final class ConstantMask {
   private Term parameter(Token token) {
     int number = Integer.parseInt(token.value());
     if (number < 1 || number > environment.parameters().size()) {
-      throw token.error(SqlState.UNDEFINED_OBJECT, "there is no parameter " + token);
+      throw token.error(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + token);
     }
     return environment.parameters().get(number - 1);
   }

@@ -1,7 +1,9 @@
 package io.stowage.sql.calcite;
 
+import com.google.common.collect.ImmutableList;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.plan.RelOptCluster;
 import org.apache.calcite.plan.RelOptPredicateList;
@@ -10,11 +12,18 @@ import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
+import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
+import org.apache.calcite.rex.RexNode;
+import org.apache.calcite.sql.SqlCall;
+import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWithItem;
+import org.apache.calcite.sql.validate.AggregatingSelectScope;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.apache.calcite.sql2rel.SqlToRelConverter;
 import org.apache.calcite.sql2rel.StandardConvertletTable;
 import org.apache.calcite.tools.RelBuilder;
@@ -41,6 +50,9 @@ final class Converter extends SqlToRelConverter {
           .withRelBuilderConfigTransform(LITERAL_MINDED);
 
   private final IdentityHashMap<SqlNode, Origin.With> converted = new IdentityHashMap<>();
+
+  private final IdentityHashMap<SqlNode, GroupedRow> grouped = new IdentityHashMap<>();
+  private int placeholders;
 
   Converter(Validator validator, CalciteCatalogReader catalog) {
     super(
@@ -72,12 +84,57 @@ final class Converter extends SqlToRelConverter {
     }
   }
 
+  @Override
+  protected void convertAgg(
+      Blackboard bb, SqlSelect select, List<SqlNode> orderBy, List<SqlNode> extras) {
+    super.convertAgg(bb, select, orderBy, extras);
+    bb.setRoot(
+        Objects.requireNonNull(grouped.remove(select)).resolve(Objects.requireNonNull(bb.root)),
+        false);
+  }
+
+  /**
+   * Subqueries converted before this call are in keys or in aggregates, and read ungrouped rows.
+   */
+  @Override
+  protected RelNode createAggregate(
+      Blackboard bb,
+      ImmutableBitSet keys,
+      ImmutableList<ImmutableBitSet> sets,
+      List<AggregateCall> calls) {
+    RelNode groups = super.createAggregate(bb, keys, sets, calls);
+    if (bb.scope.getNode() instanceof SqlSelect select
+        && bb.getValidator().getSelectScope(select) instanceof AggregatingSelectScope scope) {
+      grouped.put(select, new GroupedRow(groups, scope));
+    }
+    return groups;
+  }
+
+  @Override
+  protected @Nullable RexNode convertExtendedExpression(SqlNode node, Blackboard bb) {
+    if (!(node instanceof SqlCall call
+        && call.getOperator() instanceof Opaque opaque
+        && opaque.isOuterColumn())) {
+      return null;
+    }
+    SqlIdentifier column = bb.scope.fullyQualify(call.operand(0)).identifier;
+    SqlValidatorScope.ResolvedImpl source = new SqlValidatorScope.ResolvedImpl();
+    bb.scope.resolve(column.names.subList(0, 1), catalogReader.nameMatcher(), false, source);
+    GroupedRow row = grouped.get(source.only().scope.getNode());
+    if (row == null) {
+      return null;
+    }
+    placeholders++;
+    return row.placeholder(column, opaque.token());
+  }
+
   /** A WITH query that reads an enclosing query's row has no one result to share. */
   private RelNode read(SqlNode query) {
     Origin.With with = converted.get(query);
     if (with == null) {
+      int placeholdersBefore = placeholders;
       RelNode rel = convertQueryRecursive(query, false, null).project();
-      if (!RelOptUtil.getVariablesUsed(rel).isEmpty()) {
+      if (placeholders > placeholdersBefore || !RelOptUtil.getVariablesUsed(rel).isEmpty()) {
         return rel;
       }
       with = new Origin.With(Subqueries.toJoins(rel));

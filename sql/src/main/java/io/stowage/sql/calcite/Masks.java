@@ -1,5 +1,6 @@
 package io.stowage.sql.calcite;
 
+import io.stowage.model.error.SqlState;
 import io.stowage.sql.syntax.QuerySyntax;
 import io.stowage.sql.typing.Functions;
 import io.stowage.sql.typing.Term;
@@ -23,9 +24,13 @@ final class Masks {
   /** Later passes recurse over expressions and plans, on stacks of ordinary size. */
   private static final int MAX_DEPTH = 400;
 
+  /** {@code CASE x WHEN ...} repeats x, so nesting it multiplies. */
+  private static final int MAX_NODES = 500_000;
+
   private final QuerySyntax syntax;
   private final ConstantMask constants;
   private int depth;
+  private int nodes;
 
   Masks(QuerySyntax syntax, Environment environment) {
     this.syntax = syntax;
@@ -41,8 +46,8 @@ final class Masks {
   }
 
   SqlNode nested(SqlNode node, Supplier<SqlNode> mask) {
-    if (++depth > MAX_DEPTH) {
-      throw QuerySyntax.tooDeep(syntax.token(node));
+    if (++depth > MAX_DEPTH || ++nodes > MAX_NODES) {
+      throw syntax.token(node).error(SqlState.STATEMENT_TOO_COMPLEX, QuerySyntax.TOO_DEEP);
     }
     SqlNode masked = mask.get();
     depth--;

@@ -78,6 +78,10 @@ public final class Opaque extends SqlFunction {
     return token.blame(() -> meaning.apply(arguments));
   }
 
+  boolean isOuterColumn() {
+    return getName().equals(OUTER_COLUMN);
+  }
+
   public Token token() {
     return token;
   }
@@ -89,7 +93,7 @@ public final class Opaque extends SqlFunction {
       boolean onlyExpressions,
       SqlBasicVisitor.ArgHandler<R> handler) {
     boolean checksGrouping = visitor.getClass().getSimpleName().equals("AggChecker");
-    if (!(checksGrouping && getName().equals(OUTER_COLUMN))) {
+    if (!(checksGrouping && isOuterColumn())) {
       super.acceptCall(visitor, call, onlyExpressions, handler);
     }
   }

@@ -5,10 +5,12 @@ import io.stowage.sql.syntax.QuerySyntax;
 import io.stowage.sql.text.Token;
 import java.util.HashSet;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 
@@ -16,8 +18,6 @@ import org.apache.calcite.sql.SqlSelect;
 final class OutputNames {
   /** Sets a repeated name apart from the first. No user can write this character. */
   private static final String REPEAT = "\0";
-
-  private static final String NAMELESS = "?column?";
 
   private final Set<String> taken = new HashSet<>();
 
@@ -35,35 +35,42 @@ final class OutputNames {
 
   /** What PostgreSQL calls an item of a select list. */
   static String of(SqlNode item, QuerySyntax syntax) {
-    return switch (item) {
-      case SqlIdentifier column when !column.isStar() -> syntax.names(column).getLast();
-      case SqlDynamicParam _ -> typeName(item, syntax);
-      case SqlSelect subquery -> of(subquery.getSelectList().getFirst(), syntax);
-      case SqlCall call ->
-          switch (call.getKind()) {
-            case AS -> syntax.name(call.operand(1));
-            case OVER, FILTER, ORDER_BY -> of(call.operand(0), syntax);
-            case CASE, EXISTS -> call.getKind().lowerName;
-            case OTHER_FUNCTION -> ofFunction(call, syntax);
-            default -> NAMELESS;
-          };
-      default -> NAMELESS;
+    return given(item, syntax).or(() -> ofKind(item, syntax)).orElse("?column?");
+  }
+
+  /** The name of a column or a function, which shows through casts. */
+  private static Optional<String> given(SqlNode item, QuerySyntax syntax) {
+    if (item instanceof SqlIdentifier column) {
+      return Optional.of(syntax.names(column).getLast()).filter(name -> !name.isEmpty());
+    }
+    if (!(item instanceof SqlCall call)) {
+      return Optional.empty();
+    }
+    Token function = syntax.operatorToken(call);
+    return switch (call.getKind()) {
+      case AS -> Optional.of(syntax.name(call.operand(1)));
+      case SELECT -> Optional.of(of(((SqlSelect) call).getSelectList().getFirst(), syntax));
+      case OVER, FILTER, ORDER_BY -> given(call.operand(0), syntax);
+      case EXISTS -> Optional.of("exists");
+      case OTHER_FUNCTION ->
+          isCast(call, syntax)
+              ? given(call.operand(0), syntax)
+              : Optional.of(function.value())
+                  .filter(_ -> !function.toString().matches("[|&#<>~*!^]+"));
+      default -> Optional.empty();
     };
   }
 
-  private static String ofFunction(SqlCall call, QuerySyntax syntax) {
-    Token function = syntax.operatorToken(call);
-    if (function.value().equals("cast")) {
-      String inner = of(call.operand(0), syntax);
-      return inner.equals(NAMELESS) || inner.equals("case")
-          ? typeName(call.operand(1), syntax)
-          : inner;
-    }
-    return function.toString().matches("[|&#<>~*!^]+") ? NAMELESS : function.value();
+  private static Optional<String> ofKind(SqlNode item, QuerySyntax syntax) {
+    SqlNode typed = item instanceof SqlCall call && isCast(call, syntax) ? call.operand(1) : item;
+    return typed instanceof SqlDynamicParam
+        ? syntax.piece(typed).type().map(name -> internalName(name.type()))
+        : Optional.of("case").filter(_ -> item.getKind() == SqlKind.CASE);
   }
 
-  private static String typeName(SqlNode placeholder, QuerySyntax syntax) {
-    return syntax.piece(placeholder).type().map(name -> internalName(name.type())).orElse(NAMELESS);
+  private static boolean isCast(SqlCall call, QuerySyntax syntax) {
+    return call.getKind() == SqlKind.OTHER_FUNCTION
+        && syntax.operatorToken(call).value().equals("cast");
   }
 
   private static String internalName(DataType type) {

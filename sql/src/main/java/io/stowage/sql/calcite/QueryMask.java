@@ -35,6 +35,8 @@ final class QueryMask {
   static final Set<SqlKind> GROUPINGS =
       EnumSet.of(SqlKind.ROLLUP, SqlKind.CUBE, SqlKind.GROUPING_SETS, SqlKind.ROW);
 
+  private static final int MAX_GROUPING_SETS = 4096;
+
   private final Masks masks;
   private final QuerySyntax syntax;
   private final SourceMask sources;
@@ -97,6 +99,13 @@ final class QueryMask {
       select.setWhere(expressions.condition(written.getWhere()));
     }
     if (written.getGroup() != null) {
+      if (groupingSets(written.getGroup()) > MAX_GROUPING_SETS) {
+        throw syntax
+            .token(written.getGroup())
+            .error(
+                SqlState.STATEMENT_TOO_COMPLEX,
+                "GROUP BY can have at most %d grouping sets".formatted(MAX_GROUPING_SETS));
+      }
       select.setGroupBy((SqlNodeList) grouping(written.getGroup(), expressions));
     }
     if (written.getHaving() != null) {
@@ -124,6 +133,19 @@ final class QueryMask {
       return call.getOperator().createCall(call.getParserPosition(), operands);
     }
     return key(node, expressions);
+  }
+
+  private static double groupingSets(SqlNode node) {
+    if (node instanceof SqlNodeList list) {
+      return list.stream().mapToDouble(QueryMask::groupingSets).reduce(1, (a, b) -> a * b);
+    }
+    List<SqlNode> operands = node instanceof SqlCall call ? call.getOperandList() : List.of();
+    return switch (node.getKind()) {
+      case CUBE -> Math.pow(2, operands.size());
+      case ROLLUP -> operands.size() + 1;
+      case GROUPING_SETS -> operands.stream().mapToDouble(QueryMask::groupingSets).sum();
+      default -> 1;
+    };
   }
 
   /** In GROUP BY, ORDER BY and DISTINCT ON, a bare integer is a position in the select list. */

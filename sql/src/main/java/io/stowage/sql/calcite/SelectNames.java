@@ -122,7 +122,8 @@ final class SelectNames {
       throw masks
           .syntax()
           .token(position)
-          .error(SqlState.UNDEFINED_COLUMN, "the select list has no position " + (index + 1));
+          .error(
+              SqlState.INVALID_COLUMN_REFERENCE, "the select list has no position " + (index + 1));
     }
     return index;
   }

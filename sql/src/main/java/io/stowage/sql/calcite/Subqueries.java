@@ -3,10 +3,11 @@ package io.stowage.sql.calcite;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.apache.calcite.plan.Contexts;
 import org.apache.calcite.plan.RelOptCostImpl;
+import org.apache.calcite.plan.RelOptRule;
 import org.apache.calcite.plan.RelOptUtil;
+import org.apache.calcite.plan.RelRule;
 import org.apache.calcite.plan.hep.HepPlanner;
 import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.rel.RelCollations;
@@ -25,6 +26,7 @@ import org.apache.calcite.rex.RexInputRef;
 import org.apache.calcite.rex.RexNode;
 import org.apache.calcite.rex.RexShuttle;
 import org.apache.calcite.rex.RexUtil;
+import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql2rel.TopDownGeneralDecorrelator;
 import org.apache.calcite.tools.RelBuilder;
@@ -39,12 +41,11 @@ public final class Subqueries {
   private static final HepProgram REMOVAL =
       HepProgram.builder()
           .addRuleCollection(
-              Stream.of(
-                      CoreRules.FILTER_SUB_QUERY_TO_MARK_CORRELATE,
-                      CoreRules.PROJECT_SUB_QUERY_TO_MARK_CORRELATE,
-                      CoreRules.JOIN_SUB_QUERY_TO_CORRELATE)
-                  .map(rule -> rule.config.withRelBuilderFactory(BUILDERS).toRule())
-                  .toList())
+              List.of(
+                  new FilterFirst(),
+                  literalMinded(CoreRules.FILTER_SUB_QUERY_TO_MARK_CORRELATE),
+                  literalMinded(CoreRules.PROJECT_SUB_QUERY_TO_MARK_CORRELATE),
+                  literalMinded(CoreRules.JOIN_SUB_QUERY_TO_CORRELATE)))
           .build();
 
   private Subqueries() {}
@@ -63,16 +64,38 @@ public final class Subqueries {
 
   /**
    * Any correlation as joins, by computing the right side once for each distinct outer value. That
-   * reads the left side again, so it is the last resort.
+   * reads the left side several times, so it is shared, and this is the last resort.
    */
   public static RelNode decorrelate(Correlate correlate) {
-    return TopDownGeneralDecorrelator.decorrelateQuery(guard(correlate), builder(correlate));
+    Origin.With left = new Origin.With(correlate.getLeft());
+    left.addReader();
+    left.addReader();
+    Leaf leaf = new Leaf(correlate.getCluster(), left.query().getRowType(), left);
+    return TopDownGeneralDecorrelator.decorrelateQuery(
+        guard(correlate, leaf, guard(correlate.getRight())), builder(correlate));
+  }
+
+  /** Whether this is the check of a scalar subquery, which always lies under a left join. */
+  public static boolean isScalar(Aggregate aggregate) {
+    return aggregate.getGroupCount() == 0
+        && aggregate.getAggCallList().stream()
+            .anyMatch(call -> call.getAggregation().getKind() == SqlKind.SINGLE_VALUE);
+  }
+
+  private static boolean hasOneRow(RelNode rel) {
+    return rel instanceof LogicalProject
+        ? hasOneRow(rel.getInput(0))
+        : rel instanceof Aggregate aggregate
+            && aggregate.getGroupCount() == 0
+            && aggregate.getGroupSets().size() == 1;
   }
 
   /** The same plan, in a form that avoids the decorrelator's known faults. */
   private static RelNode guard(RelNode rel) {
     List<RelNode> inputs = rel.getInputs().stream().map(Subqueries::guard).toList();
     return switch (rel) {
+      case Aggregate aggregate when isScalar(aggregate) && hasOneRow(aggregate.getInput()) ->
+          inputs.getFirst();
       case Aggregate aggregate -> guard(aggregate, inputs.getFirst());
       case Correlate correlate -> guard(correlate, inputs.getFirst(), inputs.getLast());
       default -> rel.copy(rel.getTraitSet(), inputs);
@@ -142,7 +165,7 @@ public final class Subqueries {
     RelBuilder builder = builder(aggregate).push(below);
     RelNode input = builder.project(builder.fields(), List.of(), true).build();
     List<AggregateCall> calls = new ArrayList<>(aggregate.getAggCallList());
-    if (aggregate.hasEmptyGroup()) {
+    if (aggregate.hasEmptyGroup() && !isScalar(aggregate)) {
       calls.add(
           AggregateCall.create(
               SqlStdOperatorTable.COUNT,
@@ -169,6 +192,10 @@ public final class Subqueries {
     return builder
         .project(builder.fields(ImmutableBitSet.range(aggregate.getRowType().getFieldCount())))
         .build();
+  }
+
+  private static RelOptRule literalMinded(RelRule<?> rule) {
+    return rule.config.withRelBuilderFactory(BUILDERS).toRule();
   }
 
   private static RelBuilder builder(RelNode rel) {

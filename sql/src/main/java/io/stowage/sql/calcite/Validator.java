@@ -14,8 +14,11 @@ import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
+import org.apache.calcite.sql.SqlKind;
+import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
+import org.apache.calcite.sql.validate.AggregatingScope;
 import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
@@ -48,12 +51,14 @@ final class Validator extends SqlValidatorImpl {
               "column \"$1\" must be in GROUP BY or in an aggregate"),
           new Wording(
               "Expression '(.*)' is not in the select clause",
-              SqlState.GROUPING_ERROR,
+              SqlState.INVALID_COLUMN_REFERENCE,
               "with SELECT DISTINCT, \"$1\" in ORDER BY must be in the select list"),
           new Wording(
               "Values passed to .* operator must have compatible types|Cannot apply .*",
               SqlState.SYNTAX_ERROR,
               "the subquery has the wrong number of columns"),
+          new Wording("Duplicate relation.*", SqlState.DUPLICATE_ALIAS, "$0"),
+          new Wording("Window.*", SqlState.WINDOWING_ERROR, "$0"),
           new Wording(".*(?:[Aa]ggregate|GROUPING).*", SqlState.GROUPING_ERROR, "$0"),
           new Wording(".*", SqlState.SYNTAX_ERROR, "$0"));
 
@@ -98,6 +103,31 @@ final class Validator extends SqlValidatorImpl {
           .resolve(select);
     }
     super.validateSelect(select, targetRowType);
+  }
+
+  /** As Calcite's, which however also refuses the window functions of a subquery. */
+  @Override
+  protected void validateHavingClause(SqlSelect select) {
+    SqlNode having = select.getHaving();
+    if (having != null) {
+      refuseWindows(having);
+      AggregatingScope scope = (AggregatingScope) getSelectScope(select);
+      scope.checkAggregateExpr(having, true);
+      having.validate(this, scope);
+      deriveType(scope, having);
+    }
+  }
+
+  private void refuseWindows(SqlNode node) {
+    if (node.getKind() == SqlKind.OVER) {
+      throw masks
+          .syntax()
+          .token(node)
+          .error(SqlState.WINDOWING_ERROR, "HAVING cannot hold a window function");
+    }
+    if (node instanceof SqlCall call && !call.isA(SqlKind.QUERY)) {
+      call.getOperandList().forEach(this::refuseWindows);
+    }
   }
 
   /** A column called {@code user} or {@code pi} is a column. */

@@ -9,6 +9,7 @@ import io.stowage.sql.build.Grouping;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.build.Relation;
 import io.stowage.sql.calcite.OpaqueAggregate;
+import io.stowage.sql.calcite.Subqueries;
 import io.stowage.sql.subquery.RowCount;
 import io.stowage.sql.typing.Aggregates;
 import io.stowage.sql.typing.Casts;
@@ -24,7 +25,6 @@ import org.apache.calcite.rel.core.Aggregate;
 import org.apache.calcite.rel.core.AggregateCall;
 import org.apache.calcite.rex.RexLiteral;
 import org.apache.calcite.sql.SqlAggFunction;
-import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.util.ImmutableBitSet;
 
 /** Lowers one aggregation. */
@@ -52,7 +52,7 @@ final class Aggregations {
   }
 
   static Relation lower(Aggregate rel, Relation input, ColumnIds ids) {
-    if (isScalarSubquery(rel) && RowCount.of(input.plan()) != RowCount.ANY) {
+    if (Subqueries.isScalar(rel) && RowCount.of(input.plan()) != RowCount.ANY) {
       // The outer join that Calcite puts above supplies the NULL if there is no row.
       return input;
     }
@@ -61,7 +61,7 @@ final class Aggregations {
     List<Term> results = rel.getAggCallList().stream().map(aggregations::call).toList();
     aggregations.grouping.finish();
     // Too many rows are an error only where the value is needed, so that check stays an expression.
-    aggregations.fields.addAll(isScalarSubquery(rel) ? results : plan.columns(results));
+    aggregations.fields.addAll(Subqueries.isScalar(rel) ? results : plan.columns(results));
     return new Relation(plan.build(), aggregations.fields);
   }
 
@@ -71,13 +71,6 @@ final class Aggregations {
     return function instanceof OpaqueAggregate opaque
         ? opaque.token().blame(() -> call.apply(name))
         : call.apply(name);
-  }
-
-  private static boolean isScalarSubquery(Aggregate rel) {
-    List<AggregateCall> calls = rel.getAggCallList();
-    return rel.getGroupCount() == 0
-        && calls.size() == 1
-        && calls.getFirst().getAggregation().getKind() == SqlKind.SINGLE_VALUE;
   }
 
   private BitSet amongKeys(ImmutableBitSet set) {

@@ -45,6 +45,14 @@ final class Keywords {
       case "null", "true", "false" -> followsIs(tokens);
       case "unbounded" -> after.isOneOf(FRAME_ENDS);
       case "preceding", "following" -> after.is(")") || after.is("and") || after.is("exclude");
+      case "groups", "exclude" -> {
+        if (word.is("groups")
+            ? startsFrame(tokens)
+            : before.isOneOf(FRAME_ENDS) || before.is("row")) {
+          throw word.unsupported(word + " in a window frame");
+        }
+        yield false;
+      }
       case "current" -> after.is("row");
       case "row" -> before.is("current") || isConstant(before) || after.is("only");
       case "rows", "range" -> startsFrame(tokens) || (word.is("rows") && endsRowCount(tokens));

@@ -5,6 +5,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -23,6 +24,10 @@ import org.jspecify.annotations.Nullable;
 final class NamedTables {
   private final QuerySyntax syntax;
   private final Set<String> tables = new TreeSet<>();
+
+  /** The parser shares the x of {@code CASE x WHEN ...} between the branches. */
+  private final Set<SqlNode> seen = Collections.newSetFromMap(new IdentityHashMap<>());
+
   private final Deque<Visit> pending = new ArrayDeque<>();
 
   /**
@@ -88,7 +93,7 @@ final class NamedTables {
   }
 
   private void add(@Nullable SqlNode node, boolean isSource, Set<String> hidden) {
-    if (node != null) {
+    if (node != null && seen.add(node)) {
       pending.push(new Visit(node, isSource, hidden));
     }
   }

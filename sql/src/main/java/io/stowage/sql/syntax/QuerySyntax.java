@@ -1,9 +1,10 @@
 package io.stowage.sql.syntax;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.sql.text.Token;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,9 @@ public record QuerySyntax(SqlNode root, List<Piece> pieces) {
   /** The name of the call that holds the keys of DISTINCT ON, as a select list's first item. */
   public static final String DISTINCT_ON = Dialect.DISTINCT_ON;
 
+  /** For a chain of operators, joins or WITH queries that nests without any brackets. */
+  public static final String TOO_DEEP = "the query nests too deeply; split it into several jobs";
+
   private static final SqlParser.Config PARSER =
       SqlParser.config()
           .withParserFactory(SqlBabelParserImpl.FACTORY)
@@ -43,16 +47,17 @@ public record QuerySyntax(SqlNode root, List<Piece> pieces) {
       return new QuerySyntax(root, pieces);
     } catch (SqlParseException e) {
       if (e.getCause() instanceof StackOverflowError) {
-        throw tooDeep(tokens.getFirst());
+        throw tokens.getFirst().error(SqlState.STATEMENT_TOO_COMPLEX, TOO_DEEP);
       }
-      throw onLine(pieces, e.getPos() == null ? 1 : e.getPos().getLineNum()).token().syntaxError();
+      throw onLine(pieces, faultyLine(e)).token().syntaxError();
     }
   }
 
-  /** For a chain of operators, joins or WITH queries that nests without any brackets. */
-  public static StowageException tooDeep(Token where) {
-    return where.error(
-        SqlState.STATEMENT_TOO_COMPLEX, "the query nests too deeply; split it into several jobs");
+  /** The parser reports where it began to look ahead; the fault is the last token that it saw. */
+  private static int faultyLine(SqlParseException e) {
+    int[][] expected = Objects.requireNonNullElse(e.getExpectedTokenSequences(), new int[0][]);
+    int seen = Arrays.stream(expected).mapToInt(sequence -> sequence.length).max().orElse(1);
+    return e.getPos() == null ? 1 : e.getPos().getLineNum() + seen - 1;
   }
 
   /** Where a node begins. */

@@ -21,7 +21,8 @@ public final class Casts {
   public static Expr explicit(Term term, TypeName name) {
     DataType type = name.bare() ? fittingDecimal(term) : name.type();
     if (term instanceof Term.Typed(Expr expr) && !isCastable(expr.type(), type)) {
-      throw mismatch("cannot cast %s to %s".formatted(expr.type(), type));
+      throw new StowageException(
+          SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
     }
     Expr cast = to(term, type);
     return name.length().isEmpty()

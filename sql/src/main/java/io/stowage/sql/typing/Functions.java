@@ -1,14 +1,21 @@
 package io.stowage.sql.typing;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.sql.rewrite.scalar.Simplifier;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 
 /** Every scalar function and operator that SQL can reach. Nothing else can be called. */
 public final class Functions {
+  /** NULLIF and BETWEEN repeat an argument, so nesting them doubles an expression at each level. */
+  private static final int MAX_SIZE = 500_000;
+
   private static final Definitions TABLE = new Definitions();
 
   static {
@@ -39,14 +46,20 @@ public final class Functions {
   }
 
   private static Expr foldIfConstant(Expr expr) {
-    return isConstant(expr) ? Simplifier.value(expr) : expr;
-  }
-
-  private static boolean isConstant(Expr expr) {
-    return switch (expr) {
-      case Literal _ -> true;
-      case Column _ -> false;
-      case Call call -> call.arguments().reversed().stream().allMatch(Functions::isConstant);
-    };
+    boolean constant = true;
+    Deque<Expr> pending = new ArrayDeque<>(List.of(expr));
+    for (int size = 0; !pending.isEmpty(); size++) {
+      if (size > MAX_SIZE) {
+        throw new StowageException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the expression is too large; compute its parts in a subquery");
+      }
+      switch (pending.pop()) {
+        case Call call -> pending.addAll(call.arguments());
+        case Column _ -> constant = false;
+        case Literal _ -> {}
+      }
+    }
+    return constant ? Simplifier.value(expr) : expr;
   }
 }

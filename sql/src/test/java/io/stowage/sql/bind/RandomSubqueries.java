@@ -18,13 +18,37 @@ final class RandomSubqueries {
   String query() {
     List<String> scope = new ArrayList<>();
     String from = from(scope, 2);
-    return switch (random.nextInt(5)) {
+    return switch (random.nextInt(8)) {
+      case 2 -> grouped(scope, from);
+      case 3 -> subqueryInOn(scope, from);
+      case 4 ->
+          "SELECT %s, %s FROM %s WHERE %s"
+              .formatted(
+                  scalar(scope, 1),
+                  test(scope, 1),
+                  from,
+                  test(scope, 1) + " AND " + test(scope, 1));
       case 0 -> "SELECT %s, %s FROM %s".formatted(column(scope), scalar(scope, 2), from);
       case 1 -> "SELECT %s, %s FROM %s".formatted(column(scope), test(scope, 2), from);
       default ->
           "SELECT %s, %s FROM %s WHERE %s"
               .formatted(column(scope), column(scope), from, condition(scope, scope, 2, true));
     };
+  }
+
+  /** Its subqueries may read only the last table, whose columns are the keys. */
+  private String grouped(List<String> scope, String from) {
+    List<String> keys = List.of(scope.getLast());
+    return "SELECT %s, %s FROM %s GROUP BY %4$s.v, %4$s.k HAVING %5$s"
+        .formatted(aggregate(scope), scalar(keys, 1), from, scope.getLast(), test(keys, 1));
+  }
+
+  private String subqueryInOn(List<String> scope, String from) {
+    String right = table(scope);
+    List<String> ends = scope.subList(scope.size() - 2, scope.size());
+    boolean inner = random.nextBoolean();
+    String on = comparison(ends, ends) + " AND " + test(inner ? ends : ends.subList(1, 2), 1);
+    return "SELECT * FROM %s %s JOIN %s ON %s".formatted(from, inner ? "INNER" : "LEFT", right, on);
   }
 
   private String from(List<String> scope, int depth) {
@@ -48,8 +72,9 @@ final class RandomSubqueries {
   }
 
   private String lateral(List<String> scope) {
+    Function<List<String>, String> item = random.nextBoolean() ? this::aggregate : this::column;
     String source =
-        select(scope, 1, own -> "%s AS k, %s AS v".formatted(aggregate(own), aggregate(own)));
+        select(scope, 1, own -> "%s AS k, %s AS v".formatted(item.apply(own), item.apply(own)));
     scope.add("t" + aliases++);
     return "LATERAL (%s) %s".formatted(source, scope.getLast());
   }
@@ -107,6 +132,9 @@ final class RandomSubqueries {
           select(scope, depth, this::column)
               + pick(" UNION ", " EXCEPT ", " INTERSECT ", " UNION ALL ")
               + select(scope, 1, this::column);
+      case 5 ->
+          "SELECT x FROM (%s) s WHERE x <> %s"
+              .formatted(select(scope, depth, own -> column(own) + " AS x"), column(scope));
       case 4 -> select(scope, depth, own -> "rank() OVER (ORDER BY %s)".formatted(column(own)));
       default -> select(scope, depth, this::column);
     };

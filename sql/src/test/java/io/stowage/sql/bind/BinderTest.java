@@ -1,0 +1,184 @@
+package io.stowage.sql.bind;
+
+import static io.stowage.model.type.DataType.BIGINT;
+import static io.stowage.model.type.DataType.DATE;
+import static io.stowage.model.type.DataType.INTEGER;
+import static io.stowage.model.type.DataType.TEXT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Query;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Write;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Tables;
+import io.stowage.model.type.Direction;
+import io.stowage.sql.statement.LayoutClauses;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.DynamicTest;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestFactory;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class BinderTest {
+  private static final List<Field> FIELDS =
+      List.of(new Field("k", INTEGER), new Field("day", DATE), new Field("Odd name", TEXT));
+  private static final Layout LAYOUT =
+      new Binder(Tables.of(List.of()), Sample.CLUSTER, Sample.NOW)
+          .layout(
+              LayoutClauses.parse("PARTITIONED BY HASH (k) PARTITIONS 3 SORTED BY (day DESC)"),
+              FIELDS);
+  private static final Binder BINDER =
+      new Binder(
+          Tables.of(
+              List.of(
+                  Sample.table("t", FIELDS, LAYOUT), Sample.table("system.jobs", FIELDS, LAYOUT))),
+          Sample.CLUSTER,
+          Sample.NOW);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "REPLICATED SORTED BY (k DESC NULLS LAST, \"Odd name\" NULLS FIRST)",
+        "UNPARTITIONED PARTITIONS 7",
+        "PARTITIONED BY HASH (day, k) PARTITIONS 1",
+        "PARTITIONED BY RANGE (day) PARTITIONS 5",
+        "PARTITIONED BY RANGE (k DESC) BOUNDS (10, -5) SORTED BY (k DESC)",
+        "PARTITIONED BY RANGE (day, \"Odd name\") BOUNDS ('2024-02-01', ('2024-02-01', 'it''s'), NULL)"
+      })
+  void aLayoutPrintsAsItWasDeclared(String clauses) {
+    assertThat(LayoutText.of(BINDER.layout(LayoutClauses.parse(clauses), FIELDS), FIELDS))
+        .isEqualTo(clauses);
+  }
+
+  @Test
+  void hashLayoutsFollowTheClusterAndRangeLayoutsThemselves() {
+    Scheme slices = Sample.CLUSTER.slicesFor(List.of(INTEGER));
+    assertThat(spread("PARTITIONED BY HASH (k)"))
+        .isEqualTo(new Spread.Partitioned(slices, List.of(0), slices));
+    assertThat(spread("SORTED BY (k)")).isEqualTo(new Spread.Unpartitioned(4));
+    Scheme open = Scheme.open(new Routing.Range(List.of(DATE), List.of(Direction.ASC)), 4);
+    assertThat(spread("PARTITIONED BY RANGE (day)"))
+        .isEqualTo(new Spread.Partitioned(open, List.of(1), open));
+  }
+
+  @Test
+  void anInsertKeepsTheTablesLayout() {
+    Write write =
+        (Write)
+            bind("INSERT INTO public.t (day) SELECT day FROM system.jobs ORDER BY k")
+                .root()
+                .operator();
+    assertThat(new Layout(write.spread().orElseThrow(), write.sortedBy())).isEqualTo(LAYOUT);
+  }
+
+  @Test
+  void parametersTakeTheTypesOfTheirPlaces() {
+    Description description =
+        BINDER.describe(
+            Sample.parse("SELECT $1 + 1 AS n, $2 FROM t WHERE day > $3 AND k = $4 LIMIT $5"),
+            List.of(Optional.of(BIGINT)));
+    assertThat(description.parameters()).containsExactly(BIGINT, TEXT, DATE, INTEGER, BIGINT);
+    assertThat(description.result())
+        .contains(List.of(new Field("n", BIGINT), new Field("?column?", TEXT)));
+    assertThat(BINDER.describe(Sample.parse("INSERT INTO t VALUES ($2, $1)"), List.of()))
+        .isEqualTo(new Description(List.of(DATE, INTEGER), Optional.empty()));
+  }
+
+  @Test
+  void aParameterBindsAsTheConstantWould() {
+    List<Parameter> values =
+        List.of(
+            new Parameter.Untyped(Optional.of("2024-02-01")),
+            new Parameter.Typed(Literal.bigint(3)));
+    assertThat(BINDER.bind(Sample.parse("SELECT k FROM t WHERE day > $1 LIMIT $2"), values))
+        .isEqualTo(bind("SELECT k FROM t WHERE day > DATE '2024-02-01' LIMIT 3"));
+  }
+
+  @Test
+  void wideQueriesBind() {
+    assertThat(scans(repeated(2000, "SELECT k + %d FROM t", " UNION ALL "))).isEqualTo(2000);
+    assertThat(scans("SELECT t.k FROM t " + repeated(60, "JOIN t t%1$d ON t%1$d.k = t.k", " ")))
+        .isEqualTo(61);
+    assertThat(scans("SELECT k FROM t WHERE k IN (" + repeated(20_000, "%d", ",") + ")"))
+        .isEqualTo(1);
+    assertThat(scans("SELECT k FROM t WHERE " + repeated(2000, "k = %d", " OR "))).isEqualTo(1);
+    assertThat(scans("SELECT " + repeated(1000, "k || '%d'", " || ") + " FROM t")).isEqualTo(1);
+    assertThat(scans("INSERT INTO t VALUES " + repeated(10_000, "(%d, '2024-01-01', NULL)", ",")))
+        .isZero();
+  }
+
+  @Test
+  void deepQueriesBindUpToTheLimit() {
+    assertThat(scans("SELECT " + "(abs(".repeat(45) + "k" + "))".repeat(45) + " FROM t"))
+        .isEqualTo(1);
+    assertThat(scans("SELECT k FROM (".repeat(95) + "TABLE t" + ") s".repeat(95))).isEqualTo(1);
+    assertThat(scans("SELECT " + repeated(350, "k", " + ") + " FROM t")).isEqualTo(1);
+  }
+
+  @TestFactory
+  Stream<DynamicTest> absurdNestingIsRefused() {
+    return Stream.of(
+            "SELECT " + "(".repeat(100_000) + "1" + ")".repeat(100_000),
+            "SELECT " + "CASE WHEN true THEN ".repeat(5000) + "1" + " END".repeat(5000),
+            "SELECT " + "NOT ".repeat(5000) + "k > 0 FROM t",
+            "SELECT k" + "::int".repeat(5000) + " FROM t",
+            "SELECT " + repeated(5000, "k", " + ") + " FROM t",
+            "SELECT 1 FROM " + repeated(5000, "t t%d", " CROSS JOIN "),
+            "SELECT k FROM t WHERE k NOT IN (".repeat(40) + "SELECT k FROM t" + ")".repeat(40),
+            "SELECT " + "nullif(".repeat(60) + "k" + ", 1)".repeat(60) + " FROM t",
+            "SELECT "
+                + "CASE ".repeat(60)
+                + "k"
+                + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(60)
+                + " FROM t",
+            "SELECT 1 FROM t GROUP BY CUBE (" + repeated(40, "k + %d", ",") + ")")
+        .map(
+            sql ->
+                DynamicTest.dynamicTest(
+                    sql.substring(0, 40),
+                    () ->
+                        assertThatThrownBy(() -> bind(sql))
+                            .isInstanceOfSatisfying(
+                                StowageException.class,
+                                e ->
+                                    assertThat(e.state())
+                                        .isEqualTo(SqlState.STATEMENT_TOO_COMPLEX))));
+  }
+
+  @Test
+  void warmsUp() {
+    assertThatCode(Binder::warmUp).doesNotThrowAnyException();
+  }
+
+  private static Spread spread(String clauses) {
+    return BINDER.layout(LayoutClauses.parse(clauses), FIELDS).spread();
+  }
+
+  private static Query bind(String sql) {
+    return BINDER.bind(Sample.parse(sql));
+  }
+
+  private static long scans(String sql) {
+    return bind(sql).nodes().filter(node -> node.operator() instanceof Scan).count();
+  }
+
+  private static String repeated(int times, String pattern, String separator) {
+    return IntStream.range(0, times)
+        .mapToObj(pattern::formatted)
+        .collect(Collectors.joining(separator));
+  }
+}

@@ -1,0 +1,98 @@
+package io.stowage.sql.statement;
+
+import static io.stowage.sql.statement.StatementParser.parse;
+import static io.stowage.sql.statement.StatementParser.parseOne;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.statement.CopyOptions.Format;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class StatementParserTest {
+  @Test
+  void semicolonsInQuotesAndCommentsEndNothing() {
+    List<Statement> statements =
+        parse(
+            "-- a;\n SELECT ';', E'\\';', $x$;$$;$x$ AS \";\" /* ; /* ; */ ; */;; \n COMMIT -- done");
+    assertThat(statements)
+        .extracting(Statement::text)
+        .containsExactly("SELECT ';', E'\\';', $x$;$$;$x$ AS \";\"", "COMMIT");
+    assertThat(parse(" ; -- nothing")).containsExactly(new Statement.Empty(""));
+  }
+
+  @Test
+  void knowsWhatIsReadAndWritten() {
+    Statement statement =
+        parseOne(
+            """
+            CREATE OR REPLACE TABLE Public.Out PARTITIONED BY HASH (k) AS
+            WITH a AS (SELECT * FROM a), w AS (SELECT * FROM a JOIN "B" USING (k))
+            SELECT k, (SELECT max(id) FROM system.jobs) FROM w x, public.c, generate_series(1, 2) g
+            WHERE k IN (TABLE d)
+            """);
+    assertThat(statement.writes()).contains("out");
+    assertThat(statement.reads()).containsExactlyInAnyOrder("a", "B", "system.jobs", "c", "d");
+    assertThat(parseOne("EXPLAIN INSERT INTO t SELECT 1").writes()).isEmpty();
+    assertThat(parseOne("EXPLAIN ANALYZE INSERT INTO t (SELECT 1)").writes()).contains("t");
+    assertThat(parseOne("COPY t (a, b) TO STDOUT").reads()).containsExactly("t");
+  }
+
+  @Test
+  void readsColumnDefinitions() {
+    var create =
+        (Statement.CreateTable)
+            parseOne(
+                "CREATE TABLE IF NOT EXISTS t (a DOUBLE PRECISION, b NUMERIC(7, 2), c VARCHAR(3)) REPLICATED");
+    assertThat(create.ifExists()).isEqualTo(Statement.IfExists.SKIP);
+    assertThat(create.fields())
+        .extracting(Field::type)
+        .containsExactly(DataType.DOUBLE, DataType.decimal(7, 2), DataType.TEXT);
+  }
+
+  @Test
+  void bothSyntaxesOfCopyMeanTheSame() {
+    CopyOptions expected =
+        new CopyOptions(
+            Format.CSV, ';', "-", true, '\'', '\'', false, List.of(), List.of("a", "b"), List.of());
+    assertThat(
+            options(
+                "(FORMAT csv, DELIMITER ';', NULL '-', HEADER, QUOTE '''', FORCE_NOT_NULL (a, b))"))
+        .isEqualTo(expected);
+    assertThat(
+            options("WITH DELIMITER AS ';' NULL AS '-' CSV HEADER QUOTE '''' FORCE NOT NULL a, b"))
+        .isEqualTo(expected);
+    assertThat(options(""))
+        .extracting(
+            CopyOptions::format, CopyOptions::delimiter, CopyOptions::nullText, CopyOptions::header)
+        .containsExactly(Format.TEXT, '\t', "\\N", false);
+  }
+
+  @Test
+  void readsTheShortStatements() {
+    check("DROP TABLE IF EXISTS t", text -> new Statement.DropTable(text, "t", true));
+    check("ALTER TABLE t SPLIT PARTITION 3", text -> new Statement.SplitPartition(text, "t", 3));
+    check("SET job_key = 'Night 1'", text -> new Statement.SetSetting(text, "job_key", "Night 1"));
+    check(
+        "SET SESSION DateStyle TO ISO, MDY",
+        text -> new Statement.SetSetting(text, "datestyle", "iso, mdy"));
+    check("SET TIME ZONE 'UTC'", text -> new Statement.SetSetting(text, "timezone", "UTC"));
+    check(
+        "SET planner TO DEFAULT", text -> new Statement.ResetSetting(text, Optional.of("planner")));
+    check("SHOW ALL", text -> new Statement.ShowSetting(text, Optional.empty()));
+    check("START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY", Statement.Begin::new);
+    check("END WORK", Statement.Commit::new);
+    check("ABORT", Statement.Rollback::new);
+  }
+
+  private static void check(String text, Function<String, Statement> expected) {
+    assertThat(parseOne(text)).isEqualTo(expected.apply(text));
+  }
+
+  private static CopyOptions options(String text) {
+    return ((Statement.CopyIn) parseOne("COPY t FROM STDIN " + text)).options();
+  }
+}

@@ -30,6 +30,7 @@ public final class CostModel {
   private final Cluster cluster;
   private final Widths widths;
   private final Map<List<Object>, Scheme> freshSchemes = new HashMap<>();
+  private final Map<List<Scheme>, Scheme> commonCuts = new HashMap<>();
   private final Map<Scheme, Double> largestShares = new HashMap<>();
 
   public CostModel(Cluster cluster, Widths widths) {
@@ -119,6 +120,13 @@ public final class CostModel {
                     : IntStream.range(1, width)
                         .mapToObj(i -> cluster.sliceBounds().get(i * slices / width - 1))
                         .toList()));
+  }
+
+  /**
+   * The coarsest scheme that refines both, which must have one routing. The same object each time.
+   */
+  public Scheme commonCut(Scheme a, Scheme b) {
+    return commonCuts.computeIfAbsent(List.of(a, b), _ -> b.refines(a) ? b : a.cutAt(b.bounds()));
   }
 
   /** How many ranges so many bytes are sorted in. */

@@ -97,7 +97,7 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
       List<Pairing> right = offered(join, Side.RIGHT, inputs.getLast());
       pairings.addAll(left);
       pairings.addAll(right);
-      left.forEach(a -> right.forEach(b -> commonCut(a, b).ifPresent(pairings::add)));
+      left.forEach(a -> right.forEach(b -> commonCut(a, b, costs).ifPresent(pairings::add)));
     }
     Offer fresh = OfferDerivation.repartitioned(join, inputs.getFirst(), inputs.getLast(), costs);
     pairings.add(
@@ -125,15 +125,15 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
     return keys.stream().anyMatch(Column.class::isInstance);
   }
 
-  private static Optional<Pairing> commonCut(Pairing a, Pairing b) {
+  private static Optional<Pairing> commonCut(Pairing a, Pairing b, CostModel costs) {
     boolean alike =
         a.left().equals(b.left())
             && a.right().equals(b.right())
             && a.scheme().routing().equals(b.scheme().routing());
-    return alike && !a.scheme().refines(b.scheme()) && !b.scheme().refines(a.scheme())
+    return alike
         ? Optional.of(
             new Pairing(
-                a.scheme().cutAt(b.scheme().bounds()), a.left(), a.right(), a.matchesNulls()))
+                costs.commonCut(a.scheme(), b.scheme()), a.left(), a.right(), a.matchesNulls()))
         : Optional.empty();
   }
 

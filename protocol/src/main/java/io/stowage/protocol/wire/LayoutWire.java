@@ -121,21 +121,25 @@ public final class LayoutWire {
   }
 
   public static ModelProto.Layout encode(Layout layout) {
-    var message = ModelProto.Layout.newBuilder().setSpread(encode(layout.spread()));
-    for (SortField step : layout.order()) {
-      message
-          .addOrderBuilder()
-          .setField(step.field())
-          .setDirection(ValueWire.encode(step.direction()));
-    }
-    return message.build();
+    return ModelProto.Layout.newBuilder()
+        .setSpread(encode(layout.spread()))
+        .addAllOrder(each(layout.order(), LayoutWire::encode))
+        .build();
   }
 
   public static Layout decode(ModelProto.Layout message) {
     return new Layout(
-        decode(message.getSpread()),
-        each(
-            message.getOrderList(),
-            step -> new SortField(step.getField(), ValueWire.decode(step.getDirection()))));
+        decode(message.getSpread()), each(message.getOrderList(), LayoutWire::decode));
+  }
+
+  static ModelProto.SortField encode(SortField step) {
+    return ModelProto.SortField.newBuilder()
+        .setField(step.field())
+        .setDirection(ValueWire.encode(step.direction()))
+        .build();
+  }
+
+  static SortField decode(ModelProto.SortField message) {
+    return new SortField(message.getField(), ValueWire.decode(message.getDirection()));
   }
 }

@@ -1,0 +1,54 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueWire.each;
+
+import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.Parcel;
+import java.util.List;
+
+/** Lists of files and parcels of their bytes, to and from messages. */
+public final class FileWire {
+  private FileWire() {}
+
+  public static WorkerProto.Files encodeFiles(List<DataFile> files) {
+    return WorkerProto.Files.newBuilder().addAllFiles(each(files, TableWire::encode)).build();
+  }
+
+  public static List<DataFile> decode(WorkerProto.Files message) {
+    return each(message.getFilesList(), TableWire::decode);
+  }
+
+  public static WorkerProto.FileIds encodeIds(List<FileId> ids) {
+    return WorkerProto.FileIds.newBuilder().addAllFiles(each(ids, TableWire::encode)).build();
+  }
+
+  public static List<FileId> decode(WorkerProto.FileIds message) {
+    return each(message.getFilesList(), TableWire::decode);
+  }
+
+  public static WorkerProto.Parcel encode(Parcel parcel) {
+    var message = WorkerProto.Parcel.newBuilder().setTransfer(parcel.transfer());
+    for (Parcel.Part part : parcel.parts()) {
+      message.addParts(
+          WorkerProto.Parcel.Part.newBuilder()
+              .setFile(TableWire.encode(part.file()))
+              .setOffset(part.offset())
+              .setBytes(UnsafeByteOperations.unsafeWrap(part.bytes())));
+    }
+    return message.build();
+  }
+
+  public static Parcel decode(WorkerProto.Parcel message) {
+    return new Parcel(
+        message.getTransfer(),
+        each(
+            message.getPartsList(),
+            part ->
+                new Parcel.Part(
+                    TableWire.decode(part.getFile()),
+                    part.getOffset(),
+                    part.getBytes().asReadOnlyByteBuffer())));
+  }
+}

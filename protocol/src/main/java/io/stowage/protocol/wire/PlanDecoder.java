@@ -1,0 +1,221 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.TermDecoder.given;
+import static io.stowage.protocol.wire.ValueWire.each;
+import static io.stowage.protocol.wire.ValueWire.missing;
+
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import java.util.List;
+
+/** Physical plans, from messages. */
+final class PlanDecoder {
+  private final TermDecoder terms;
+
+  PlanDecoder(TermDecoder terms) {
+    this.terms = terms;
+  }
+
+  PhysicalPlan plan(PlanProto.Plan message) {
+    Postfix<PhysicalPlan> tree = new Postfix<>();
+    for (PlanProto.Plan.Node node : message.getNodesList()) {
+      tree.push(
+          new PhysicalPlan(
+              operator(node.getOperator()),
+              tree.pop(node.getInputs()),
+              terms.delivered(node.getDelivered()),
+              ValueWire.decode(node.getEstimate())));
+    }
+    return tree.root();
+  }
+
+  private PhysicalOperator operator(PlanProto.Operator message) {
+    return switch (message.getKindCase()) {
+      case TABLE_SCAN -> tableScan(message.getTableScan());
+      case HELD_SCAN -> terms.heldScan(message.getHeldScan());
+      case VALUES ->
+          new Values(
+              terms.columns(message.getValues().getColumnsList()),
+              each(message.getValues().getRowsList(), TermDecoder::row));
+      case SERIES -> series(message.getSeries());
+      case FILTER -> new Filter(terms.expr(message.getFilter()));
+      case PROJECT -> project(message.getProject());
+      case EXPAND -> expand(message.getExpand());
+      case HASH_JOIN ->
+          new HashJoin(
+              join(message.getHashJoin().getJoin()),
+              Side.valueOf(message.getHashJoin().getBuild()));
+      case MERGE_JOIN ->
+          new MergeJoin(
+              join(message.getMergeJoin().getJoin()),
+              each(message.getMergeJoin().getDirectionsList(), ValueWire::decode));
+      case HASH_AGGREGATE -> new HashAggregate(aggregate(message.getHashAggregate()));
+      case STREAM_AGGREGATE ->
+          new StreamAggregate(
+              aggregate(message.getStreamAggregate().getAggregate()),
+              terms.columns(message.getStreamAggregate().getSegmentList()));
+      case PARTIAL_AGGREGATE -> new PartialAggregate(aggregate(message.getPartialAggregate()));
+      case WINDOW -> window(message.getWindow());
+      case TOP_N_PER_GROUP -> {
+        Window window = window(message.getTopNPerGroup());
+        yield new TopNPerGroup(
+            window.keys(),
+            window.order(),
+            window.rankLimit().orElseThrow(() -> missing("rank limit")));
+      }
+      case LIMIT -> limit(message.getLimit());
+      case TOP_N ->
+          new TopN(terms.order(message.getTopN().getOrderList()), message.getTopN().getCount());
+      case PARTIAL_LIMIT -> new PartialLimit(message.getPartialLimit());
+      case SORT ->
+          new Sort(terms.order(message.getSort().getOrderList()), message.getSort().getPresorted());
+      case UNION_ALL -> union(message.getUnionAll());
+      case EXCHANGE -> new Exchange(movement(message.getExchange()));
+      case RESULT -> result(message.getResult());
+      case TABLE_WRITE -> tableWrite(message.getTableWrite());
+      case KIND_NOT_SET -> throw missing("operator");
+    };
+  }
+
+  private TableScan tableScan(PlanProto.TableScan message) {
+    return new TableScan(
+        new Scan(
+            message.getTable(),
+            terms.columns(message.getColumnsList()),
+            message.getFieldsList(),
+            terms.expr(message.getFilter())),
+        each(message.getWantedList(), LayoutWire::decode));
+  }
+
+  private Series series(PlanProto.Series message) {
+    return new Series(
+        terms.column(message.getColumn()),
+        message.getFirst(),
+        message.getStep(),
+        message.getCount());
+  }
+
+  private Project project(PlanProto.Project message) {
+    return new Project(
+        each(
+            message.getAssignmentsList(),
+            it -> new Project.Assignment(terms.column(it.getColumn()), terms.expr(it.getValue()))));
+  }
+
+  private Expand expand(PlanProto.Expand message) {
+    return new Expand(
+        terms.columns(message.getKeptList()),
+        terms.columns(message.getVariedList()),
+        each(
+            message.getVariantsList(), variant -> each(variant.getOperandsList(), terms::operand)));
+  }
+
+  private Join join(PlanProto.Join message) {
+    return new Join(
+        JoinKind.valueOf(message.getKind()),
+        each(
+            message.getKeysList(),
+            key ->
+                new Join.Key(
+                    terms.column(key.getLeft()), terms.column(key.getRight()), key.getNullSafe())),
+        terms.expr(message.getResidual()),
+        terms.columns(message.getOutputList()));
+  }
+
+  private Aggregate aggregate(PlanProto.Aggregate message) {
+    return new Aggregate(
+        terms.columns(message.getKeysList()),
+        each(message.getCallsList(), terms::aggregateCall),
+        given(message.hasStates(), message.getStates())
+            .map(
+                states ->
+                    new Aggregate.States(
+                        terms.column(states.getMarker()), terms.columns(states.getColumnsList()))));
+  }
+
+  private Window window(PlanProto.Window message) {
+    return new Window(
+        terms.columns(message.getKeysList()),
+        terms.order(message.getOrderList()),
+        each(message.getCallsList(), terms::windowCall),
+        given(message.hasRankLimit(), message.getRankLimit())
+            .map(
+                rank ->
+                    new Window.RankLimit(
+                        WindowCall.Ranking.Kind.valueOf(rank.getKind()), rank.getLimit())));
+  }
+
+  private Limit limit(PlanProto.Limit message) {
+    return new Limit(terms.order(message.getOrderList()), message.getOffset(), message.getCount());
+  }
+
+  private UnionAll union(PlanProto.UnionAll message) {
+    return new UnionAll(
+        terms.columns(message.getColumnsList()),
+        each(message.getSourcesList(), source -> terms.columns(source.getColumnsList())));
+  }
+
+  private Movement movement(PlanProto.Exchange message) {
+    return switch (message.getMovementCase()) {
+      case REPARTITION ->
+          new Movement.Repartition(
+              terms.scheme(message.getRepartition().getScheme()),
+              terms.keys(message.getRepartition()));
+      case GATHER -> new Movement.Gather();
+      case BROADCAST -> new Movement.Broadcast();
+      case ALIGN -> new Movement.Align();
+      case MOVEMENT_NOT_SET -> throw missing("movement");
+    };
+  }
+
+  private Result result(PlanProto.Result message) {
+    return new Result(
+        each(message.getFieldsList(), TableWire::decode),
+        terms.columns(message.getColumnsList()),
+        terms.order(message.getOrderList()));
+  }
+
+  private TableWrite tableWrite(PlanProto.TableWrite message) {
+    Write write =
+        new Write(
+            message.getTable(),
+            each(message.getFieldsList(), TableWire::decode),
+            terms.columns(message.getColumnsList()),
+            given(message.hasSpread(), message.getSpread()).map(terms::spread),
+            each(message.getSortedByList(), LayoutWire::decode),
+            terms.order(message.getOrderByList()));
+    return new TableWrite(
+        write,
+        terms.layout(message.getLayout()),
+        each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())));
+  }
+}

@@ -1,0 +1,245 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueWire.each;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.plan.Write;
+import io.stowage.model.type.Direction;
+import java.util.List;
+import java.util.Optional;
+
+/** Physical plans, to messages. */
+final class PlanEncoder {
+  private final TermEncoder terms;
+
+  PlanEncoder(TermEncoder terms) {
+    this.terms = terms;
+  }
+
+  PlanProto.Plan plan(PhysicalPlan plan) {
+    var nodes = PlanProto.Plan.newBuilder();
+    addNodes(plan, nodes);
+    return nodes.build();
+  }
+
+  private void addNodes(PhysicalPlan plan, PlanProto.Plan.Builder nodes) {
+    plan.inputs().forEach(input -> addNodes(input, nodes));
+    nodes.addNodes(
+        PlanProto.Plan.Node.newBuilder()
+            .setOperator(operator(plan.operator()))
+            .setInputs(plan.inputs().size())
+            .setDelivered(terms.delivered(plan.delivered()))
+            .setEstimate(ValueWire.encode(plan.estimate())));
+  }
+
+  private PlanProto.Operator.Builder operator(PhysicalOperator operator) {
+    var message = PlanProto.Operator.newBuilder();
+    return switch (operator) {
+      case TableScan scan -> message.setTableScan(tableScan(scan));
+      case HeldScan scan -> message.setHeldScan(terms.heldScan(scan));
+      case Values values ->
+          message.setValues(
+              PlanProto.Values.newBuilder()
+                  .addAllColumns(terms.columns(values.columns()))
+                  .addAllRows(each(values.rows(), TermEncoder::row)));
+      case Series series ->
+          message.setSeries(
+              PlanProto.Series.newBuilder()
+                  .setColumn(terms.column(series.column()))
+                  .setFirst(series.first())
+                  .setStep(series.step())
+                  .setCount(series.count()));
+      case Filter filter -> message.setFilter(terms.expr(filter.condition()));
+      case Project project -> message.setProject(project(project));
+      case Expand expand -> message.setExpand(expand(expand));
+      case HashJoin(Join join, Side build) ->
+          message.setHashJoin(
+              PlanProto.HashJoin.newBuilder().setJoin(join(join)).setBuild(build.name()));
+      case MergeJoin(Join join, List<Direction> directions) ->
+          message.setMergeJoin(
+              PlanProto.MergeJoin.newBuilder()
+                  .setJoin(join(join))
+                  .addAllDirections(each(directions, ValueWire::encode)));
+      case HashAggregate(Aggregate aggregate) -> message.setHashAggregate(aggregate(aggregate));
+      case StreamAggregate(Aggregate aggregate, List<Column> segment) ->
+          message.setStreamAggregate(
+              PlanProto.StreamAggregate.newBuilder()
+                  .setAggregate(aggregate(aggregate))
+                  .addAllSegment(terms.columns(segment)));
+      case PartialAggregate(Aggregate aggregate) ->
+          message.setPartialAggregate(aggregate(aggregate));
+      case Window window -> message.setWindow(window(window));
+      case TopNPerGroup top ->
+          message.setTopNPerGroup(
+              window(new Window(top.keys(), top.order(), List.of(), Optional.of(top.limit()))));
+      case Limit limit -> message.setLimit(limit(limit));
+      case TopN top -> message.setTopN(limit(new Limit(top.order(), 0, top.count())));
+      case PartialLimit limit -> message.setPartialLimit(limit.count());
+      case Sort sort ->
+          message.setSort(
+              PlanProto.Sort.newBuilder()
+                  .addAllOrder(terms.order(sort.order()))
+                  .setPresorted(sort.presorted()));
+      case UnionAll union -> message.setUnionAll(union(union));
+      case Exchange(Movement movement) -> message.setExchange(exchange(movement));
+      case Result result ->
+          message.setResult(
+              PlanProto.Result.newBuilder()
+                  .addAllFields(each(result.fields(), TableWire::encode))
+                  .addAllColumns(terms.columns(result.columns()))
+                  .addAllOrder(terms.order(result.order())));
+      case TableWrite write -> message.setTableWrite(tableWrite(write));
+    };
+  }
+
+  private PlanProto.TableScan.Builder tableScan(TableScan operator) {
+    Scan scan = operator.scan();
+    return PlanProto.TableScan.newBuilder()
+        .setTable(scan.table())
+        .addAllColumns(terms.columns(scan.columns()))
+        .addAllFields(scan.fields())
+        .setFilter(terms.expr(scan.filter()))
+        .addAllWanted(each(operator.wanted(), LayoutWire::encode));
+  }
+
+  private PlanProto.Project.Builder project(Project project) {
+    var message = PlanProto.Project.newBuilder();
+    for (Project.Assignment assignment : project.assignments()) {
+      message
+          .addAssignmentsBuilder()
+          .setColumn(terms.column(assignment.column()))
+          .setValue(terms.expr(assignment.value()));
+    }
+    return message;
+  }
+
+  private PlanProto.Expand.Builder expand(Expand expand) {
+    var message =
+        PlanProto.Expand.newBuilder()
+            .addAllKept(terms.columns(expand.kept()))
+            .addAllVaried(terms.columns(expand.varied()));
+    for (List<Operand> variant : expand.variants()) {
+      message.addVariantsBuilder().addAllOperands(each(variant, terms::expr));
+    }
+    return message;
+  }
+
+  private PlanProto.Join.Builder join(Join join) {
+    var message =
+        PlanProto.Join.newBuilder()
+            .setKind(join.kind().name())
+            .setResidual(terms.expr(join.residual()))
+            .addAllOutput(terms.columns(join.output()));
+    for (Join.Key key : join.keys()) {
+      message
+          .addKeysBuilder()
+          .setLeft(terms.column(key.left()))
+          .setRight(terms.column(key.right()))
+          .setNullSafe(key.nullSafe());
+    }
+    return message;
+  }
+
+  private PlanProto.Aggregate.Builder aggregate(Aggregate aggregate) {
+    var message =
+        PlanProto.Aggregate.newBuilder()
+            .addAllKeys(terms.columns(aggregate.keys()))
+            .addAllCalls(each(aggregate.calls(), terms::aggregateCall));
+    aggregate
+        .states()
+        .ifPresent(
+            states ->
+                message
+                    .getStatesBuilder()
+                    .setMarker(terms.column(states.marker()))
+                    .addAllColumns(terms.columns(states.columns())));
+    return message;
+  }
+
+  private PlanProto.Window.Builder window(Window window) {
+    var message =
+        PlanProto.Window.newBuilder()
+            .addAllKeys(terms.columns(window.keys()))
+            .addAllOrder(terms.order(window.order()))
+            .addAllCalls(each(window.calls(), terms::windowCall));
+    window
+        .rankLimit()
+        .ifPresent(
+            rank ->
+                message.getRankLimitBuilder().setKind(rank.kind().name()).setLimit(rank.limit()));
+    return message;
+  }
+
+  private PlanProto.Limit.Builder limit(Limit limit) {
+    return PlanProto.Limit.newBuilder()
+        .addAllOrder(terms.order(limit.order()))
+        .setOffset(limit.offset())
+        .setCount(limit.count());
+  }
+
+  private PlanProto.UnionAll.Builder union(UnionAll union) {
+    var message = PlanProto.UnionAll.newBuilder().addAllColumns(terms.columns(union.columns()));
+    union
+        .sources()
+        .forEach(source -> message.addSourcesBuilder().addAllColumns(terms.columns(source)));
+    return message;
+  }
+
+  private PlanProto.Exchange.Builder exchange(Movement movement) {
+    var message = PlanProto.Exchange.newBuilder();
+    var nothing = PlanProto.Nothing.getDefaultInstance();
+    return switch (movement) {
+      case Movement.Repartition(Scheme scheme, List<Operand> keys) ->
+          message.setRepartition(terms.routed(scheme, keys));
+      case Movement.Gather _ -> message.setGather(nothing);
+      case Movement.Broadcast _ -> message.setBroadcast(nothing);
+      case Movement.Align _ -> message.setAlign(nothing);
+    };
+  }
+
+  private PlanProto.TableWrite.Builder tableWrite(TableWrite operator) {
+    Write write = operator.write();
+    var message =
+        PlanProto.TableWrite.newBuilder()
+            .setTable(write.table())
+            .addAllFields(each(write.fields(), TableWire::encode))
+            .addAllColumns(terms.columns(write.columns()))
+            .addAllSortedBy(each(write.sortedBy(), LayoutWire::encode))
+            .addAllOrderBy(terms.order(write.orderBy()))
+            .setLayout(terms.layout(operator.layout()));
+    write.spread().map(terms::spread).ifPresent(message::setSpread);
+    operator.uniqueKeys().forEach(key -> message.addUniqueKeysBuilder().addAllFields(key));
+    return message;
+  }
+}

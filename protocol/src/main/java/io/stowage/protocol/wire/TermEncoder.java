@@ -1,0 +1,190 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueWire.each;
+
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/** Encodes what operators are made of, and collects the glossary of one message. */
+final class TermEncoder {
+  private final Numbering<Column> columns = new Numbering<>();
+  private final Numbering<Scheme> schemes = new Numbering<>();
+
+  /** Everything named so far. */
+  PlanProto.Glossary glossary() {
+    var glossary = PlanProto.Glossary.newBuilder();
+    for (Column column : columns.values()) {
+      glossary.addColumns(
+          PlanProto.Column.newBuilder()
+              .setId(column.id())
+              .setName(column.name())
+              .setType(ValueWire.encode(column.type())));
+    }
+    return glossary.addAllSchemes(each(schemes.values(), LayoutWire::encode)).build();
+  }
+
+  int column(Column column) {
+    return columns.of(column);
+  }
+
+  List<Integer> columns(List<Column> list) {
+    return columns.of(list);
+  }
+
+  int scheme(Scheme scheme) {
+    return schemes.of(scheme);
+  }
+
+  PlanProto.Expr expr(Expr expr) {
+    var steps = PlanProto.Expr.newBuilder();
+    addSteps(expr, steps);
+    return steps.build();
+  }
+
+  private void addSteps(Expr expr, PlanProto.Expr.Builder steps) {
+    var step = PlanProto.Expr.Step.newBuilder();
+    switch (expr) {
+      case Column column -> step.setColumn(column(column));
+      case Literal literal -> step.setLiteral(literal(literal));
+      case Call(ScalarFunction function, List<Expr> arguments, DataType type) -> {
+        arguments.forEach(argument -> addSteps(argument, steps));
+        step.setCall(
+            PlanProto.Expr.Call.newBuilder()
+                .setFunction(function.name())
+                .setArguments(arguments.size())
+                .setType(ValueWire.encode(type)));
+      }
+    }
+    steps.addSteps(step);
+  }
+
+  private static PlanProto.Literal literal(Literal literal) {
+    return PlanProto.Literal.newBuilder()
+        .setValue(ValueWire.encode(literal.value()))
+        .setType(ValueWire.encode(literal.type()))
+        .build();
+  }
+
+  static PlanProto.Row row(List<Value> values) {
+    return PlanProto.Row.newBuilder().addAllValues(each(values, ValueWire::encode)).build();
+  }
+
+  List<PlanProto.SortKey> order(List<SortKey> order) {
+    return each(
+        order,
+        key ->
+            PlanProto.SortKey.newBuilder()
+                .setColumn(column(key.column()))
+                .setDirection(ValueWire.encode(key.direction()))
+                .build());
+  }
+
+  PlanProto.AggregateCall aggregateCall(AggregateCall call) {
+    var message =
+        PlanProto.AggregateCall.newBuilder()
+            .setOutput(column(call.output()))
+            .setFunction(call.function().name());
+    call.argument().map(this::column).ifPresent(message::setArgument);
+    call.filter().map(this::column).ifPresent(message::setFilter);
+    return message.build();
+  }
+
+  PlanProto.WindowCall windowCall(WindowCall call) {
+    var message = PlanProto.WindowCall.newBuilder().setOutput(column(call.output()));
+    switch (call) {
+      case WindowCall.Ranking ranking -> message.setRanking(ranking.kind().name());
+      case WindowCall.Tile tile -> message.setTiles(tile.tiles());
+      case WindowCall.Shift shift ->
+          message
+              .getShiftBuilder()
+              .setArgument(column(shift.argument()))
+              .setOffset(shift.offset())
+              .setFallback(expr(shift.fallback()));
+      case WindowCall.Nth nth ->
+          message
+              .getNthBuilder()
+              .setArgument(column(nth.argument()))
+              .setPosition(nth.position())
+              .setFrame(frame(nth.frame()));
+      case WindowCall.Framed framed ->
+          message
+              .getFramedBuilder()
+              .setAggregate(aggregateCall(framed.aggregate()))
+              .setFrame(frame(framed.frame()));
+    }
+    return message.build();
+  }
+
+  private static PlanProto.Frame frame(Frame frame) {
+    var message = PlanProto.Frame.newBuilder().setUnit(frame.unit().name());
+    frame.start().map(TermEncoder::literal).ifPresent(message::setStart);
+    frame.end().map(TermEncoder::literal).ifPresent(message::setEnd);
+    return message.build();
+  }
+
+  PlanProto.Routed routed(Scheme scheme, List<Operand> keys) {
+    return PlanProto.Routed.newBuilder()
+        .setScheme(scheme(scheme))
+        .addAllKeys(each(keys, this::expr))
+        .build();
+  }
+
+  PlanProto.Delivered delivered(Delivered delivered) {
+    var message = PlanProto.Delivered.newBuilder().addAllOrder(order(delivered.order()));
+    var nothing = PlanProto.Nothing.getDefaultInstance();
+    switch (delivered.distribution()) {
+      case Distribution.Scattered _ -> message.setScattered(nothing);
+      case Distribution.Single _ -> message.setSingle(nothing);
+      case Distribution.Replicated _ -> message.setReplicated(nothing);
+      case Distribution.Partitioned(Scheme scheme, List<Operand> keys, boolean nullsTogether) ->
+          message.setPartitioned(routed(scheme, keys)).setNullsTogether(nullsTogether);
+    }
+    return message.build();
+  }
+
+  PlanProto.Spread spread(Spread spread) {
+    var message = PlanProto.Spread.newBuilder();
+    if (spread instanceof Spread.Partitioned(Scheme scheme, List<Integer> keys, Scheme slices)) {
+      message
+          .getPartitionedBuilder()
+          .setScheme(scheme(scheme))
+          .addAllKeys(keys)
+          .setSlices(scheme(slices));
+    } else {
+      message.setOther(LayoutWire.encode(spread));
+    }
+    return message.build();
+  }
+
+  PlanProto.Layout layout(Layout layout) {
+    return PlanProto.Layout.newBuilder()
+        .setSpread(spread(layout.spread()))
+        .addAllOrder(each(layout.order(), LayoutWire::encode))
+        .build();
+  }
+
+  PlanProto.HeldScan heldScan(HeldScan scan) {
+    return PlanProto.HeldScan.newBuilder()
+        .setHeld(scan.held())
+        .addAllColumns(columns(scan.columns()))
+        .addAllPositions(scan.positions())
+        .build();
+  }
+}

@@ -1,0 +1,31 @@
+package io.stowage.protocol.remote;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Directory;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.wire.StageProto;
+import io.stowage.protocol.wire.StageWire;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** The addresses of a worker's peers, as the latest messages gave them. */
+public final class AddressBook implements Directory {
+  private final Map<WorkerId, Entry> entries = new ConcurrentHashMap<>();
+
+  private record Entry(String text, Address address) {}
+
+  @Override
+  public Optional<Address> addressOf(WorkerId worker) {
+    return Optional.ofNullable(entries.get(worker)).map(Entry::address);
+  }
+
+  void learn(StageProto.Peer peer) {
+    WorkerId worker = StageWire.decode(peer);
+    String text = peer.getAddress();
+    Entry known = entries.get(worker);
+    if (!text.isEmpty() && (known == null || !known.text().equals(text))) {
+      entries.put(worker, new Entry(text, Address.parse(text)));
+    }
+  }
+}

@@ -1,0 +1,32 @@
+package io.stowage.protocol.remote;
+
+import com.google.protobuf.ByteString;
+import io.stowage.model.stage.Stage;
+import io.stowage.protocol.link.Directory;
+import io.stowage.protocol.wire.StageWire;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+
+/** The stages sent lately, by identity, so that each is encoded once for all its workers. */
+final class EncodedStages {
+  private static final int PLACES = 64;
+
+  private final Directory directory;
+  private final AtomicReferenceArray<Entry> places = new AtomicReferenceArray<>(PLACES);
+
+  private record Entry(Stage stage, ByteString encoded) {}
+
+  EncodedStages(Directory directory) {
+    this.directory = directory;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  ByteString of(Stage stage) {
+    int place = Math.floorMod(System.identityHashCode(stage), PLACES);
+    Entry entry = places.get(place);
+    if (entry == null || entry.stage() != stage) {
+      entry = new Entry(stage, StageWire.encode(stage, directory).toByteString());
+      places.set(place, entry);
+    }
+    return entry.encoded();
+  }
+}

@@ -1,0 +1,47 @@
+package io.stowage.protocol.remote;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Directory;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.rpc.Transport;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/** Every worker that a directory knows, over sockets. One that falls silent fails its calls. */
+public final class RemoteWorkers implements Workers, AutoCloseable {
+  private static final long WATCH_MILLIS = 500;
+
+  private final Transport transport;
+  private final Directory directory;
+  private final EncodedStages stages;
+  private final Map<WorkerId, Line> lines = new ConcurrentHashMap<>();
+  private final ScheduledExecutorService watch =
+      Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("peer-watch").factory());
+
+  public RemoteWorkers(Transport transport, Directory directory) {
+    this.transport = transport;
+    this.directory = directory;
+    this.stages = new EncodedStages(directory);
+    var _ =
+        watch.scheduleWithFixedDelay(
+            () -> lines.values().forEach(Line::check),
+            WATCH_MILLIS,
+            WATCH_MILLIS,
+            TimeUnit.MILLISECONDS);
+  }
+
+  @Override
+  public WorkerLink link(WorkerId worker) {
+    Line line = lines.computeIfAbsent(worker, _ -> new Line(worker, transport, directory));
+    return new RemoteWorker(line, stages, directory);
+  }
+
+  @Override
+  public void close() {
+    watch.shutdownNow();
+  }
+}

@@ -1,0 +1,216 @@
+package io.stowage.worker.core;
+
+import static io.stowage.worker.core.Stages.N;
+import static io.stowage.worker.core.Stages.hash;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Values;
+import io.stowage.model.property.Delivered;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.FaultException;
+import io.stowage.protocol.link.Opening;
+import io.stowage.protocol.link.Portion;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.worker.core.Stages.Ran;
+import io.stowage.worker.slot.Slots;
+import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two workers whose clock, and whose calls to each other, the test controls. */
+class WorkerTest {
+  private static final WorkerId A = new WorkerId("a");
+  private static final WorkerId B = new WorkerId("b");
+
+  private final Map<WorkerId, Worker> workers = new HashMap<>();
+  private final NativeEngine engine = new NativeEngine(this::worker);
+  private final List<String> calls = new CopyOnWriteArrayList<>();
+  private final Stages stages = new Stages(engine, 7, List.of(A, B));
+  private volatile Instant now = Instant.EPOCH;
+  private volatile UnaryOperator<Portion> tampering = portion -> portion;
+  @TempDir Path folder;
+
+  private Worker worker(WorkerId id) {
+    return Objects.requireNonNull(workers.get(id));
+  }
+
+  @BeforeEach
+  void start() {
+    for (WorkerId id : List.of(A, B)) {
+      Equipment equipment = new Equipment(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(id, new Worker(equipment, this::tapped, () -> now, Observers.NONE));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    engine.close();
+    workers.values().forEach(Worker::close);
+  }
+
+  private WorkerLink tapped(WorkerId id) {
+    return (WorkerLink)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {WorkerLink.class},
+            (_, method, arguments) -> {
+              calls.add(method.getName());
+              return arguments[0] instanceof Opening opening
+                  ? worker(id).open(opening).thenApply(all -> all.stream().map(tampering).toList())
+                  : method.invoke(worker(id), arguments);
+            });
+  }
+
+  @Test
+  void aSmallExchangeIsOneCallForEachPairOfWorkers() {
+    Ran routed = stages.repartition(stages.generate(20_000, 16), hash(16), N);
+    assertThat(routed.reports().stream().mapToLong(report -> report.output().rows()).sum())
+        .isEqualTo(20_000);
+    assertThat(calls).containsExactly("open", "open");
+  }
+
+  @Test
+  void aLargeBroadcastIsFetchedOnceHoweverManyTasksReadIt() {
+    Ran input = stages.generate(200_000, 1);
+    PhysicalPlan broadcast = Stages.exchange(new Movement.Broadcast());
+    stages.execution().release(stages.receive(broadcast, input, Optional.empty(), 2).pieces());
+    List<String> forOneTask = List.copyOf(calls);
+    calls.clear();
+    assertThat(stages.receive(broadcast, input, Optional.empty(), 6).bytes())
+        .isEqualTo(6 * input.bytes());
+    assertThat(forOneTask).contains("fetch");
+    assertThat(Collections.frequency(calls, "open")).isOne();
+    assertThat(calls.size()).isLessThan(2 * forOneTask.size());
+  }
+
+  @Test
+  void aLaneThatEndsShortIsAFault() {
+    tampering =
+        whole ->
+            new Portion(whole.measure(), whole.sizes().subList(0, 1), whole.blocks().subList(0, 1));
+    assertGatherBlamesB();
+  }
+
+  @Test
+  void aFlippedBitIsAFault() {
+    tampering =
+        whole -> {
+          byte[] block = whole.blocks().getFirst().array().clone();
+          block[block.length / 2] ^= 1;
+          return new Portion(whole.measure(), whole.sizes(), List.of(ByteBuffer.wrap(block)));
+        };
+    assertGatherBlamesB();
+  }
+
+  private void assertGatherBlamesB() {
+    Ran input = stages.generate(30_000, 2);
+    assertThat(
+            stages
+                .receive(Stages.exchange(new Movement.Gather()), input, Optional.empty(), 1)
+                .outcomes())
+        .containsExactly(new TaskOutcome.Failed(new Fault.WorkerLost(B)));
+  }
+
+  @Test
+  void rowsWithPaddedKeysGoWhereTheirPieceStarts() {
+    List<List<Value>> padded = List.of(List.of(Value.NULL, new Value.Text("padded")));
+    Stage source =
+        stages.stage(
+            Stages.node(new Values(Stages.COLUMNS, padded)), Optional.of(hash(2)), Map.of());
+    Delivered routed =
+        Delivered.unordered(new Distribution.Partitioned(hash(2), List.of(N), false));
+    PhysicalPlan held = Stages.claiming(routed, Stages.node(HeldScan.whole(0, Stages.COLUMNS)));
+    Stage align =
+        stages.stage(
+            Stages.claiming(routed, Stages.node(new Exchange(new Movement.Align()), held)),
+            Optional.of(hash(4)),
+            Map.of());
+    for (int half : List.of(0, 1)) {
+      Source piece =
+          new Source.Pieces(
+              stages
+                  .run(
+                      source,
+                      1,
+                      _ -> stages.task(A, half, Map.of(0, new Source.Stretch(0, 1)), List.of()))
+                  .pieces());
+      Ran quarters =
+          stages.run(align, 2, i -> stages.task(B, 2 * half + i, Map.of(0, piece), List.of()));
+      assertThat(quarters.reports())
+          .extracting(report -> report.output().rows())
+          .containsExactly(1L, 0L);
+    }
+  }
+
+  @Test
+  void anAttemptLivesWhileItsLeaseIsRenewed() {
+    Piece piece = stages.generate(100, 1).pieces().getFirst();
+    Duration most = WorkerLink.LEASE.multipliedBy(2).dividedBy(3);
+    now = now.plus(most);
+    worker(A).renew(List.of(7L)).join();
+    now = now.plus(most);
+    worker(A).sweep();
+    assertThat(stages.rows(piece)).hasSize(100);
+
+    now = now.plus(most);
+    worker(A).sweep();
+    assertThat(worker(A).memory().used()).isZero();
+    assertThatThrownBy(() -> stages.rows(piece)).isInstanceOf(FaultException.class);
+  }
+
+  @Test
+  void anEndedAttemptLosesItsLoadedFilesAndRefusesLateWork() {
+    Bytes csv = Bytes.copyOf("1\ta\n".getBytes(StandardCharsets.UTF_8));
+    stages
+        .execution()
+        .load(A, 1, Stages.FIELDS, new CsvChunk(csv, 1, false, '\t', '"', '"', "\\N"))
+        .join();
+    assertThat(worker(A).store().inventory()).hasSize(1);
+    worker(A).end(7).join();
+    assertThat(worker(A).store().inventory()).isEmpty();
+    assertThat(EngineContract.faultOf(stages.generate(1, 1))).isInstanceOf(Fault.Declined.class);
+  }
+
+  @Test
+  void theOldestAttemptGoesFirst() {
+    List<Long> order = new CopyOnWriteArrayList<>();
+    CompletableFuture<Void> gate = new CompletableFuture<>();
+    try (Slots slots = new Slots("test", 1)) {
+      slots.of(0).execute(gate::join);
+      List.of(9L, 3L, 5L).forEach(attempt -> slots.of(attempt).execute(() -> order.add(attempt)));
+      gate.complete(null);
+    }
+    assertThat(order).containsExactly(3L, 5L, 9L);
+  }
+}

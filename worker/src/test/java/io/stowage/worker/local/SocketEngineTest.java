@@ -1,0 +1,154 @@
+package io.stowage.worker.local;
+
+import static io.stowage.worker.core.Stages.N;
+import static io.stowage.worker.core.Stages.hash;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Series;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Task;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.remote.AddressBook;
+import io.stowage.protocol.remote.RemoteWorkers;
+import io.stowage.protocol.remote.WorkerService;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.worker.core.EngineContract;
+import io.stowage.worker.core.Equipment;
+import io.stowage.worker.core.Observers;
+import io.stowage.worker.core.Stages;
+import io.stowage.worker.core.Worker;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import org.junit.jupiter.api.Test;
+
+/** The same contract over gRPC, and the failures that only sockets have. */
+class SocketEngineTest extends EngineContract {
+  private final Secrets secrets = Secrets.generate();
+  private final Map<WorkerId, Address> addresses = new ConcurrentHashMap<>();
+  private final Map<WorkerId, Served> served = new HashMap<>();
+  private final Transport transport = new Transport(secrets);
+  private final RemoteWorkers workers =
+      new RemoteWorkers(transport, id -> Optional.ofNullable(addresses.get(id)));
+  private final NativeEngine engine = new NativeEngine(workers);
+
+  private volatile Duration skipped = Duration.ZERO;
+
+  private record Served(Worker worker, Transport transport, RemoteWorkers peers) {
+    void close() {
+      transport.close();
+      peers.close();
+      worker.close();
+    }
+  }
+
+  @Override
+  protected Engine start() {
+    WORKERS.forEach(this::serve);
+    return engine;
+  }
+
+  private void serve(WorkerId id) {
+    Transport own = new Transport(secrets);
+    AddressBook book = new AddressBook();
+    RemoteWorkers peers = new RemoteWorkers(own, book);
+    Equipment equipment = new Equipment(id, folder.resolve(id.name()), 2, MEMORY);
+    Worker worker =
+        new Worker(
+            equipment,
+            peers,
+            () -> Instant.now().plus(id.equals(WORKERS.get(2)) ? skipped : Duration.ZERO),
+            Observers.NONE);
+    addresses.put(
+        id, own.serve(Address.loopback(0), WorkerService.of(id, worker, book, () -> true)));
+    served.put(id, new Served(worker, own, peers));
+  }
+
+  @Override
+  protected Worker worker(WorkerId id) {
+    return Objects.requireNonNull(served.get(id)).worker();
+  }
+
+  @Override
+  protected void kill(WorkerId id) {
+    Objects.requireNonNull(served.get(id)).close();
+  }
+
+  @Override
+  protected void restart(WorkerId id) {
+    kill(id);
+    serve(id);
+  }
+
+  @Override
+  protected void stop() {
+    engine.close();
+    workers.close();
+    transport.close();
+    served.values().forEach(Served::close);
+  }
+
+  /** As a paused process does, this port lets callers connect and then says nothing. */
+  private ServerSocket silence(WorkerId id) throws IOException {
+    ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+    addresses.put(id, Address.loopback(socket.getLocalPort()));
+    return socket;
+  }
+
+  @Test
+  void aSilentWorkerIsLostToCoordinatorAndPeersWhileALongTaskIsNot() throws IOException {
+    PhysicalPlan endless =
+        Stages.node(
+            new Filter(Call.predicate(ScalarFunction.IS_NULL, N)),
+            Stages.node(new Series(N, 0, 1, 1L << 50)));
+    Task task = stages.task(WORKERS.get(3), 0, Map.of(1, new Source.Stretch(0, 1)), List.of());
+    var running =
+        stages.execution().run(stages.stage(endless, Optional.empty(), Map.of()), List.of(task));
+    Stages.Ran input = stages.generate(1000, 3);
+    try (ServerSocket _ = silence(WORKERS.get(2))) {
+      assertThat(stages.repartition(input, hash(3), N).outcomes())
+          .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(2))));
+    }
+    // No message reaches it any more, so only the lease can free its piece.
+    skipped = WorkerLink.LEASE;
+    worker(WORKERS.get(2)).sweep();
+    assertThat(running).isNotDone();
+    addresses.remove(WORKERS.get(3));
+    assertThat(running.join())
+        .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(3))));
+  }
+
+  @Test
+  void aSpareStandsInForASlowMember() throws IOException {
+    try (ServerSocket _ = silence(WORKERS.get(1))) {
+      assertThat(holdersOf(stages.write(10, List.of(WORKERS.get(1)), List.of(WORKERS.get(3)))))
+          .containsExactly(WORKERS.get(0), WORKERS.get(3));
+    }
+  }
+
+  @Test
+  void aCopyIsNeverCreditedToAWorkerWhoseAddressAnotherHasTaken() {
+    addresses.put(WORKERS.get(1), Objects.requireNonNull(addresses.get(WORKERS.get(2))));
+    assertThat(faultOf(stages.write(10, List.of(WORKERS.get(1)), List.of())))
+        .isInstanceOf(Fault.Declined.class);
+  }
+}

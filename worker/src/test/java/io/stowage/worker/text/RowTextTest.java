@@ -1,0 +1,58 @@
+package io.stowage.worker.text;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import io.stowage.worker.core.Stages;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class RowTextTest {
+  @Test
+  void theQuickWayAgreesWithTheGeneralOne() {
+    Random random = new Random(1);
+    List<Long> numbers =
+        new ArrayList<>(List.of(0L, -1L, Long.MIN_VALUE, Long.MAX_VALUE, 999_999_999_999_999_999L));
+    random.longs(3000).map(n -> n >> random.nextInt(64)).forEach(numbers::add);
+    check(DataType.BIGINT, numbers.stream().map(Value.Whole::new));
+    check(DataType.BOOLEAN, Stream.of(Value.TRUE, Value.FALSE));
+    check(DataType.DATE, numbers.stream().map(n -> new Value.Whole(n % 2_400_000 + 600_000)));
+    check(
+        DataType.TIMESTAMP,
+        numbers.stream().map(n -> new Value.Whole(n % 200_000_000_000_000_000L)));
+    check(
+        DataType.TIMESTAMP,
+        random.longs(500, -9999, 9999).mapToObj(n -> new Value.Whole(n * 250_000)));
+    check(DataType.DOUBLE, Stream.of(0.1, Double.NaN, -0.0).map(Value.Real::new));
+    check(DataType.TEXT, Stream.of("", "größe", "x".repeat(9000)).map(Value.Text::new));
+    for (int scale : List.of(0, 2, 18, 38)) {
+      check(
+          DataType.decimal(38, scale),
+          numbers.stream().map(n -> new Value.Exact(BigDecimal.valueOf(n, scale))));
+      check(
+          DataType.decimal(18, scale % 19),
+          numbers.stream().map(n -> new Value.Exact(BigDecimal.valueOf(n / 10, scale % 19))));
+    }
+  }
+
+  private static void check(DataType type, Stream<? extends Value> present) {
+    List<Value> values = Stream.concat(Stream.of(Value.NULL), present).toList();
+    RowText text = new RowText(List.of(type));
+    text.append(Batch.of(values.size(), Vector.of(type, values)));
+    ByteBuffer written = ByteBuffer.wrap(text.rows().values().toArray());
+    for (Value value : values) {
+      assertThat(Stages.value(written))
+          .isEqualTo(value.equals(Value.NULL) ? "null" : ValueText.format(type, value));
+    }
+    assertThat(written.remaining()).isZero();
+  }
+}

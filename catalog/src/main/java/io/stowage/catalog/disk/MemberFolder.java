@@ -64,8 +64,9 @@ public final class MemberFolder implements AutoCloseable {
                 .formatted(
                     root, card.owner().self(), card.owner().members(), card.owner().cluster()));
       }
+      // Ratis cannot send a snapshot from a folder that is named by a relative path.
       return new MemberFolder(
-          root,
+          root.toRealPath(),
           lock,
           Files.exists(root.resolve("raft")) ? card : new Card(owner, card.promised(), true));
     } catch (IOException | RuntimeException e) {

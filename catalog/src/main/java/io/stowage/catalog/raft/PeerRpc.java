@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
@@ -48,6 +49,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 public final class PeerRpc implements RaftServerRpc, ServerFactory {
   private static final String PARAMETER = "stowage.rpc";
   private static final Duration VOTE_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_RETRY = Duration.ofMillis(250);
   private static final Duration ENTRIES_DEADLINE = Duration.ofSeconds(10);
 
   /** Ratis makes one of these by reflection. */
@@ -106,12 +108,18 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
-    return InstallSnapshotReplyProto.parseFrom(
-        send(
-            request.getServerRequest(),
-            request,
-            ENTRIES_DEADLINE.multipliedBy(6),
-            CatalogPeerBlockingStub::installSnapshot));
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          send(
+              request.getServerRequest(),
+              request,
+              ENTRIES_DEADLINE.multipliedBy(6),
+              CatalogPeerBlockingStub::installSnapshot));
+    } catch (IOException e) {
+      // Ratis would start over at once, and spin for as long as the member is away.
+      LockSupport.parkNanos(SNAPSHOT_RETRY.toNanos());
+      throw e;
+    }
   }
 
   @Override

@@ -12,12 +12,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
-import java.io.FileNotFoundException;
+import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -25,20 +25,24 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
 import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.server.storage.RaftStorage;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
 import org.apache.ratis.util.SizeInBytes;
@@ -52,8 +56,22 @@ public final class Replica implements AutoCloseable {
   private static final int MAX_COMMAND_BYTES = RatisSettings.MAX_BATCH_BYTES - 1024;
   private static final long COMMIT_SECONDS = 30;
 
+  /**
+   * What Ratis throws when its files make no sense. A disk that is full or failing says nothing
+   * about what is on it.
+   */
+  private static final Set<Class<?>> SIGNS_OF_DAMAGE =
+      Set.of(
+          ChecksumException.class,
+          CorruptedFileException.class,
+          EOFException.class,
+          IllegalArgumentException.class,
+          IllegalStateException.class,
+          InvalidProtocolBufferException.class,
+          NumberFormatException.class);
+
   private final Group group;
-  private final Path groupFolder;
+
   private final Supplier<Standing> standing;
   private final LogMachine machine;
   private final PeerRpc rpc;
@@ -76,8 +94,7 @@ public final class Replica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.standing = standing;
-    groupFolder = groupFolder(group, folder);
-    machine = new LogMachine(new Snapshots(groupFolder));
+    machine = new LogMachine(new Snapshots(groupFolder(group, folder)));
     rpc = new PeerRpc(group, transport, standing);
     server =
         RaftServer.newBuilder()
@@ -156,6 +173,9 @@ public final class Replica implements AutoCloseable {
       if (term() < fence) {
         server.appendEntries(Tutor.under(fence, group, group.self()).build());
       }
+      if (term() < fence) {
+        throw new IOException("Ratis did not move to term " + fence);
+      }
     } finally {
       fencing.writeLock().unlock();
     }
@@ -191,9 +211,8 @@ public final class Replica implements AutoCloseable {
         now -> now.acceptsEntries(request.getLeaderTerm()),
         () -> {
           var reply = server.installSnapshot(request);
-          if (request.getSnapshotChunk().getDone()) {
-            Durably.sync(groupFolder);
-            machine.getStateMachineStorage().scan();
+          if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            machine.getStateMachineStorage().received(request.getSnapshotChunk());
           }
           return reply;
         });
@@ -300,20 +319,14 @@ public final class Replica implements AutoCloseable {
     return folder.resolve(group.cluster().toString());
   }
 
-  /**
-   * A disk that is full or failing says nothing about what is on it. Anything else that stops Ratis
-   * from starting does.
-   */
   private static StowageException explain(Exception failure, Path folder) {
     Throwable root = Throwables.getRootCause(failure);
-    boolean outside =
-        root instanceof Error
-            || root instanceof InterruptedException
-            || root instanceof FileSystemException
-            || root instanceof FileNotFoundException
-            || root.getClass() == IOException.class;
+    boolean damaged =
+        root instanceof StowageException ours
+            ? ours.state() == SqlState.DATA_CORRUPTED
+            : SIGNS_OF_DAMAGE.contains(root.getClass());
     return new StowageException(
-        outside ? SqlState.IO_ERROR : SqlState.DATA_CORRUPTED,
+        damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR,
         "cannot load the catalog in %s: %s".formatted(folder, root),
         failure);
   }

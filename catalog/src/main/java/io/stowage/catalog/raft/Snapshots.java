@@ -10,11 +10,13 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Comparator;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto.SnapshotChunkProto;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileInfo;
 import org.apache.ratis.server.storage.RaftStorage;
@@ -55,7 +57,31 @@ final class Snapshots implements StateMachineStorage {
     return found == null ? CatalogImage.EMPTY : ImageFile.read(found.getFile().getPath());
   }
 
-  @Nullable SingleFileSnapshotInfo scan() throws IOException {
+  /**
+   * Does what Ratis leaves undone with a piece that it has stored: clears away transfers that broke
+   * off, and syncs the last piece's rename.
+   */
+  void received(SnapshotChunkProto piece) throws IOException {
+    if (piece.getRequestIndex() == 0) {
+      try (Stream<Path> entries = Files.list(scratch)) {
+        for (Path abandoned :
+            entries
+                .filter(
+                    entry ->
+                        Files.isDirectory(entry)
+                            && !entry.toString().endsWith(piece.getRequestId()))
+                .toList()) {
+          MoreFiles.deleteRecursively(abandoned);
+        }
+      }
+    }
+    if (piece.getDone()) {
+      Durably.sync(Objects.requireNonNull(folder.getParent()));
+      scan();
+    }
+  }
+
+  private synchronized @Nullable SingleFileSnapshotInfo scan() throws IOException {
     try (Stream<Path> files = Files.list(folder)) {
       latest =
           files
@@ -97,7 +123,7 @@ final class Snapshots implements StateMachineStorage {
   }
 
   /** Makes a finished draft the snapshot, and returns its index. */
-  OptionalLong publishDraft() throws IOException {
+  synchronized OptionalLong publishDraft() throws IOException {
     Draft finished = draft;
     if (finished == null || !finished.written().isDone()) {
       return OptionalLong.empty();

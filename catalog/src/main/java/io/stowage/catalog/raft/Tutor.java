@@ -14,7 +14,6 @@ import org.apache.ratis.proto.RaftProtos.FileChunkProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
-import org.apache.ratis.rpc.CallId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.FileChunkReader;
@@ -142,13 +141,16 @@ final class Tutor {
     return snapshot.getIndex();
   }
 
+  /**
+   * Has no call id, as Ratis's snapshots have none. After a lesson that broke off, a higher one
+   * would have the pupil reject a leader's snapshot as stale for ever.
+   */
   private static RaftRpcRequestProto header(Group group, int receiver) {
     var id = ProtoUtils.toRaftGroupIdProtoBuilder(group.id());
     return RaftRpcRequestProto.newBuilder()
         .setRequestorId(Group.NOBODY.toByteString())
         .setReplyId(group.peer(receiver).toByteString())
         .setRaftGroupId(id)
-        .setCallId(CallId.getAndIncrement())
         .build();
   }
 

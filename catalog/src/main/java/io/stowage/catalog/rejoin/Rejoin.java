@@ -149,8 +149,12 @@ public final class Rejoin {
 
   private String shortfall() {
     long blank = count(Report.Memory.BLANK);
-    if (blank > members / 2) {
+    if (blank > members / 2 && !founding) {
       return "%d of %d members have empty folders, and empty disks never start a cluster; bring back their disks, or restore a backup"
+          .formatted(blank, members);
+    }
+    if (answers.size() == members) {
+      return "%d of %d members have empty folders, but the others have been written to; empty those too for a new or restored cluster"
           .formatted(blank, members);
     }
     return "only %d of %d members answer, too few to be sure that no write is lost; start the others, if need be on empty folders"

@@ -10,5 +10,8 @@ import java.util.List;
  * @param givenUp this worker's copies of files that live on elsewhere. It deletes them, and only
  *     then reports them as discarded, quoting {@code asOf}. It never acts on this verdict after
  *     that report.
+ * @param unlisted live files of which the catalog does not know that this worker has them. It
+ *     should report those that it still has as copies, so that they count, or else are found to be
+ *     surplus.
  */
-public record Garbage(long asOf, List<FileId> dead, List<FileId> givenUp) {}
+public record Garbage(long asOf, List<FileId> dead, List<FileId> givenUp, List<FileId> unlisted) {}

@@ -104,8 +104,15 @@ final class CopyRules {
   }
 
   Garbage garbage(WorkerId worker, List<FileId> files) {
+    List<FileId> unlisted =
+        files.stream()
+            .filter(
+                file ->
+                    tables.holders(file).filter(holders -> !holders.contains(worker)).isPresent()
+                        && !givenUpBy(worker).containsKey(file))
+            .toList();
     if (suspended) {
-      return new Garbage(counter.last(), List.of(), List.of());
+      return new Garbage(counter.last(), List.of(), List.of(), unlisted);
     }
     List<FileId> dead =
         files.stream()
@@ -135,7 +142,7 @@ final class CopyRules {
                         .isEmpty())
             .map(GivenUp::file)
             .toList();
-    return new Garbage(counter.last(), dead, unread);
+    return new Garbage(counter.last(), dead, unread, unlisted);
   }
 
   /** Whether a worker has yet to discard a file, as of now. Safe to use without the lock. */

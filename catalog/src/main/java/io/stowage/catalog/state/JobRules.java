@@ -192,6 +192,7 @@ final class JobRules {
             command.change(),
             counter.last() + 1);
     counter.next();
+    roster.fixPlacement();
     next.ifPresentOrElse(
         manifest ->
             tables.publish(

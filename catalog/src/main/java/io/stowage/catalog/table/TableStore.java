@@ -109,6 +109,13 @@ public final class TableStore {
             });
   }
 
+  /** Empty unless the file is live. */
+  public Optional<List<WorkerId>> holders(FileId file) {
+    return tableOf(file)
+        .map(name -> lineage(name).group(file.attempt()))
+        .map(group -> group.holders(group.indexOf(file)));
+  }
+
   /** How many live files each worker holds. */
   public Map<WorkerId, Long> holdings() {
     Map<WorkerId, Long> counts = new TreeMap<>();

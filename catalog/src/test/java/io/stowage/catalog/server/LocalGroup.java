@@ -33,7 +33,8 @@ final class LocalGroup implements AutoCloseable {
   private final Map<Integer, CatalogServer> running = new ConcurrentHashMap<>();
 
   LocalGroup(Path root, int members) {
-    this.root = root;
+    // Relative, as the folder of a local cluster usually is.
+    this.root = Path.of("").toAbsolutePath().relativize(root);
     seeds = Stream.generate(LocalGroup::freeAddress).distinct().limit(members).sorted().toList();
     catalog = new RemoteCatalog(transport, seeds, Duration.ofSeconds(60));
   }
@@ -108,6 +109,12 @@ final class LocalGroup implements AutoCloseable {
           .sorted()
           .toList();
     }
+  }
+
+  static void flipMiddleByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
   }
 
   static void await(BooleanSupplier condition) {

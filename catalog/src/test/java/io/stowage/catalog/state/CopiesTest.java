@@ -39,6 +39,8 @@ class CopiesTest {
         List.of(replaced, current, uncommitted, unpublished, new FileId(1_000_000, 0, 0));
 
     assertThat(garbage(w(0), onDisk).dead()).containsExactly(unpublished);
+    assertThat(garbage(w(0), onDisk).unlisted()).isEmpty();
+    assertThat(garbage(w(2), onDisk).unlisted()).containsExactly(replaced, current);
     s.cancel(reader.job());
     assertThat(garbage(w(0), onDisk).dead()).containsExactly(replaced, uncommitted, unpublished);
   }

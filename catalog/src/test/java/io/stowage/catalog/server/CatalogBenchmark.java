@@ -1,0 +1,213 @@
+package io.stowage.catalog.server;
+
+import static io.stowage.catalog.client.Scenario.w;
+
+import com.google.common.io.MoreFiles;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.Scenario;
+import io.stowage.catalog.disk.ImageFile;
+import io.stowage.catalog.placement.Placement;
+import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Request;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Point;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
+import io.stowage.model.type.Value;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Prints the figures in the journal: {@code latency}, {@code restart}, or {@code tables COUNT
+ * hash|range MEMBERS}. The members share this process, but not their sockets or folders.
+ */
+final class CatalogBenchmark {
+  private CatalogBenchmark() {}
+
+  static void main(String[] args) throws Exception {
+    Path root = Files.createTempDirectory("catalog");
+    try {
+      switch (args[0]) {
+        case "latency" -> latency(root);
+        case "restart" -> restart(root);
+        default ->
+            tables(
+                root,
+                Integer.parseInt(args[1]),
+                args[2].equals("range"),
+                Integer.parseInt(args[3]));
+      }
+    } finally {
+      MoreFiles.deleteRecursively(root);
+    }
+  }
+
+  private static void latency(Path root) throws Exception {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 600);
+      Placement placement = group.catalog.topology().placement();
+      Layout layout = Scenario.partitioned(Scheme.hash(List.of(DataType.BIGINT), 600));
+      AtomicInteger names = new AtomicInteger();
+      for (int clients : List.of(1, 1, 16)) {
+        measure("job of 1 file", clients, () -> s.write("t", w(0), w(1)));
+        measure("read of a table", clients, () -> s.table("t"));
+        measure(
+            "job of 600 files",
+            clients,
+            () -> s.writeHashed("h" + names.incrementAndGet(), placement, layout));
+      }
+    }
+  }
+
+  private static void measure(String what, int clients, Runnable operation) throws Exception {
+    int seconds = 4;
+    long end = System.nanoTime() + TimeUnit.SECONDS.toNanos(seconds);
+    Callable<List<Double>> client =
+        () ->
+            Stream.generate(() -> millis(operation))
+                .takeWhile(_ -> System.nanoTime() < end)
+                .toList();
+    try (ExecutorService threads = Executors.newFixedThreadPool(clients)) {
+      List<Double> times =
+          threads.invokeAll(Collections.nCopies(clients, client)).stream()
+              .flatMap(done -> done.resultNow().stream())
+              .sorted()
+              .toList();
+      IO.println(
+          "%s, %d clients: %d a second, p50 %.1f ms, p99 %.1f ms"
+              .formatted(
+                  what,
+                  clients,
+                  times.size() / seconds,
+                  times.get(times.size() / 2),
+                  times.get(times.size() * 99 / 100)));
+    }
+  }
+
+  private static void restart(Path root) {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      Runnable job = () -> s.write("t", w(0), w(1));
+      for (int round = 0; round < 8; round++) {
+        int leader = group.leader();
+        group.stop(leader);
+        double failover = millis(job);
+        double rejoin =
+            millis(
+                () -> {
+                  group.start(leader);
+                  group.awaitUp();
+                  job.run();
+                });
+        group.stop(0, 1, 2);
+        double all =
+            millis(
+                () -> {
+                  group.start(0, 1, 2);
+                  job.run();
+                });
+        group.awaitUp();
+        IO.println(
+            "to the next job: leader lost %.0f ms, one rejoins %.0f ms, all start %.0f ms"
+                .formatted(failover, rejoin, all));
+      }
+    }
+  }
+
+  private static void tables(Path root, int count, boolean ownBounds, int members)
+      throws IOException {
+    Path backup = root.resolve("backup");
+    build(count, ownBounds, backup);
+    int[] all = IntStream.range(0, members).toArray();
+    try (LocalGroup group = new LocalGroup(root, members)) {
+      CatalogServer.restore(backup, group.config(0, true));
+      IO.println("start from a backup: %.0f ms".formatted(millis(group::found)));
+      IO.println("backup: %.0f ms".formatted(millis(() -> group.catalog.backUp(backup))));
+      group.stop(all);
+      IO.println(
+          "restart: %.0f ms"
+              .formatted(
+                  millis(
+                      () -> {
+                        group.start(all);
+                        group.catalog.tables(List.of("t0")).get("t0");
+                      })));
+      IO.println("heap after restart: %d MB".formatted(heapMegabytes()));
+      if (members > 1) {
+        group.stop(1);
+        group.wipe(1);
+        group.start(1);
+        IO.println("an emptied member is up: %.0f ms".formatted(millis(group::awaitUp)));
+      }
+    }
+  }
+
+  private static void build(int count, boolean ownBounds, Path backup) throws IOException {
+    CatalogState state = new CatalogState();
+    Scenario s =
+        new Scenario(
+            new Catalog() {
+              @Override
+              public <R> R call(Request<R> request) {
+                return request instanceof Command<R> command
+                    ? state.apply(command, 0)
+                    : state.read((Query<R>) request);
+              }
+            },
+            600);
+    Placement placement = s.catalog.topology().placement();
+    var byId = new Routing.Range(List.of(DataType.BIGINT), List.of(Direction.ASC));
+    for (int i = 0; i < count; i++) {
+      long first = i;
+      Scheme scheme =
+          ownBounds
+              ? Scheme.of(
+                  byId,
+                  LongStream.range(1, 600)
+                      .mapToObj(bound -> Point.of(new Value.Whole(first + 100_000 * bound)))
+                      .toList())
+              : Scheme.of(Routing.hash(List.of(DataType.BIGINT)), placement.sliceBounds());
+      s.writeHashed("t" + i, placement, Scenario.partitioned(scheme));
+    }
+    IO.println("heap: %d MB".formatted(heapMegabytes()));
+    Runnable survey = () -> s.catalog.call(new Query.FindRepairs(1000));
+    IO.println(
+        "survey for repair: %.0f ms, again %.0f ms".formatted(millis(survey), millis(survey)));
+    IO.println(
+        "a worker joins on an empty disk: %.0f ms"
+            .formatted(millis(() -> s.join(Scenario.spec(0, "m0"), List.of()))));
+    IO.println("taking an image: %.0f ms".formatted(millis(state::image)));
+    long started = System.nanoTime();
+    ImageFile.write(state.image(), backup);
+    IO.println(
+        "writing it: %d ms, %d MB"
+            .formatted((System.nanoTime() - started) / 1_000_000, Files.size(backup) >> 20));
+  }
+
+  private static double millis(Runnable operation) {
+    long started = System.nanoTime();
+    operation.run();
+    return (System.nanoTime() - started) / 1e6;
+  }
+
+  private static long heapMegabytes() {
+    ManagementFactory.getMemoryMXBean().gc();
+    return ManagementFactory.getMemoryMXBean().getHeapMemoryUsage().getUsed() >> 20;
+  }
+}

@@ -1,0 +1,52 @@
+package io.stowage.catalog.rejoin;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Runs 300 seeds, or as many as {@code -Dseeds} says. */
+class RejoinSimulationTest {
+  private static final int SEEDS = Integer.getInteger("seeds", 300);
+
+  @Test
+  void nothingCommittedIsLostAndTheGroupAlwaysRecovers() {
+    assertThat(violations(Rejoin.ROUNDS, SEEDS)).isEmpty();
+  }
+
+  @Test
+  void everyKindOfFaultFires() {
+    List<Simulation> runs =
+        LongStream.range(0, 20).mapToObj(seed -> new Simulation(seed, Rejoin.ROUNDS)).toList();
+    runs.forEach(Simulation::run);
+    assertThat(runs).anyMatch(run -> run.oldDisks > 0 && run.emptyDisks > 0 && run.lessons > 0);
+  }
+
+  @Test
+  void catchesPlainRaft() {
+    assertThat(violations(List.of(), 100)).containsKey("a leader lacks a committed entry");
+  }
+
+  /** The seeds that broke each promise. */
+  private static Map<String, List<Long>> violations(List<Question.Step> rounds, int seeds) {
+    return LongStream.range(0, seeds)
+        .parallel()
+        .boxed()
+        .flatMap(
+            seed -> {
+              try {
+                new Simulation(seed, rounds).run();
+                return Stream.empty();
+              } catch (Simulation.Violation violation) {
+                return Stream.of(Map.entry(String.valueOf(violation.getMessage()), seed));
+              }
+            })
+        .collect(
+            Collectors.groupingBy(
+                Map.Entry::getKey, Collectors.mapping(Map.Entry::getValue, Collectors.toList())));
+  }
+}

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.type.RelDataType;
 import org.apache.calcite.runtime.CalciteContextException;
@@ -16,12 +17,14 @@ import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
+import org.apache.calcite.sql.SqlNodeList;
 import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.validate.AggregatingScope;
 import org.apache.calcite.sql.validate.SelectScope;
 import org.apache.calcite.sql.validate.SqlValidator;
 import org.apache.calcite.sql.validate.SqlValidatorImpl;
+import org.apache.calcite.sql.validate.SqlValidatorScope;
 import org.jspecify.annotations.Nullable;
 
 /** Calcite's validator, for masked queries: it checks scopes, grouping and the use of windows. */
@@ -128,6 +131,31 @@ final class Validator extends SqlValidatorImpl {
     if (node instanceof SqlCall call && !call.isA(SqlKind.QUERY)) {
       call.getOperandList().forEach(this::refuseWindows);
     }
+  }
+
+  /** SQL has the enclosing query compute an aggregate of its columns; Calcite would not. */
+  @Override
+  public void validateAggregateParams(
+      SqlCall call,
+      @Nullable SqlNode filter,
+      @Nullable SqlNodeList distinct,
+      @Nullable SqlNodeList order,
+      SqlValidatorScope scope) {
+    super.validateAggregateParams(call, filter, distinct, order, scope);
+    if (outerness(call).distinct().toList().equals(List.of(true))) {
+      throw masks.syntax().token(call).unsupported("an aggregate of only outer columns");
+    }
+  }
+
+  /** For each column that an expression reads, whether it is an enclosing query's. */
+  private static Stream<Boolean> outerness(@Nullable SqlNode node) {
+    if (!(node instanceof SqlCall call)) {
+      return node instanceof SqlIdentifier ? Stream.of(false) : Stream.empty();
+    }
+    boolean isOuter = call.getOperator() instanceof Opaque opaque && opaque.isOuterColumn();
+    return isOuter || call.isA(SqlKind.QUERY)
+        ? Stream.of(isOuter)
+        : call.getOperandList().stream().flatMap(Validator::outerness);
   }
 
   /** A column called {@code user} or {@code pi} is a column. */

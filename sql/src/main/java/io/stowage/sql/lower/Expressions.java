@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rex.RexBuilder;
 import org.apache.calcite.rex.RexCall;
@@ -51,7 +52,8 @@ record Expressions(
               "a subquery in the ON of an outer join cannot read both sides of the join");
       case RexCall call when call.getOperator() instanceof Opaque opaque ->
           opaque.apply(terms(call.getOperands()));
-      case RexCall call -> introduced(call);
+      case RexCall call ->
+          introduced(RelOptUtil.collapseExpandedIsNotDistinctFromExpr(call, builder));
       default -> throw new IllegalStateException("unexpected expression " + node);
     };
   }

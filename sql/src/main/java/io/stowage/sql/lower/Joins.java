@@ -71,7 +71,7 @@ final class Joins {
       if (!context.outer().isEmpty()) {
         throw e;
       }
-      return lowering.lower(Subqueries.decorrelate(correlate), context.withNothingKnown());
+      return lowering.lower(Subqueries.decorrelate(correlate), context);
     }
   }
 

@@ -12,7 +12,7 @@
   <description>Tables, jobs, nodes and placement: a pure state machine, and the Raft group that replicates it.</description>
 
   <properties>
-    <test.jvm.flags>-Dorg.slf4j.simpleLogger.defaultLogLevel=error -Djava.util.logging.config.file=/dev/null -Djunit.jupiter.execution.parallel.enabled=true -Djunit.jupiter.execution.parallel.config.strategy=fixed -Djunit.jupiter.execution.parallel.config.fixed.parallelism=4</test.jvm.flags>
+    <test.jvm.flags>-Dorg.slf4j.simpleLogger.defaultLogLevel=error -Djava.util.logging.config.file=/dev/null -Djunit.jupiter.execution.parallel.enabled=true -Djunit.jupiter.execution.parallel.config.strategy=fixed -Djunit.jupiter.execution.parallel.config.fixed.parallelism=8</test.jvm.flags>
   </properties>
 
   <dependencies>

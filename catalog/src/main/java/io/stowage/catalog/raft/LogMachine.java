@@ -27,7 +27,7 @@ final class LogMachine extends BaseStateMachine {
    * A snapshot is due after this much log, or a quarter of the last snapshot's size if that is
    * more.
    */
-  private static final long SNAPSHOT_AFTER_BYTES = 8 << 20;
+  private static final long SNAPSHOT_AFTER_BYTES = 2 << 20;
 
   private static final System.Logger LOGGER = System.getLogger(LogMachine.class.getName());
 

@@ -32,5 +32,10 @@
       <groupId>org.apache.datasketches</groupId>
       <artifactId>datasketches-java</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
+      <artifactId>stowage-worker</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

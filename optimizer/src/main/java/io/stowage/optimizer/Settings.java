@@ -19,7 +19,7 @@ public record Settings(
     long budget,
     Duration timeLimit) {
   public static final Settings DEFAULT =
-      new Settings(Planner.AWARE, true, true, Widths.DEFAULT, 40_000, Duration.ofMillis(1500));
+      new Settings(Planner.AWARE, true, true, Widths.DEFAULT, 10_000, Duration.ofMillis(1500));
 
   public Settings with(Planner other) {
     return new Settings(other, broadcast, trustContents, widths, budget, timeLimit);

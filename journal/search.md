@@ -1,0 +1,53 @@
+# The search
+
+The problem: join order, algorithm, routing and order all depend on each other, and a job of 60 operators must be planned in
+well under 3 s. Calcite's top-down planner was measured beforehand at over 30 s for six tables, so the memo is our own.
+
+## One winner for each group and requirement
+Keeping only the cheapest plan is right only if no parent's cost depends on which plan won. Skew breaks that: a filter over a
+plan that ends in one task is slower than over a spread one. Two ways out were considered, on paper:
+- keep a list of plans that are cheapest for their largest partition, which multiplies the search;
+- charge skew only at operators that ask for a concrete routing, so that it follows from the requirement. A filter or a
+  broadcast join over a skewed input is then costed as if even, but its rival has to read the same skewed input first.
+
+We chose the second. `SearchTest` compares the result with a search that remembers and bounds nothing, on 300 random jobs of
+one to three moving operators: the costs are equal to nine digits, with under a tenth of the recipes. A first run with up to
+four such operators agreed too, and took 50 s.
+
+Bounds are local to a goal. A limit handed down from the parent prunes more, but a goal that failed under one limit must be
+searched again under the next; that was not built.
+
+## What is asked
+No subset or permutation of keys is ever listed. Each group collects at most 8 routings and 6 orders that can be had from
+below. A routing from a table must be taken whole; one from an exchange further down may be narrowed to any of its keys, which
+is how one exchange by `a` comes to serve operators on (a, b, c), (a, c) and (a).
+
+## Join order, and what more search buys
+Splits are ranked by a rough cost that knows which relations are stored by which keys: all splits for up to 10 relations,
+stretches of a greedy order beyond. The first pass takes one split for each set and always finishes. Later passes take 2, 4, 16
+and all, within a budget counted in recipes.
+
+`./stowage bench planning --jobs 600 --budget N`, on a loaded machine, so the times are rough; the costs do not depend on load.
+
+| Budget | Geometric mean of cost | p50 ms | p99 ms | Jobs that ran out |
+|---|---|---|---|---|
+| first pass only | 6.374e11 | 7.9 | 61 | 600 |
+| 2,500 | 6.354e11 | 11 | 52 | 292 |
+| **10,000** | 6.284e11 | 18 | 111 | 221 |
+| 40,000 | 6.282e11 | 19 | 359 | 144 |
+| 150,000 | 6.274e11 | 17 | 1,348 | 87 |
+
+Wrong guess: the budget started at 40,000, on the belief that the full cost model would often overrule the rough ranking. All
+passes after the first gain 1.6% together, and 10,000 recipes get nearly all of it. The mean hides single jobs that gain more.
+
+A profile showed 8% of the time hashing types inside columns and 8% comparing range bounds. Columns now hash by id, and the
+common cut of two schemes is made once.
+
+## Shared subplans
+Readers are planned first, as if the subplan could have any layout that it offers, and then vote. The subplan is planned for the
+winner, and the readers again against what it really delivers. That is three linear passes where trying every combination is
+exponential; the price is that a vote counts readers and not bytes.
+
+## The join order depends on the catalog alone
+The byte bound compares with the naive plan of the same join order. If `SET broadcast = off` could change the order, there would
+be two bounds. So the order is always chosen with broadcast on, and the other settings plan that order again.

@@ -22,9 +22,20 @@ agree on a shipment's customer because each computes the same draw, not because 
 Scale 1 has 23 tables and 20.1M rows: 4.6M scans, 4.4M readings, 2.5M legs, 2.0M parcels, 1.6M invoice lines, 1M shipments.
 
 ## Jobs
-There are 40 templates: 16 whose large inputs all lie as needed, 14 where some do and 10 where none do. Twenty read earlier
-outputs, in chains of up to three jobs, and three have 25 operators or more, counted by hand. The classes were assigned by reading
-the SQL; the bytes that `bench night` reports for each class will show whether they hold.
+There are 40 templates: 17 whose large inputs all lie as needed, 13 where some do and 10 where none do. Twenty read earlier
+outputs, in chains of up to three jobs, and three have 25 operators or more: 31, 31 and 39 in their logical plans.
+
+The classes were first assigned by reading the SQL, and then checked by planning one round for four workers, with the statistics
+of the real tables and outputs at scale 1. These are the optimizer's estimates of the bytes in exchanges, not measurements:
+
+| Class | `aware` moves | As a share of `blind` | As a share of `naive` |
+|---|---|---|---|
+| all | under 0.05 MB; 15 of the 17 plans have no exchange | 0-4%, but for one job that joins only replicated tables | 0% |
+| some | 0.9-75 MB | 28-96% | 14-84% |
+| none | 1.5-70 MB | 100% in all ten | 29-100%, since one exchange can serve two operators |
+
+Reading was wrong once. `spoiled_cargo` goes from vehicles to shipments and was filed under "some", but the side that has to
+move is 438 rows, which are broadcast. It is now under "all".
 
 - A night is dealt in rounds of all 40, so the mix does not depend on the seed. Most jobs look back over a period with a Pareto
   distribution, from four weeks to the year. A template's periods step through that distribution by the golden ratio, so that

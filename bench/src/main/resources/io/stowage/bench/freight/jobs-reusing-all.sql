@@ -182,6 +182,18 @@ FROM (SELECT t.vehicle_id, t.trip_id, t.driver_id, t.departed_at, t.speeding, b.
       LEFT JOIN ${output(cold_chain_breaches)} b ON b.vehicle_id = t.vehicle_id AND b.trip_id = t.trip_id) AS ranked
 WHERE badness <= ${between(1, 3)};
 
+-- job spoiled_cargo
+-- Perishable parcels that rode on a trip whose cooling failed: from vehicles back to shipments.
+-- The breaches are few enough to broadcast.
+SELECT s.shipment_id, s.customer_id, p.barcode, m.category, s.insured_value, max(b.warmest) AS warmest
+FROM ${output(cold_chain_breaches)} b
+JOIN legs l ON l.vehicle_id = b.vehicle_id AND l.trip_id = b.trip_id
+JOIN shipments s ON s.shipment_id = l.shipment_id
+JOIN parcels p ON p.shipment_id = s.shipment_id
+JOIN commodities m ON m.commodity_id = p.commodity_id
+WHERE m.perishable OR m.category = ${pick(food pharma)}
+GROUP BY s.shipment_id, s.customer_id, p.barcode, m.category, s.insured_value;
+
 -- job shipment_dossiers
 -- Everything known about each shipment, in one row. A large job.
 WITH carriage AS (

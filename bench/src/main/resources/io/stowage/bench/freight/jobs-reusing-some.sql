@@ -120,17 +120,6 @@ FROM (SELECT v.vehicle_id, v.plate, v.kind, v.distance_km, f.purchase_id, f.purc
       WHERE f.purchased_on >= ${from} AND f.purchased_on < ${to} AND v.trip_count > 0) AS totalled
 WHERE litres * purchases * 10 > total_litres * ${between(12, 16)};
 
--- job spoiled_cargo
--- Perishable parcels that rode on a trip whose cooling failed: from vehicles back to shipments.
-SELECT s.shipment_id, s.customer_id, p.barcode, m.category, s.insured_value, max(b.warmest) AS warmest
-FROM ${output(cold_chain_breaches)} b
-JOIN legs l ON l.vehicle_id = b.vehicle_id AND l.trip_id = b.trip_id
-JOIN shipments s ON s.shipment_id = l.shipment_id
-JOIN parcels p ON p.shipment_id = s.shipment_id
-JOIN commodities m ON m.commodity_id = p.commodity_id
-WHERE m.perishable OR m.category = ${pick(food pharma)}
-GROUP BY s.shipment_id, s.customer_id, p.barcode, m.category, s.insured_value;
-
 -- job anxious_recipients
 -- How often late shipments were looked up once they were overdue.
 SELECT d.shipment_id, d.customer_id, d.blamed_depot_id, d.refund,

@@ -44,7 +44,7 @@ final class FreightTest {
   void theMixIsAsPromised() {
     List<Job> jobs = FREIGHT.jobs("j", 200, 5);
     assertThat(jobs.stream().collect(groupingBy(Job::group, counting())))
-        .isEqualTo(Map.of("reuses all", 80L, "reuses some", 70L, "reuses none", 50L));
+        .isEqualTo(Map.of("reuses all", 85L, "reuses some", 65L, "reuses none", 50L));
     assertThat(jobs).filteredOn(job -> !job.inputs().isEmpty()).hasSize(100);
     assertThat(jobs.stream().map(Job::template).distinct()).hasSize(40);
   }
@@ -54,7 +54,7 @@ final class FreightTest {
   void theWorkloadIsFrozen() {
     Freight freight = new Freight(1, 1);
     String text = freight.tables() + " " + freight.jobs("j", 80, 1);
-    assertThat(Hashing.sha256().hashString(text, UTF_8).toString()).startsWith("8680a9180d70e451");
+    assertThat(Hashing.sha256().hashString(text, UTF_8).toString()).startsWith("3c8318117e73f5c0");
   }
 
   @Test

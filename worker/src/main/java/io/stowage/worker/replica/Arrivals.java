@@ -31,25 +31,36 @@ public final class Arrivals implements AutoCloseable {
   /** Returns once the files that the parcel completes are synced. */
   public void take(Parcel parcel) {
     List<FileId> completed = new ArrayList<>();
-    for (Parcel.Part part : parcel.parts()) {
-      IncomingCopy copy = continued(parcel.transfer(), part);
-      try {
-        copy.write(part.bytes().duplicate());
+    try {
+      for (Parcel.Part part : parcel.parts()) {
+        write(parcel.transfer(), part);
         if (part.isLast()) {
-          copy.complete();
-          copy.close();
           completed.add(part.file().id());
-        } else {
-          long offset = part.offset() + part.bytes().remaining();
-          unfinished.put(
-              parcel.transfer(), new Unfinished(part.file().id(), offset, copy, clock.instant()));
         }
-      } catch (RuntimeException e) {
+      }
+    } finally {
+      // Also after a failure, since only synced files are ever collected as garbage.
+      store.sync(completed);
+    }
+  }
+
+  private void write(long transfer, Parcel.Part part) {
+    IncomingCopy copy = continued(transfer, part);
+    boolean continues = false;
+    try {
+      copy.write(part.bytes().duplicate());
+      if (part.isLast()) {
+        copy.complete();
+      } else {
+        long offset = part.offset() + part.bytes().remaining();
+        unfinished.put(transfer, new Unfinished(part.file().id(), offset, copy, clock.instant()));
+        continues = true;
+      }
+    } finally {
+      if (!continues) {
         copy.close();
-        throw e;
       }
     }
-    store.sync(completed);
   }
 
   private IncomingCopy continued(long transfer, Parcel.Part part) {

@@ -1,0 +1,69 @@
+package io.stowage.protocol.link;
+
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+
+/** Repeats a step on a thread of its own until closed. A step that fails is tried again. */
+public final class Routine implements AutoCloseable {
+  private static final Duration AFTER_FAILURE = Duration.ofMillis(500);
+
+  private final String name;
+  private final Supplier<Duration> step;
+  private final Semaphore alarm = new Semaphore(0);
+  private volatile boolean closed;
+
+  /** Each step returns the pause that should follow it. */
+  public Routine(String name, Supplier<Duration> step) {
+    this.name = name;
+    this.step = step;
+  }
+
+  public void start() {
+    start(Thread.ofVirtual());
+  }
+
+  public void start(Thread.Builder thread) {
+    thread.name(name).start(this::repeat);
+  }
+
+  /** Cuts the present or the next pause short. */
+  public void wake() {
+    alarm.release();
+  }
+
+  /** Only the first of a run of failures is logged. */
+  private void repeat() {
+    boolean failing = false;
+    while (!closed) {
+      Duration pause = AFTER_FAILURE;
+      try {
+        pause = step.get();
+        failing = false;
+      } catch (RuntimeException | OutOfMemoryError e) {
+        if (!failing && !closed) {
+          System.getLogger(Routine.class.getName())
+              .log(
+                  System.Logger.Level.WARNING,
+                  name + " is held up: " + Failures.explain(e).getMessage());
+        }
+        failing = true;
+      }
+      try {
+        if (alarm.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) {
+          alarm.drainPermits();
+        }
+      } catch (InterruptedException _) {
+        return;
+      }
+    }
+  }
+
+  /** A step under way runs to its end. */
+  @Override
+  public void close() {
+    closed = true;
+    wake();
+  }
+}

@@ -1,0 +1,101 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueWire.each;
+
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.link.CoordinatorLink.Standing;
+import io.stowage.protocol.link.CoordinatorLink.Testimony;
+import io.stowage.protocol.link.CoordinatorLink.Verdict;
+import io.stowage.protocol.rpc.Address;
+import java.util.List;
+import java.util.Set;
+
+/** What workers and coordinators say of who is there, to and from messages. */
+public final class MembershipWire {
+  private MembershipWire() {}
+
+  public static MembershipProto.Registration encode(Registration registration) {
+    return MembershipProto.Registration.newBuilder()
+        .setWorker(registration.worker().name())
+        .setAddress(registration.address().toString())
+        .setMachine(registration.machine())
+        .setRack(registration.rack())
+        .setCores(registration.cores())
+        .setMemory(registration.memory())
+        .setToken(registration.token())
+        .build();
+  }
+
+  public static Registration decode(MembershipProto.Registration message) {
+    return new Registration(
+        new WorkerId(message.getWorker()),
+        Address.parse(message.getAddress()),
+        message.getMachine(),
+        message.getRack(),
+        message.getCores(),
+        message.getMemory(),
+        message.getToken());
+  }
+
+  public static MembershipProto.Member encode(Member member) {
+    return MembershipProto.Member.newBuilder()
+        .setWorker(member.worker().name())
+        .setIncarnation(member.incarnation())
+        .build();
+  }
+
+  public static Member decode(MembershipProto.Member message) {
+    return new Member(new WorkerId(message.getWorker()), message.getIncarnation());
+  }
+
+  public static MembershipProto.MemberFiles encode(Member member, List<FileId> files) {
+    return MembershipProto.MemberFiles.newBuilder()
+        .setMember(encode(member))
+        .setFiles(FileWire.encodeIds(files))
+        .build();
+  }
+
+  public static MembershipProto.Standing encode(Standing standing) {
+    return MembershipProto.Standing.newBuilder()
+        .setCurrent(standing.current())
+        .setCoordinator(standing.coordinator())
+        .addAllCoordinators(each(standing.coordinators(), Address::toString))
+        .build();
+  }
+
+  public static Standing decode(MembershipProto.Standing message) {
+    return new Standing(
+        message.getCurrent(),
+        message.getCoordinator(),
+        each(message.getCoordinatorsList(), Address::parse));
+  }
+
+  public static MembershipProto.Verdict encode(Verdict verdict) {
+    return MembershipProto.Verdict.newBuilder()
+        .setAsOf(verdict.asOf())
+        .setDead(FileWire.encodeIds(verdict.dead()))
+        .setGivenUp(FileWire.encodeIds(verdict.givenUp()))
+        .build();
+  }
+
+  public static Verdict decode(MembershipProto.Verdict message) {
+    return new Verdict(
+        message.getAsOf(),
+        FileWire.decode(message.getDead()),
+        FileWire.decode(message.getGivenUp()));
+  }
+
+  public static MembershipProto.Testimony encode(Testimony testimony) {
+    return MembershipProto.Testimony.newBuilder()
+        .setCoordinator(testimony.coordinator())
+        .addAllSilent(testimony.silent())
+        .build();
+  }
+
+  public static Testimony decode(MembershipProto.Testimony message) {
+    return new Testimony(message.getCoordinator(), Set.copyOf(message.getSilentList()));
+  }
+}

@@ -1,0 +1,79 @@
+package io.stowage.worker.member;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.rpc.Address;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/** The coordinators that a worker knows: those it was given, and those they have told it of. */
+public final class Coordinators {
+  private final List<Address> seeds;
+  private final Function<Address, CoordinatorLink> dial;
+  private final Set<Long> reached = ConcurrentHashMap.newKeySet();
+  private final Set<Address> unanswering = ConcurrentHashMap.newKeySet();
+  private final AtomicInteger turn;
+  private volatile List<Address> known;
+
+  /** Workers that start at different turns spread their questions over the coordinators. */
+  public Coordinators(List<Address> seeds, Function<Address, CoordinatorLink> dial, int firstTurn) {
+    if (seeds.isEmpty()) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a worker needs the address of at least one coordinator");
+    }
+    this.seeds = List.copyOf(seeds);
+    this.known = this.seeds;
+    this.dial = dial;
+    this.turn = new AtomicInteger(firstTurn);
+  }
+
+  /** Asks the next coordinator, passing over those that did not answer last time. */
+  <R> R ask(Function<CoordinatorLink, R> question) {
+    List<Address> answering = known.stream().filter(each -> !unanswering.contains(each)).toList();
+    List<Address> choice = answering.isEmpty() ? known : answering;
+    return ask(choice.get(Math.floorMod(turn.getAndIncrement(), choice.size())), question);
+  }
+
+  private <R> R ask(Address address, Function<CoordinatorLink, R> question) {
+    try {
+      R answer = question.apply(dial.apply(address));
+      unanswering.remove(address);
+      return answer;
+    } catch (StowageException e) {
+      unanswering.add(address);
+      throw e;
+    }
+  }
+
+  /** Sends every coordinator a heartbeat, each on its own, so that none delays another's. */
+  public void beat(Member member, Executor threads, Consumer<Member> onOusted) {
+    List<Long> vouched = List.copyOf(reached);
+    vouched.forEach(reached::remove);
+    for (Address address : known) {
+      var _ =
+          CompletableFuture.supplyAsync(
+                  () -> ask(address, link -> link.heartbeat(member, vouched)), threads)
+              .thenAccept(
+                  standing -> {
+                    reached.add(standing.coordinator());
+                    known =
+                        Stream.concat(seeds.stream(), standing.coordinators().stream())
+                            .distinct()
+                            .toList();
+                    if (!standing.current()) {
+                      onOusted.accept(member);
+                    }
+                  });
+    }
+  }
+}

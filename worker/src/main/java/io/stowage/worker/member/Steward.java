@@ -1,0 +1,91 @@
+package io.stowage.worker.member;
+
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.StoredFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the catalog's picture of a worker's disk true: it reports the inventory of each
+ * incarnation, and deletes garbage. Both are steps of one thread, so that no verdict is acted on
+ * after a newer inventory has been taken.
+ */
+public final class Steward {
+  private final FileStore store;
+  private final Coordinators coordinators;
+  private final Supplier<Registration> registrations;
+  private volatile Phase phase;
+  private volatile long oustedIncarnation = -1;
+  private volatile CompletableFuture<Void> admitted = new CompletableFuture<>();
+
+  private sealed interface Phase {}
+
+  private record Registering(Registration registration) implements Phase {}
+
+  private record Reporting(Member member) implements Phase {}
+
+  private record Serving(Member member, GarbageCollector collector) implements Phase {}
+
+  /** Each of the {@code registrations} must have a new token. */
+  public Steward(FileStore store, Coordinators coordinators, Supplier<Registration> registrations) {
+    this.store = store;
+    this.coordinators = coordinators;
+    this.registrations = registrations;
+    this.phase = new Registering(registrations.get());
+  }
+
+  /** The incarnation to send heartbeats for, if there is one. */
+  public Optional<Member> member() {
+    return switch (phase) {
+      case Registering _ -> Optional.empty();
+      case Reporting(Member member) -> Optional.of(member);
+      case Serving serving -> Optional.of(serving.member());
+    };
+  }
+
+  /** Done when the present incarnation may serve. */
+  public CompletableFuture<Void> admitted() {
+    return admitted;
+  }
+
+  /** Takes note that an incarnation has been declared dead. Safe from any thread. */
+  public void oust(Member member) {
+    if (member().equals(Optional.of(member))) {
+      oustedIncarnation = member.incarnation();
+    }
+  }
+
+  /** Does what is due, and returns how long to pause. After a failure, call it again. */
+  public Duration step() {
+    switch (phase) {
+      case Registering(Registration registration) ->
+          phase = new Reporting(coordinators.ask(link -> link.register(registration)));
+      case Reporting(Member member) -> report(member);
+      case Serving(Member member, GarbageCollector collector) -> {
+        if (member.incarnation() != oustedIncarnation) {
+          return collector.step();
+        }
+        admitted = new CompletableFuture<>();
+        phase = new Registering(registrations.get());
+      }
+    }
+    return Duration.ZERO;
+  }
+
+  private void report(Member member) {
+    List<FileId> files =
+        store.inventory().stream().filter(StoredFile::synced).map(StoredFile::id).toList();
+    if (coordinators.ask(link -> link.reportInventory(member, files)).current()) {
+      phase = new Serving(member, new GarbageCollector(store, coordinators, member));
+      admitted.complete(null);
+    } else {
+      phase = new Registering(registrations.get());
+    }
+  }
+}

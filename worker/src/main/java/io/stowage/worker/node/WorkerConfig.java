@@ -1,0 +1,31 @@
+package io.stowage.worker.node;
+
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How to run a worker.
+ *
+ * @param name lasting, and unique in the cluster
+ * @param advertise where others reach it; port 0 stands for the port that it listens on
+ * @param coordinators some of them; it learns of the others
+ * @param rack empty if racks are not named
+ * @param memory the bytes that its operators and held rows may use; the heap must be larger
+ */
+public record WorkerConfig(
+    String name,
+    Address listen,
+    Address advertise,
+    List<Address> coordinators,
+    String machine,
+    String rack,
+    int cores,
+    long memory,
+    Path data,
+    Secrets secrets) {
+  public WorkerConfig {
+    coordinators = List.copyOf(coordinators);
+  }
+}

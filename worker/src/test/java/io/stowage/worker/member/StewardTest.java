@@ -1,0 +1,108 @@
+package io.stowage.worker.member;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.link.CoordinatorLink.Standing;
+import io.stowage.protocol.link.CoordinatorLink.Verdict;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.storage.store.FileStore;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A steward before a coordinator whose answers the test writes. */
+class StewardTest {
+  private static final Member FIRST = new Member(new WorkerId("w"), 1);
+  private static final Standing CURRENT = new Standing(true, 0, List.of());
+  private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
+
+  private final Deque<Object> answers = new ArrayDeque<>();
+  private final List<String> calls = new ArrayList<>();
+  private final List<String> tokens = new ArrayList<>();
+  @TempDir Path folder;
+
+  private Steward steward(FileStore store) {
+    CoordinatorLink scripted =
+        (CoordinatorLink)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CoordinatorLink.class},
+                (_, method, arguments) -> {
+                  calls.add(method.getName());
+                  if (arguments[0] instanceof Registration registration) {
+                    tokens.add(registration.token());
+                  }
+                  Object answer = answers.removeFirst();
+                  if (answer instanceof SqlState state) {
+                    throw new StowageException(state, "no answer");
+                  }
+                  return answer;
+                });
+    AtomicInteger count = new AtomicInteger();
+    return new Steward(
+        store,
+        new Coordinators(List.of(Address.loopback(1)), _ -> scripted, 0),
+        () ->
+            new Registration(
+                FIRST.worker(), Address.loopback(2), "m", "", 1, 1, "t" + count.incrementAndGet()));
+  }
+
+  private void follow(Steward steward, Object... script) {
+    answers.addAll(List.of(script));
+    while (!answers.isEmpty()) {
+      try {
+        steward.step();
+      } catch (StowageException e) {
+        assertThat(e.state()).isEqualTo(SILENCE);
+      }
+    }
+  }
+
+  @Test
+  void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenOusted() {
+    Steward steward = steward(FileStore.in(folder));
+    follow(steward, SILENCE, FIRST, SILENCE);
+    assertThat(steward.admitted()).isNotDone();
+    follow(steward, CURRENT);
+    assertThat(steward.admitted()).isDone();
+
+    steward.oust(FIRST);
+    follow(steward, new Member(FIRST.worker(), 2));
+    assertThat(steward.admitted()).isNotDone();
+    assertThat(tokens).containsExactly("t1", "t1", "t2");
+  }
+
+  @Test
+  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
+    Verdict givenUp = new Verdict(5, List.of(), List.of(new FileId(1, 0, 0)));
+    follow(
+        steward(FileStore.in(folder)),
+        FIRST,
+        CURRENT,
+        givenUp,
+        SILENCE,
+        SILENCE,
+        "confirmed",
+        new Verdict(6, List.of(), List.of()));
+    assertThat(calls)
+        .endsWith(
+            "findGarbage",
+            "confirmDiscarded",
+            "confirmDiscarded",
+            "confirmDiscarded",
+            "findGarbage");
+  }
+}

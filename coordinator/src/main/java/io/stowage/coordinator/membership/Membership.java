@@ -1,0 +1,101 @@
+package io.stowage.coordinator.membership;
+
+import io.grpc.BindableService;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.link.Routine;
+import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.remote.CoordinatorService;
+import io.stowage.protocol.remote.RemoteCoordinator;
+import io.stowage.protocol.remote.RemoteWorkers;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Transport;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/** A coordinator's place in the cluster, with the sockets and threads that keep it. */
+public final class Membership implements AutoCloseable {
+  private static final Duration TICK = Duration.ofMillis(500);
+
+  private final CompletableFuture<Address> advertised = new CompletableFuture<>();
+  private final CompletableFuture<Void> registered = new CompletableFuture<>();
+  private final View view;
+  private final Registrar registrar;
+  private final RemoteWorkers workers;
+  private final Routine surveying = new Routine("reading the topology", this::survey);
+  private final Routine judging = new Routine("declaring nodes dead", this::judge);
+
+  public Membership(Catalog catalog, Transport transport, String name, String machine) {
+    view =
+        new View(
+            catalog,
+            () ->
+                new NodeCommand.RegisterCoordinator(
+                    name, advertised.join(), machine, UUID.randomUUID().toString()));
+    registrar =
+        new Registrar(
+            catalog,
+            view,
+            address -> new RemoteCoordinator(transport, address),
+            () -> Duration.ofNanos(System.nanoTime()));
+    workers = new RemoteWorkers(transport, view);
+  }
+
+  /** To be served at the address given to {@link #start}. */
+  public BindableService service() {
+    return new CoordinatorService(registrar);
+  }
+
+  /** Returns once this coordinator is registered, however long the catalog takes to answer. */
+  public void start(Address advertise) {
+    advertised.complete(advertise);
+    surveying.start();
+    registered.join();
+    judging.start();
+  }
+
+  /** A coordinator that has been declared dead gets a new one with the next refresh. */
+  public CoordinatorId self() {
+    return view.self();
+  }
+
+  /** Under a second old while the catalog answers. Never blocks. */
+  public Topology topology() {
+    return view.topology();
+  }
+
+  /** As {@link View#refresh}. */
+  public Topology refresh() {
+    return view.refresh();
+  }
+
+  /** Calls to a worker fail as soon as it is known to be dead. */
+  public Workers workers() {
+    return workers;
+  }
+
+  private Duration survey() {
+    registrar.survey();
+    registered.complete(null);
+    return TICK;
+  }
+
+  private Duration judge() {
+    registrar.judge(Thread::startVirtualThread);
+    return TICK;
+  }
+
+  @Override
+  public void close() {
+    registered.completeExceptionally(
+        new StowageException(SqlState.ADMIN_SHUTDOWN, "the coordinator is stopping"));
+    surveying.close();
+    judging.close();
+    workers.close();
+  }
+}

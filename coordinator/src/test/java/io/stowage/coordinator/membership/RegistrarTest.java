@@ -1,0 +1,138 @@
+package io.stowage.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.node.Coordinator;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.rpc.Address;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two coordinators and three workers, with the test's clock and the test's choice of who hears
+ * whom.
+ */
+class RegistrarTest {
+  private final Catalog catalog = new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH));
+  private final Map<Address, Registrar> reachable = new HashMap<>();
+  private Duration now = Duration.ZERO;
+  private final View viewOfA = view("a", 1);
+  private final View viewOfB = view("b", 2);
+  private final Registrar a = registrar(viewOfA, 1);
+  private final Registrar b = registrar(viewOfB, 2);
+  private final List<Member> workers = IntStream.range(0, 3).mapToObj(this::join).toList();
+
+  private View view(String name, int port) {
+    return new View(
+        catalog,
+        () ->
+            new NodeCommand.RegisterCoordinator(
+                name, Address.loopback(port), "m", UUID.randomUUID().toString()));
+  }
+
+  private Registrar registrar(View view, int port) {
+    View none = view("nobody", 0);
+    Registrar unanswering = new Registrar(catalog, none, _ -> a, () -> now);
+    Registrar registrar =
+        new Registrar(catalog, view, at -> reachable.getOrDefault(at, unanswering), () -> now);
+    registrar.survey();
+    reachable.put(Address.loopback(port), registrar);
+    return registrar;
+  }
+
+  private Member join(int number) {
+    Member member =
+        a.register(
+            new Registration(
+                new WorkerId("w" + number),
+                Address.loopback(9),
+                "m" + number,
+                "",
+                1,
+                1,
+                UUID.randomUUID().toString()));
+    assertThat(a.reportInventory(member, List.of()).current()).isTrue();
+    return member;
+  }
+
+  private void pass(int seconds, List<Registrar> awake, Runnable heartbeats) {
+    for (int i = 0; i < seconds; i++) {
+      now = now.plusSeconds(1);
+      awake.forEach(Registrar::survey);
+      heartbeats.run();
+      awake.forEach(registrar -> registrar.judge(Runnable::run));
+    }
+  }
+
+  private static void beat(Registrar to, List<Member> from) {
+    from.forEach(member -> to.heartbeat(member, List.of()));
+  }
+
+  private List<Boolean> serving() {
+    return workers.stream().map(member -> catalog.topology().serves(member.worker())).toList();
+  }
+
+  @Test
+  void aWorkerIsDeadOnlyIfNoCoordinatorHearsIt() {
+    pass(
+        8,
+        List.of(a, b),
+        () -> {
+          beat(a, workers.subList(0, 1));
+          beat(b, workers.subList(0, 2));
+        });
+    assertThat(serving()).containsExactly(true, true, false);
+    assertThat(catalog.topology().coordinators()).allMatch(Coordinator::alive);
+    a.survey();
+    assertThat(a.heartbeat(workers.get(2), List.of()).current()).isFalse();
+    assertThat(b.heartbeat(join(2), List.of()).current()).isTrue();
+  }
+
+  @Test
+  void aCoordinatorThatWasPausedAccusesNobodyAndComesBackAsAnother() {
+    CoordinatorId before = viewOfB.self();
+    pass(10, List.of(a), () -> beat(a, workers));
+    assertThat(catalog.topology().coordinators())
+        .extracting(Coordinator::alive)
+        .containsExactly(true, false);
+    reachable.clear();
+    b.judge(Runnable::run);
+    pass(2, List.of(b), () -> {});
+    assertThat(serving()).containsOnly(true);
+    assertThat(viewOfB.self().incarnation()).isGreaterThan(before.incarnation());
+    assertThat(catalog.topology().coordinators()).allMatch(Coordinator::alive);
+  }
+
+  @Test
+  void aCoordinatorThatIsCutOffFromAllButTheCatalogThrowsNobodyOut() {
+    reachable.clear();
+    pass(30, List.of(a, b), () -> beat(a, workers));
+    assertThat(serving()).containsOnly(true);
+    assertThat(viewOfA.self().incarnation()).isLessThan(workers.getFirst().incarnation());
+  }
+
+  @Test
+  void workersVouchForCoordinatorsThatCannotReachEachOther() {
+    reachable.clear();
+    List<Coordinator> before = catalog.topology().coordinators();
+    List<Long> both = List.of(viewOfA.self().incarnation(), viewOfB.self().incarnation());
+    pass(
+        30,
+        List.of(a, b),
+        () -> workers.forEach(worker -> List.of(a, b).forEach(to -> to.heartbeat(worker, both))));
+    assertThat(catalog.topology().coordinators()).isEqualTo(before);
+  }
+}

@@ -1,0 +1,48 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.request.Copies;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * What was learnt about copies, to be told to the catalog. Both the topology and {@code asOf} date
+ * from before the copies were made or examined, so news of a worker that has restarted or discarded
+ * files meanwhile is ignored. Safe for many threads.
+ */
+final class Findings {
+  private final Topology topology;
+  private final long asOf;
+  private final Map<WorkerId, List<FileId>> files = new TreeMap<>();
+
+  Findings(Topology topology, long asOf) {
+    this.topology = topology;
+    this.asOf = asOf;
+  }
+
+  synchronized void add(WorkerId worker, List<FileId> more) {
+    if (!more.isEmpty()) {
+      files.computeIfAbsent(worker, _ -> new ArrayList<>()).addAll(more);
+    }
+  }
+
+  /** Sends nothing if nothing was found. */
+  synchronized void report(Catalog catalog, Function<List<Copies>, CopyCommand> command) {
+    List<Copies> copies = new ArrayList<>();
+    files.forEach(
+        (id, ids) ->
+            topology
+                .worker(id)
+                .ifPresent(worker -> copies.add(new Copies(id, worker.incarnation(), asOf, ids))));
+    if (!copies.isEmpty()) {
+      catalog.call(command.apply(copies));
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Workers;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Has every holder read every file of every table in turn, and gives up the copies that are damaged
+ * or missing, for repair to replace. It runs here because only the catalog knows which files a
+ * worker should have, and their checksums. For one thread.
+ */
+public final class Scrubber {
+  private static final Duration SHORTEST_STEP = Duration.ofMillis(100);
+  private static final long STEP_TIMEOUT_MINUTES = 10;
+  private static final int FILES_PER_STEP = 1000;
+
+  private final Catalog catalog;
+  private final Workers workers;
+  private final Pace pace;
+  private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
+  private String table = "";
+  private long asOf;
+
+  public Scrubber(Catalog catalog, Workers workers, Pace pace) {
+    this.catalog = catalog;
+    this.workers = workers;
+    this.pace = pace;
+  }
+
+  /** Checks about a second's worth of files on each holder, and returns how long to pause. */
+  public Duration step(Topology topology) {
+    if (unread.isEmpty() && !startNextTable()) {
+      return pace.scrubPause();
+    }
+    Findings damaged = new Findings(topology, asOf);
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    long heaviest = 0;
+    for (Map.Entry<WorkerId, Deque<DataFile>> entry : unread.entrySet()) {
+      WorkerId holder = entry.getKey();
+      List<DataFile> files = new ArrayList<>();
+      long bytes = 0;
+      while (!entry.getValue().isEmpty()
+          && bytes < pace.scrubBytesPerSecond()
+          && files.size() < FILES_PER_STEP) {
+        files.add(entry.getValue().removeFirst());
+        bytes += files.getLast().size();
+      }
+      heaviest = Math.max(heaviest, bytes);
+      if (topology
+          .worker(holder)
+          .filter(worker -> worker.serves() && worker.incarnation() <= asOf)
+          .isPresent()) {
+        answers.add(workers.link(holder).verify(files).thenAccept(bad -> damaged.add(holder, bad)));
+      }
+    }
+    unread.values().removeIf(Deque::isEmpty);
+    CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+        .exceptionally(_ -> null)
+        .join();
+    damaged.report(catalog, CopyCommand.DropDamaged::new);
+    return SHORTEST_STEP.plus(Pace.timeFor(heaviest, pace.scrubBytesPerSecond()));
+  }
+
+  /** False at the end of a pass. */
+  private boolean startNextTable() {
+    List<TableSummary> next = catalog.call(new Query.ListTables(table, 1));
+    if (next.isEmpty()) {
+      table = "";
+      return false;
+    }
+    table = next.getFirst().table().name();
+    asOf = catalog.call(new Query.ListLiveAttempts()).asOf();
+    for (DataFile file :
+        catalog.call(new Query.ReadManifest(table)).map(Manifest::files).orElse(List.of())) {
+      DataFile bare = file.heldBy(List.of());
+      file.holders()
+          .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));
+    }
+    return true;
+  }
+}

@@ -5,6 +5,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.HeldScan;
@@ -15,6 +16,7 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Window;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -24,7 +26,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Collectors;
 
 /** The estimate of each logical operator's output, from those of its inputs. */
 public final class Estimator {
@@ -186,6 +190,22 @@ public final class Estimator {
     Estimate states =
         Estimate.of(groupsInTasks(input.rows(), groups.rows(), tasks), shipped, groups::column);
     return states.bytes() < input.bytes() ? states : input;
+  }
+
+  /** A rank counts up to the size of a window partition, of which there are so many. */
+  public static Estimate window(
+      Window window, List<Column> columns, double partitions, Estimate input) {
+    double size = input.rows() / partitions;
+    Set<Column> ranks =
+        window.calls().stream()
+            .filter(call -> call instanceof WindowCall.Ranking && call.output().type().isInteger())
+            .map(WindowCall::output)
+            .collect(Collectors.toSet());
+    ColumnEstimate rank =
+        new ColumnEstimate(
+            size, 0, Long.BYTES, Optional.of(new ColumnEstimate.Span(1, size + 1)), Map.of());
+    return Estimate.of(
+        input.rows(), columns, column -> ranks.contains(column) ? rank : input.column(column));
   }
 
   /** The input's rows with new columns, about which nothing is known. */

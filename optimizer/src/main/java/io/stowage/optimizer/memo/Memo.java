@@ -157,7 +157,10 @@ public final class Memo {
               aggregate, groups(expression.input(), aggregate.keys()), inputs.getFirst());
       case Limit limit -> Estimator.limit(limit, columns, inputs.getFirst());
       case UnionAll union -> Estimator.union(union, inputs);
-      case Window _, Result _, Write _ -> Estimator.extended(columns, inputs.getFirst());
+      case Window window ->
+          Estimator.window(
+              window, columns, groups(expression.input(), window.keys()), inputs.getFirst());
+      case Result _, Write _ -> Estimator.extended(columns, inputs.getFirst());
     };
   }
 

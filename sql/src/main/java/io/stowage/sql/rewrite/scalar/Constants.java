@@ -11,6 +11,7 @@ import java.math.RoundingMode;
 import java.time.LocalDate;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 
 /** Computes calls on literals where that is easy and cannot fail. The workers do the others. */
 final class Constants {
@@ -35,6 +36,7 @@ final class Constants {
       case NEGATE -> compute(call, (number, _) -> number.negate());
       case DIVIDE -> divide(call, last);
       case ADD_MONTHS -> addMonths(first, last);
+      case CONCAT -> Optional.of(concat(call));
       default -> Optional.empty();
     };
   }
@@ -64,6 +66,13 @@ final class Constants {
     boolean decimal = type.kind() == DataType.Kind.DECIMAL;
     Value value = decimal ? new Value.Exact(rounded) : new Value.Whole(rounded.longValue());
     return fits ? Optional.of(new Literal(value, type)) : Optional.empty();
+  }
+
+  private static Literal concat(Call call) {
+    return Literal.text(
+        call.arguments().stream()
+            .map(part -> ((Value.Text) ((Literal) part).value()).value())
+            .collect(Collectors.joining()));
   }
 
   private static boolean isOrdinaryDay(double day) {

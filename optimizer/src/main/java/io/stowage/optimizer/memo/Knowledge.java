@@ -42,7 +42,9 @@ public record Knowledge(Tables tables, boolean layouts, boolean contents) {
             .map(step -> new SortKey(scan.columnOf(step.field()).orElseThrow(), step.direction()))
             .toList();
     return switch (layout.spread()) {
-      case Spread.Partitioned spread when scan.fields().containsAll(spread.keys()) -> {
+      // A table that has never been written may have no bounds yet, which nothing can be routed by.
+      case Spread.Partitioned spread
+          when !spread.slices().isOpen() && scan.fields().containsAll(spread.keys()) -> {
         List<Operand> keys =
             spread.keys().stream().<Operand>map(key -> scan.columnOf(key).orElseThrow()).toList();
         Offer offer = new Offer(spread.slices(), keys, true, (double) statisticsOf(scan).bytes());

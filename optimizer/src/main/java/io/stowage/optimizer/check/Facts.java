@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntUnaryOperator;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * What is true of all the rows that an operator delivers, with NULL counting as equal to NULL.
@@ -151,6 +152,16 @@ final class Facts {
 
   boolean areEqual(Operand a, Operand b) {
     return a.equals(b) || classOf(variables.of(a)).get(variables.of(b));
+  }
+
+  /** More than one only if the conditions contradict each other, so that there are no rows. */
+  Stream<Literal> constantsOf(Operand operand) {
+    BitSet literals = variables.literals();
+    literals.and(classOf(variables.of(operand)));
+    return literals.stream()
+        .mapToObj(variables::operand)
+        .flatMap(Optional::stream)
+        .map(Literal.class::cast);
   }
 
   Optional<Literal> constantOf(Operand operand) {

@@ -133,9 +133,6 @@ final class Joining {
       }
     }
     return nullsMeet
-        && left.facts()
-            .constantOf(a)
-            .filter(constant -> right.facts().areEqual(b, constant))
-            .isPresent();
+        && left.facts().constantsOf(a).anyMatch(constant -> right.facts().areEqual(b, constant));
   }
 }

@@ -34,7 +34,7 @@ final class Placement {
    *
    * @param consumer the nearest operator above that does more than move, sort or shrink its input
    * @param mayMove whether that operator would have its input moved by the naive plan, and nothing
-   *     but sorts and unions stands in between
+   *     but sorts, whole or cut short, and unions stands in between
    */
   private static void check(
       PhysicalPlan node, Optional<PhysicalOperator> consumer, boolean mayMove) {
@@ -47,7 +47,10 @@ final class Placement {
       throw new Rejection("it drops rows that the operator above needs").at(operator);
     }
     boolean inBetween =
-        operator instanceof Sort || operator instanceof TopN || operator instanceof UnionAll;
+        operator instanceof Sort
+            || operator instanceof TopN
+            || operator instanceof TopNPerGroup
+            || operator instanceof UnionAll;
     boolean prepares = inBetween || operator instanceof Exchange || Metering.shrinks(operator);
     for (PhysicalPlan input : node.inputs()) {
       check(

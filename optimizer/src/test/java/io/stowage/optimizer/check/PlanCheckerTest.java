@@ -22,6 +22,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.Assumption;
 import io.stowage.model.type.DataType;
@@ -193,6 +194,25 @@ class PlanCheckerTest {
         "byte bound",
         p.group("av", "scattered", p.filter(p.test("av", LESS, "5"), "hash(av)/4", moved)));
     p.rejects("Repartition", "byte bound", p.group("aj", "scattered", p.move("hash(aj)/4", moved)));
+  }
+
+  @Test
+  void rowsMayMoveBeforeTheyAreCutToEachGroupsBest() {
+    Window.RankLimit best = new Window.RankLimit(WindowCall.Ranking.Kind.RANK, 2);
+    WindowCall rank = new WindowCall.Ranking(p.column("rank"), best.kind());
+    PhysicalPlan moved = p.move("hash(aj)/4", scan("byK", "a"));
+    PhysicalPlan cut =
+        p.node(new TopNPerGroup(p.columns("aj"), p.order("av"), best), "hash(aj)/4", moved);
+    Window window = new Window(p.columns("aj"), p.order("av"), List.of(rank), Optional.of(best));
+    p.accepts(p.node(window, "scattered", p.sort("aj, av", cut)));
+  }
+
+  @Test
+  void anyOfAColumnsContradictoryConstantsLinksTwoRoutings() {
+    PhysicalPlan six = p.filter(p.test("ak", EQUAL, "6"), "hash(ak)/4", scan("byK", "a"));
+    PhysicalPlan a = p.filter(p.test("ak", EQUAL, "7"), "hash(7)/4", six);
+    PhysicalPlan b = p.filter(p.test("bk", EQUAL, "7"), "hash(7)/4", scan("byK", "b"));
+    p.accepts(p.join(JoinKind.INNER, "av = bv", "scattered", a, b));
   }
 
   @Test

@@ -67,12 +67,18 @@ public final class Subqueries {
    * reads the left side several times, so it is shared, and this is the last resort.
    */
   public static RelNode decorrelate(Correlate correlate) {
-    Origin.With left = new Origin.With(correlate.getLeft());
-    left.addReader();
-    left.addReader();
-    Leaf leaf = new Leaf(correlate.getCluster(), left.query().getRowType(), left);
     return TopDownGeneralDecorrelator.decorrelateQuery(
-        guard(correlate, leaf, guard(correlate.getRight())), builder(correlate));
+        guard(correlate, sealed(correlate.getLeft(), 2), guard(correlate.getRight())),
+        builder(correlate));
+  }
+
+  /** A plan that the decorrelator cannot see into, and that is lowered by itself. */
+  private static Leaf sealed(RelNode rel, int readers) {
+    Origin.With origin = new Origin.With(rel);
+    for (int i = 0; i < readers; i++) {
+      origin.addReader();
+    }
+    return new Leaf(rel.getCluster(), rel.getRowType(), origin);
   }
 
   /** Whether this is the check of a scalar subquery, which always lies under a left join. */
@@ -97,7 +103,11 @@ public final class Subqueries {
       case Aggregate aggregate when isScalar(aggregate) && hasOneRow(aggregate.getInput()) ->
           inputs.getFirst();
       case Aggregate aggregate -> guard(aggregate, inputs.getFirst());
-      case Correlate correlate -> guard(correlate, inputs.getFirst(), inputs.getLast());
+      case Correlate correlate -> {
+        // It loses its way in a nested subquery that has nothing to do with the outer row.
+        RelNode guarded = guard(correlate, inputs.getFirst(), inputs.getLast());
+        yield RelOptUtil.getVariablesUsed(guarded).isEmpty() ? sealed(correlate, 1) : guarded;
+      }
       default -> rel.copy(rel.getTraitSet(), inputs);
     };
   }

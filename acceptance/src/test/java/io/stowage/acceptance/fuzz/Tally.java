@@ -1,0 +1,62 @@
+package io.stowage.acceptance.fuzz;
+
+import static java.util.stream.Collectors.joining;
+
+import io.stowage.acceptance.fuzz.check.Adaptation;
+import io.stowage.acceptance.fuzz.check.Departures;
+import io.stowage.acceptance.fuzz.testbed.Outcome;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/** How much a run of the fuzzer has exercised, so that it cannot pass by testing nothing. */
+final class Tally {
+  static final String JOBS = "jobs";
+  static final String WITH_ROWS = "runs that gave rows";
+  static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
+  static final String NEW_ATTEMPTS = "runs that needed a new attempt";
+
+  private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+  static String nameOf(Adaptation adaptation, boolean belowSkippedExchange) {
+    return "runs with " + adaptation + (belowSkippedExchange ? " below a skipped exchange" : "");
+  }
+
+  void countJob() {
+    add(JOBS, true);
+  }
+
+  void count(Outcome outcome) {
+    add("runs", true);
+    add(WITH_ROWS, outcome.run().figures().outputRows() > 0);
+    add(TASKS_REPEATED, outcome.crashed() && outcome.run().figures().retries() > 0);
+    add(NEW_ATTEMPTS, outcome.attempts() > 1);
+    Departures.of(outcome)
+        .forEach(
+            departure ->
+                add(nameOf(departure.adaptation(), departure.belowSkippedExchange()), true));
+    outcome
+        .run()
+        .plan()
+        .nodes()
+        .map(node -> node.operator().getClass().getSimpleName())
+        .distinct()
+        .forEach(operator -> add("plans with " + operator, true));
+  }
+
+  long of(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
+  private void add(String name, boolean happened) {
+    if (happened) {
+      counts.merge(name, 1L, Long::sum);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return counts.entrySet().stream()
+        .map(count -> "%,9d %s".formatted(count.getValue(), count.getKey()))
+        .collect(joining("\n"));
+  }
+}

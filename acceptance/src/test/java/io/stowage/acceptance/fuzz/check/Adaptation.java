@@ -1,0 +1,14 @@
+package io.stowage.acceptance.fuzz.check;
+
+/** A way in which a running job departs from its first plan. */
+public enum Adaptation {
+  BROADCAST_REFUSED,
+  BROADCAST_FOUND,
+  ROWS_COUNTED,
+  WIDTH_CHANGED,
+  HOT_KEYS_SPLIT,
+  BOUNDS_SAMPLED,
+  HOLDERS_ALIGNED,
+  REPLICA_MISSING,
+  SPILLED
+}

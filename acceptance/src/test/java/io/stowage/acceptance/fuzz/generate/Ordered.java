@@ -1,0 +1,11 @@
+package io.stowage.acceptance.fuzz.generate;
+
+import io.stowage.model.type.Direction;
+
+/** A step of an ORDER BY, a SORTED BY or a range key. */
+record Ordered(Attribute column, Direction direction) {
+  @Override
+  public String toString() {
+    return column + direction.suffix();
+  }
+}

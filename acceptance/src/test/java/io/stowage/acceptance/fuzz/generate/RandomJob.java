@@ -1,0 +1,93 @@
+package io.stowage.acceptance.fuzz.generate;
+
+import static io.stowage.acceptance.fuzz.generate.Relation.concat;
+import static io.stowage.acceptance.fuzz.generate.Relation.list;
+
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * A statement, and the query whose rows it must return or write.
+ *
+ * @param ordered whether those rows must come in the query's order
+ * @param target the table that it writes
+ */
+public record RandomJob(String statement, String query, boolean ordered, Optional<String> target) {
+  private static final int MOST_OPERATORS = 25;
+
+  /**
+   * Draws a job over some of these tables.
+   *
+   * @param name for a table that it creates
+   * @param counter counts a query's rows, so that no join runs away
+   */
+  public static RandomJob draw(
+      Dice dice, List<Table> tables, String name, ToLongFunction<String> counter) {
+    RandomQuery queries = new RandomQuery(dice, tables, counter);
+    Relation rows = queries.draw(dice.between(2, dice.oneOf(5, 8, 12, MOST_OPERATORS)));
+    int choice = dice.between(0, 9);
+    if (choice == 0) {
+      Table table = dice.among(tables);
+      String query = queries.text(fitting(dice, rows, table));
+      return new RandomJob(
+          "INSERT INTO %s %s".formatted(table.name(), query),
+          query,
+          false,
+          Optional.of(table.name()));
+    }
+    boolean ordered = choice == 1 || choice >= 8;
+    String query = queries.text(ordered ? sorted(dice, rows) : rows.keeping(rows.columns()).sql());
+    if (choice >= 6) {
+      return new RandomJob(query, query, ordered, Optional.empty());
+    }
+    String layout =
+        switch (choice) {
+          case 2 -> RandomLayout.clauses(dice, rows.keys(dice), rows.columns());
+          case 3 ->
+              dice.percent(50) ? RandomLayout.sortedBy(dice, rows.order(dice), rows.columns()) : "";
+          default -> "";
+        };
+    return new RandomJob(
+        "CREATE TABLE %s %s AS %s".formatted(name, layout, query),
+        query,
+        ordered,
+        Optional.of(name));
+  }
+
+  private static String sorted(Dice dice, Relation rows) {
+    List<Ordered> order = rows.order(dice);
+    List<Attribute> keys = order.stream().map(Ordered::column).toList();
+    Relation narrow = rows.keeping(concat(keys, dice.some(rows.columns(), dice.oneOf(0, 0, 1, 5))));
+    List<Attribute> shown =
+        dice.percent(85) ? narrow.columns() : narrow.columns().reversed().subList(0, 1);
+    return "%s ORDER BY %s".formatted(rows.keeping(shown).sql(), list(narrow.total(order)));
+  }
+
+  /** A value for each of a table's fields, small enough for its type. */
+  private static String fitting(Dice dice, Relation rows, Table table) {
+    List<String> values = new ArrayList<>();
+    for (Field field : table.fields()) {
+      Family family = Family.of(field.type());
+      List<Attribute> keys =
+          rows.keys(dice).stream().filter(key -> key.family() == family).toList();
+      List<Attribute> sources = keys.isEmpty() ? rows.columnsOf(family) : keys;
+      String value = sources.isEmpty() ? "NULL" : dice.among(sources).name();
+      boolean narrows =
+          family == Family.DECIMAL
+              || (family == Family.WHOLE && !field.type().equals(DataType.BIGINT));
+      boolean fits =
+          family != Family.DECIMAL || field.type().precision() - field.type().scale() >= 4;
+      values.add(
+          "CAST(%s AS %s)"
+              .formatted(
+                  !fits ? "NULL" : narrows && !sources.isEmpty() ? value + " % 1000" : value,
+                  field.type()));
+    }
+    return "SELECT %s FROM %s".formatted(list(values), rows.from());
+  }
+}

@@ -1,0 +1,39 @@
+package io.stowage.acceptance.fuzz.testbed;
+
+import io.stowage.coordinator.run.Limits;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Tables;
+import io.stowage.optimizer.Planner;
+import io.stowage.optimizer.Settings;
+import io.stowage.optimizer.cost.Widths;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * All that a run depends on besides its query.
+ *
+ * @param pinned the tables as the job is told that they are
+ */
+public record Conditions(
+    Map<String, Manifest> pinned, Settings settings, Limits limits, Optional<Crash> crash) {
+  /** No clock may cut a search short, or a seed would not repeat. */
+  public static final Duration NO_TIME_LIMIT = Duration.ofHours(1);
+
+  public static Conditions calm(Map<String, Manifest> pinned) {
+    return new Conditions(
+        pinned,
+        new Settings(
+            Planner.AWARE, true, true, Widths.DEFAULT, Settings.DEFAULT.budget(), NO_TIME_LIMIT),
+        Limits.of(1 << 30),
+        Optional.empty());
+  }
+
+  public Tables tables() {
+    return Tables.of(pinned.values().stream().map(Manifest::table).toList());
+  }
+
+  public Conditions with(Settings other, Optional<Crash> otherCrash) {
+    return new Conditions(pinned, other, limits, otherCrash);
+  }
+}

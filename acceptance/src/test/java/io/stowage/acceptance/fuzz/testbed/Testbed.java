@@ -1,0 +1,155 @@
+package io.stowage.acceptance.fuzz.testbed;
+
+import io.stowage.catalog.job.Change;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.Placement;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.table.Succession;
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.storage.read.FileScan;
+import io.stowage.storage.read.ScanSpec;
+import io.stowage.storage.read.TableReader;
+import io.stowage.worker.local.LocalEngine;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** A cluster in this process, and the little that a job needs of a catalog. */
+public final class Testbed implements AutoCloseable {
+  private final Path folder;
+  private final LocalEngine engine;
+  private final Map<String, Manifest> manifests = new LinkedHashMap<>();
+  private final SortedMap<WorkerId, Worker> workers = new TreeMap<>();
+  private Placement placement;
+  private long counter;
+
+  /** Starts workers that each have so many slices and bytes of memory. */
+  public Testbed(Path folder, int workerCount, int slicesEach, long memory) {
+    this.folder = folder;
+    this.engine = new LocalEngine(folder, workerCount, 2, memory);
+    for (WorkerId id : engine.workers()) {
+      WorkerSpec spec = new WorkerSpec(id, Address.loopback(1), id.name(), "", slicesEach, memory);
+      workers.put(id, new Worker(spec, next(), "", WorkerState.UP, false, 0));
+    }
+    placement = Placement.over(workers.values().stream().map(Worker::spec).toList());
+  }
+
+  /** A number for an attempt, a version or an incarnation. */
+  long next() {
+    return ++counter;
+  }
+
+  LocalEngine engine() {
+    return engine;
+  }
+
+  public List<WorkerId> workers() {
+    return engine.workers();
+  }
+
+  Topology topology() {
+    return new Topology(counter, workers, List.of(), placement);
+  }
+
+  /** As when a cluster gains cores: tables written from now on are cut finer than older ones. */
+  public void doubleSlices() {
+    placement = new Placement(placement.firstSlices(), 2 * placement.slices(), placement.homes());
+  }
+
+  public Cluster cluster(long workerMemory) {
+    return new Cluster(workers.size(), placement.sliceBounds(), workerMemory);
+  }
+
+  public Map<String, Manifest> manifests() {
+    return new LinkedHashMap<>(manifests);
+  }
+
+  public Manifest manifest(String table) {
+    return Objects.requireNonNull(manifests.get(table));
+  }
+
+  /** What a change would make of a table, by the catalog's rules. */
+  public Manifest after(String table, Change change) {
+    return Succession.next(table, () -> manifest(table), change, next()).orElseThrow();
+  }
+
+  public void publish(Manifest manifest) {
+    manifests.put(manifest.table().name(), manifest);
+  }
+
+  /** Kills a worker. The topology hears of it only if it is {@code announced}. */
+  void kill(WorkerId id, boolean announced) {
+    engine.kill(id);
+    if (announced) {
+      workers.computeIfPresent(id, (_, worker) -> worker.in(WorkerState.DEAD, next()));
+    }
+  }
+
+  void restart(WorkerId id) {
+    engine.restart(id);
+    workers.computeIfPresent(
+        id, (_, worker) -> new Worker(worker.spec(), next(), "", WorkerState.UP, false, 0));
+  }
+
+  /** All rows of one holder's copy of a file. */
+  public List<List<Value>> read(Table table, DataFile file, WorkerId holder) {
+    List<Field> fields = table.fields();
+    List<Integer> positions = IntStream.range(0, fields.size()).boxed().toList();
+    List<Column> columns =
+        positions.stream()
+            .map(i -> new Column(i, fields.get(i).name(), fields.get(i).type()))
+            .toList();
+    ScanSpec spec =
+        new ScanSpec(
+            new Stage.Shape(fields, table.layout()),
+            new Scan(table.name(), columns, positions, Literal.TRUE));
+    List<List<Value>> rows = new ArrayList<>();
+    try (FileScan scan = new TableReader(engine.link(holder).store()).open(spec, file)) {
+      for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
+        rows.addAll(batch.toRows(fields.stream().map(Field::type).toList()));
+      }
+    }
+    return rows;
+  }
+
+  /** The memory and the spill files that workers still hold. */
+  List<String> leftovers() {
+    List<String> leftovers = new ArrayList<>();
+    for (WorkerId id : workers()) {
+      long used = engine.link(id).memory().used();
+      if (used != 0) {
+        leftovers.add("%d bytes of memory on %s".formatted(used, id));
+      }
+      String[] files = folder.resolve(id.name()).resolve("scratch").toFile().list();
+      if (files != null && files.length > 0) {
+        leftovers.add("the spill files %s on %s".formatted(List.of(files), id));
+      }
+    }
+    return leftovers;
+  }
+
+  @Override
+  public void close() {
+    engine.close();
+  }
+}

@@ -12,6 +12,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,6 +27,8 @@ import org.duckdb.DuckDBConnection;
  * 3); LIKE has no escape character unless one is named.
  */
 public final class DuckDb implements AutoCloseable {
+  private static final long SLICE_LENGTH = 1 << 19;
+
   private final Scratch scratch;
   private final DuckDBConnection database;
 
@@ -68,14 +71,36 @@ public final class DuckDb implements AutoCloseable {
   }
 
   public void load(Table table) throws SQLException {
-    try (Scratch parts = Scratch.in(folder())) {
-      String query =
-          switch (table) {
-            case Table.Computed computed -> computed.query();
-            case Table.Streamed streamed ->
-                "FROM " + readCsv(write(streamed.parts(), parts.folder()), streamed.columns());
-          };
-      execute("CREATE OR REPLACE TABLE " + table.name() + " AS " + query);
+    String create = "CREATE OR REPLACE TABLE " + table.name() + " AS ";
+    switch (table) {
+      case Table.Computed computed -> {
+        execute(create + "FROM (" + computed.query() + ") LIMIT 0");
+        insertSideBySide(table.name(), computed.slices(SLICE_LENGTH));
+      }
+      case Table.Streamed streamed -> {
+        try (Scratch parts = Scratch.in(folder())) {
+          List<Path> files = write(streamed.parts(), parts.folder());
+          execute(create + "FROM " + readCsv(files, streamed.columns()));
+        }
+      }
+    }
+  }
+
+  /** DuckDB gives a {@code generate_series} one thread, so the threads have to be ours. */
+  private void insertSideBySide(String table, List<String> queries) throws SQLException {
+    Optional<SQLException> failure =
+        queries.parallelStream()
+            .<SQLException>mapMulti(
+                (query, failures) -> {
+                  try {
+                    execute("INSERT INTO " + table + " " + query);
+                  } catch (SQLException e) {
+                    failures.accept(e);
+                  }
+                })
+            .findAny();
+    if (failure.isPresent()) {
+      throw failure.get();
     }
   }
 

@@ -43,11 +43,36 @@ public final class TableComparison {
       DuckDb reference, String table, Path csv, boolean ordered) throws SQLException {
     TableComparison comparison = new TableComparison(reference, table);
     try {
-      return comparison.compare(csv, ordered);
+      return comparison.checksumsAgree(csv, ordered)
+          ? Optional.empty()
+          : comparison.compare(csv, ordered);
     } catch (SQLException e) {
       return Optional.of(
           new Difference("could not be read as the reference's columns: " + e.getMessage()));
     }
+  }
+
+  /** The quick way to a yes, where no column has a tolerance. It cannot say which row is wrong. */
+  private boolean checksumsAgree(Path csv, boolean ordered) throws SQLException {
+    if (approximate().findAny().isPresent()) {
+      return false;
+    }
+    String names = join(columns.stream(), Column::name, ", ", "");
+    // Hashed twice, because DuckDB only XORs a row's last value in, and errors there could cancel.
+    String checksum =
+        "SELECT count(*), CAST(sum(hash(hash(place, %s))) AS VARCHAR) FROM (SELECT %s AS place, * FROM %s)";
+    String place = ordered ? "row_number() OVER ()" : "0";
+    return reference
+        .query(checksum.formatted(names, place, table + " AS t(" + names + ")"))
+        .equals(reference.query(checksum.formatted(names, place, parsedRows(csv))));
+  }
+
+  private String parsedRows(Path csv) {
+    List<Table.Column> texts =
+        columns.stream().map(column -> new Table.Column(column.name(), "VARCHAR")).toList();
+    return "(SELECT %s FROM %s)"
+        .formatted(
+            join(columns.stream(), Column::parsed, ", ", ""), DuckDb.readCsv(List.of(csv), texts));
   }
 
   private Optional<Difference> compare(Path csv, boolean ordered) throws SQLException {
@@ -84,21 +109,16 @@ public final class TableComparison {
                     join(approximate(), column -> column.typed(""), ", ", "CAST(0 AS INTEGER)"));
     return """
         WITH "expected rows" AS (SELECT %1$s AS place, * FROM %2$s AS t(%3$s)),
-             "actual rows" AS (SELECT %1$s AS place, * FROM (SELECT %4$s FROM %5$s))
-        SELECT e.*, a.place, %6$s
-        FROM "expected rows" e FULL JOIN "actual rows" a ON e.place = a.place AND %7$s
-        WHERE e.place IS NULL OR a.place IS NULL OR NOT (%8$s)
-        LIMIT %9$s"""
+             "actual rows" AS (SELECT %1$s AS place, * FROM %4$s)
+        SELECT e.*, a.place, %5$s
+        FROM "expected rows" e FULL JOIN "actual rows" a ON e.place = a.place AND %6$s
+        WHERE e.place IS NULL OR a.place IS NULL OR NOT (%7$s)
+        LIMIT %8$s"""
         .formatted(
             place,
             table,
             join(columns.stream(), Column::name, ", ", ""),
-            join(columns.stream(), Column::parsed, ", ", ""),
-            DuckDb.readCsv(
-                List.of(csv),
-                columns.stream()
-                    .map(column -> new Table.Column(column.name(), "VARCHAR"))
-                    .toList()),
+            parsedRows(csv),
             join(columns.stream(), column -> column.typed("a."), ", ", ""),
             join(
                 exact(),

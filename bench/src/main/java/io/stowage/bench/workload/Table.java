@@ -7,6 +7,7 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** An input of a workload, and the way to make its rows. */
 public sealed interface Table {
@@ -17,12 +18,32 @@ public sealed interface Table {
 
   /** The layout's sort keys, for systems that can keep nothing else of it. */
   default Optional<String> sortKeys() {
-    Matcher sorted = Pattern.compile("SORTED BY \\((.*)\\)").matcher(layout());
-    return sorted.find() ? Optional.of(sorted.group(1)) : Optional.empty();
+    return Clauses.of(layout()).sortKeys();
   }
 
   /** Rows that every system computes for itself, from a query that reads no table. */
-  record Computed(String name, String layout, String query) implements Table {}
+  record Computed(String name, String layout, String query) implements Table {
+    private static final Pattern SERIES = Pattern.compile("generate_series\\(0, (\\d+)\\)");
+
+    /**
+     * Queries that together give the same rows, each from at most {@code length} numbers of the
+     * series. This relies on every row coming from one number, as in all the workloads.
+     */
+    public List<String> slices(long length) {
+      Matcher series = SERIES.matcher(query);
+      if (!series.find()) {
+        return List.of(query);
+      }
+      long last = Long.parseLong(series.group(1));
+      return LongStream.iterate(0, first -> first <= last, first -> first + length)
+          .mapToObj(
+              first ->
+                  series.replaceFirst(
+                      "generate_series(%s, %s)"
+                          .formatted(first, Math.min(last, first + length - 1))))
+          .toList();
+    }
+  }
 
   /** Rows that are made here and sent as CSV, in parts that can be written at the same time. */
   record Streamed(String name, String layout, List<Column> columns, List<Part> parts)

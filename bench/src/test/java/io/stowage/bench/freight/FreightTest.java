@@ -69,6 +69,21 @@ final class FreightTest {
   }
 
   @Test
+  void slicesMakeTheSameRowsAsTheWhole() throws SQLException {
+    for (Table table : new Freight(0.002, 1).tables()) {
+      Table.Computed whole = (Table.Computed) table;
+      List<String> slices = whole.slices(1999);
+      assertThat(
+              RowComparison.asMultisets(
+                  database.query(whole.query()),
+                  database.query("(" + String.join(") UNION ALL (", slices) + ")")))
+          .as(table.name())
+          .isEmpty();
+      assertThat(whole.slices(5)).as(table.name()).hasSizeGreaterThan(1);
+    }
+  }
+
+  @Test
   void tablesThatNeverReadEachOtherAgree() throws SQLException {
     assertThat(
             number(

@@ -98,6 +98,16 @@ final class ComparisonTest {
   }
 
   @Test
+  void theChecksumOfExactColumnsIsNotFooledByRearranging() throws SQLException {
+    String rows = "FROM (VALUES (1, 2), (3, 4))";
+    assertVerdict(rows, "FROM (VALUES (3, 4), (1, 2))", false, true);
+    assertVerdict(rows, "FROM (VALUES (3, 4), (1, 2))", true, false);
+    assertVerdict(rows, "FROM (VALUES (1, 4), (3, 2))", false, false);
+    assertVerdict(rows, "FROM (VALUES (2, 1), (4, 3))", false, false);
+    assertVerdict("FROM (VALUES (1, 1), (1, 1))", "FROM (VALUES (2, 2), (2, 2))", false, false);
+  }
+
+  @Test
   void showsTheOneWrongRowAmongMany() throws SQLException {
     String rows = "SELECT i, %s FROM range(200000) AS t(i)";
     assertThat(

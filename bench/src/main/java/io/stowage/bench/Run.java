@@ -1,23 +1,24 @@
 package io.stowage.bench;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import io.stowage.bench.contest.Contest;
+import io.stowage.bench.contest.Contestant;
+import io.stowage.bench.contest.Entry;
+import io.stowage.bench.contest.Standings;
 import io.stowage.bench.night.Night;
 import io.stowage.bench.night.Report;
-import io.stowage.bench.reference.Scratch;
-import io.stowage.bench.systems.DuckDbOnParquet;
-import io.stowage.bench.systems.LocalCluster;
-import io.stowage.bench.systems.StowageOverJdbc;
-import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Slate;
 import io.stowage.bench.workload.Workload;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
-import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -27,6 +28,7 @@ import picocli.CommandLine.Spec;
 final class Run {
   enum Target {
     STOWAGE,
+    SPARK,
     DUCKDB
   }
 
@@ -60,7 +62,7 @@ final class Run {
       description = "Untimed jobs first, from another seed. Default: as many as are timed.")
   @Nullable Integer warmup;
 
-  @Option(names = "--system", paramLabel = "NAME", description = "stowage or duckdb.")
+  @Option(names = "--system", paramLabel = "NAME", description = "stowage, spark or duckdb.")
   Target system = Target.STOWAGE;
 
   @Option(
@@ -70,45 +72,31 @@ final class Run {
   Planner planner = Planner.AWARE;
 
   @Option(
-      names = "--url",
+      names = "--contestants",
       split = ",",
-      paramLabel = "URL",
-      defaultValue = "${env:STOWAGE_URL}",
-      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      paramLabel = "NAME",
       description =
-          "Coordinators of a running cluster, in which the workload's tables are replaced. Default: STOWAGE_URL, or else a temporary local cluster.")
-  @Nullable List<URI> urls;
+          "Instead of one system, compares the first of these with the others: aware, blind, naive, spark, duckdb.")
+  @Nullable List<Contestant> contestants;
 
   @Option(
-      names = "--dir",
-      paramLabel = "FOLDER",
-      description = "A running local cluster, instead of --url.")
-  @Nullable Path dir;
-
-  @Option(
-      names = "--no-load",
-      description = "The running cluster has the tables of this scale and seed already.")
-  boolean noLoad;
-
-  @Option(names = "--workers", paramLabel = "N", description = "Workers of the local cluster.")
-  int workers = 4;
-
-  @Option(
-      names = "--worker-cores",
+      names = "--rounds",
       paramLabel = "N",
-      description =
-          "Cores of each; DuckDB gets those of all. Default: an equal share of this machine.")
-  @Nullable Integer workerCores;
-
-  @Option(names = "--worker-memory", paramLabel = "SIZE", description = "Memory of each, as 2g.")
-  @Nullable String workerMemory;
+      description = "How often the contestants take turns, each time at new jobs.")
+  int rounds = 3;
 
   @Option(
-      names = "--launcher",
-      paramLabel = "FILE",
-      defaultValue = "${sys:stowage.launcher:-./stowage}",
-      description = "The command that starts the local cluster.")
-  Path launcher;
+      names = "--reuse",
+      paramLabel = "CLASS",
+      description = "Times only the freight jobs that can reuse all, some or none of the layouts.")
+  @Nullable String reuse;
+
+  @Option(
+      names = "--templates",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Times only these. Other jobs that they read run first, untimed.")
+  @Nullable List<String> templates;
 
   @Option(
       names = "--scratch",
@@ -123,99 +111,84 @@ final class Run {
       description = "Also write the report, with every job, as JSON.")
   @Nullable Path json;
 
+  @Mixin Machines machines;
+
   /** Prints the report, and returns the exit code. */
   int measure(String name, Workload workload, int jobs)
       throws SQLException, IOException, InterruptedException {
-    validate(jobs);
-    Report report;
-    try (Scratch scratch = Scratch.in(scratchParent);
-        LocalCluster local =
-            new LocalCluster(
-                launcher, Objects.requireNonNullElse(dir, scratch.folder().resolve("cluster")));
-        SystemUnderTest target = connect(local, scratch.folder())) {
-      Night night =
-          new Night(
-              workload,
-              target,
-              concurrency,
-              scratch.folder(),
-              command.commandLine().getErr()::println);
-      if (!noLoad) {
-        night.load();
+    validate(workload, jobs);
+    machines.pin();
+    Program program = new Program(name, workload, jobs, this);
+    List<Contestant> names = contestants == null ? List.of(soleContestant()) : contestants;
+    try (Lineup lineup = new Lineup(this, workload)) {
+      List<Entry> entries = lineup.enter(names);
+      for (Entry entry : entries) {
+        entry.night().warmUp(program.warmUp(entry.contestant()));
       }
-      night.warmUp(Objects.requireNonNullElse(warmup, jobs), seed);
-      String plannerName = system == Target.STOWAGE ? word(planner) : "-";
-      report =
+      if (contestants != null) {
+        Standings standings = new Contest(entries, program).run(rounds, seed);
+        return print(standings.lines(), standings, standings.problems() == 0);
+      }
+      Report report =
           Report.of(
-              new Report.Setup(name, word(system), plannerName, scale, seed, concurrency),
-              night.run(jobs, seed));
+              program.setup(soleContestant(), seed),
+              entries.getFirst().night().run(program.slate("night", seed), Night.Timekeeper.NONE));
+      return print(report.lines(), report, report.total().right() == jobs);
     }
-    report.lines().forEach(command.commandLine().getOut()::println);
+  }
+
+  boolean wants(Job job) {
+    return (reuse == null || job.group().equals("reuses " + reuse))
+        && (templates == null || templates.contains(job.template()));
+  }
+
+  private Contestant soleContestant() {
+    return Contestant.valueOf((system == Target.STOWAGE ? planner : system).name());
+  }
+
+  private int print(List<String> lines, Object results, boolean allRight) throws IOException {
+    lines.forEach(command.commandLine().getOut()::println);
     if (json != null) {
-      report.writeJson(json);
+      new ObjectMapper()
+          .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+          .writerWithDefaultPrettyPrinter()
+          .writeValue(json.toFile(), results);
     }
-    return report.total().right() == jobs ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+    return allRight ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
   }
 
-  private void validate(int jobs) {
-    if (scale <= 0
-        || jobs < 1
-        || concurrency < 1
-        || workers < 1
-        || cores() < 1
-        || (warmup != null && warmup < 0)) {
-      throw new ParameterException(
-          command.commandLine(),
-          "The scale and all counts must be positive; only --warmup may be 0.");
-    }
-    if (noLoad && ((urls == null && dir == null) || system != Target.STOWAGE)) {
-      throw new ParameterException(
-          command.commandLine(),
-          "--no-load needs a running Stowage cluster: name it with --url or --dir.");
-    }
+  private void validate(Workload workload, int jobs) {
+    require(
+        scale > 0
+            && jobs > 0
+            && concurrency > 0
+            && rounds > 0
+            && machines.workers > 0
+            && machines.cores() > 0
+            && (warmup == null || warmup >= 0),
+        "The scale and all counts must be positive; only --warmup may be 0.");
+    require(
+        !machines.noLoad || (machines.namesRunningCluster() && system == Target.STOWAGE),
+        "--no-load needs a running Stowage cluster: name it with --url or --dir.");
+    require(
+        machines.cpus == null || !machines.namesRunningCluster(),
+        "--cpus cannot pin a running cluster: start it, and the benchmark, under taskset.");
+    require(
+        contestants == null || Set.copyOf(contestants).size() == contestants.size(),
+        "Name each contestant once.");
+    List<Job> sample = Slate.sample(workload);
+    List<String> known = sample.stream().map(Job::template).sorted().toList();
+    require(
+        templates == null || known.containsAll(templates),
+        "The templates are: " + String.join(", ", known));
+    require(
+        sample.stream().anyMatch(this::wants),
+        "No job of this workload fits --reuse and --templates. The classes are all, some and none.");
   }
 
-  private SystemUnderTest connect(LocalCluster local, Path scratch)
-      throws SQLException, IOException {
-    return switch (system) {
-      case STOWAGE -> new StowageOverJdbc(coordinators(local), word(planner));
-      case DUCKDB -> new DuckDbOnParquet(scratch, workers * cores());
-    };
-  }
-
-  private List<URI> coordinators(LocalCluster local) throws IOException {
-    if (dir != null) {
-      return local.urls();
+  private void require(boolean condition, String otherwise) {
+    if (!condition) {
+      throw new ParameterException(command.commandLine(), otherwise);
     }
-    if (urls != null) {
-      return urls;
-    }
-    local.start(clusterOptions());
-    return local.urls();
-  }
-
-  private List<String> clusterOptions() {
-    List<String> options =
-        new ArrayList<>(
-            List.of(
-                "--port",
-                "0",
-                "--workers",
-                Integer.toString(workers),
-                "--worker-cores",
-                Integer.toString(cores())));
-    if (workerMemory != null) {
-      options.addAll(List.of("--worker-memory", workerMemory));
-    }
-    return options;
-  }
-
-  private int cores() {
-    return Objects.requireNonNullElse(
-        workerCores, Math.max(1, Runtime.getRuntime().availableProcessors() / workers));
-  }
-
-  private static String word(Enum<?> choice) {
-    return choice.name().toLowerCase(Locale.ROOT);
   }
 }

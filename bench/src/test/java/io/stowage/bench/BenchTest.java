@@ -38,6 +38,31 @@ final class BenchTest {
   }
 
   @Test
+  void aContestHasNewJobsOfTheChosenClassInEachRound() throws IOException {
+    Path json = folder.resolve("standings.json");
+
+    int exit =
+        bench(
+            "night --contestants duckdb --rounds 2 --reuse none --scale 0.003 --jobs 10 --warmup 2 --json "
+                + json);
+
+    assertThat(exit).as("%s%s", out, err).isZero();
+    JsonNode rounds = new ObjectMapper().readTree(json.toFile()).path("rounds");
+    assertThat(rounds.valueStream().map(round -> round.path("seed")))
+        .hasSize(2)
+        .doesNotHaveDuplicates();
+    assertThat(rounds.at("/1/turns/duckdb/report/jobs").findValuesAsText("group"))
+        .hasSize(10)
+        .containsOnly("reuses none");
+  }
+
+  @Test
+  void aMisspeltTemplateIsRefusedWithTheRightNames() {
+    assertThat(bench("night --templates visits,journey")).isEqualTo(2);
+    assertThat(err.toString()).contains("journeys");
+  }
+
+  @Test
   void stopsOnlyItsOwnClusterEvenIfItCannotBeReached() throws IOException {
     Path launcher = folder.resolve("stowage");
     Files.writeString(

@@ -5,6 +5,7 @@ import io.stowage.bench.reference.DuckDb;
 import io.stowage.bench.reference.TableComparison;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Slate;
 import io.stowage.bench.workload.Table;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -15,47 +16,72 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.Collectors;
 
 /**
  * Checks what jobs published. The reference makes its own tables and runs its own chain of jobs, so
- * nothing that the system under test produced can find its way into the right answers.
+ * nothing that a system under test produced can find its way into the right answers. It makes its
+ * tables once, when first asked, and a slate's answers once for all the systems that run it.
  */
-final class Answers {
-  private static final int CHECKS_AT_ONCE = 4;
+public final class Answers implements AutoCloseable {
+  private static final int CHECKS_AT_ONCE = 8;
 
-  private Answers() {}
+  private final List<Table> tables;
+  private final DuckDb reference;
+  private final Set<String> answered = ConcurrentHashMap.newKeySet();
+  private boolean loaded;
+  private Slate current = new Slate(List.of(), List.of());
+
+  /** The reference keeps its files in {@code scratch}. */
+  public Answers(List<Table> tables, Path scratch) throws SQLException {
+    this.tables = List.copyOf(tables);
+    reference = new DuckDb(scratch, Runtime.getRuntime().availableProcessors());
+    // The systems under test may be on this machine too.
+    reference.execute("SET GLOBAL memory_limit = '30%'");
+  }
 
   /** What is wrong, by job name. An answer that could not be checked counts as wrong. */
-  static Map<String, String> check(
-      SystemUnderTest system, List<Table> tables, List<Job> jobs, Path scratch)
+  Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
       throws SQLException, IOException, InterruptedException {
-    try (DuckDb reference = new DuckDb(scratch, Runtime.getRuntime().availableProcessors())) {
-      // The system under test may be on this machine too.
-      reference.execute("SET GLOBAL memory_limit = '30%'");
-      Loading.loadAll(tables, reference::load);
-      Set<String> readLater =
-          jobs.stream().flatMap(job -> job.inputs().stream()).collect(Collectors.toSet());
-      Map<String, String> wrong = new ConcurrentHashMap<>();
-      Schedule.Work check =
-          job -> {
-            reference.execute("CREATE TABLE " + job.name() + " AS " + job.query());
-            compare(system, reference, job)
-                .ifPresent(difference -> wrong.put(job.name(), difference.description()));
-            if (!readLater.contains(job.name())) {
-              reference.execute("DROP TABLE " + job.name());
-            }
-          };
-      for (Schedule.Turn turn : Schedule.run(jobs, CHECKS_AT_ONCE, check)) {
-        if (turn.failure() != null) {
-          wrong.put(turn.job().name(), "could not be checked: " + turn.failure());
-        }
+    turnTo(slate);
+    Map<String, String> wrong = new ConcurrentHashMap<>();
+    Schedule.Work check =
+        job -> {
+          answer(job);
+          compare(system, job)
+              .ifPresent(difference -> wrong.put(job.name(), difference.description()));
+        };
+    for (Schedule.Turn turn : Schedule.run(published, CHECKS_AT_ONCE, check)) {
+      if (turn.failure() != null) {
+        wrong.put(turn.job().name(), "could not be checked: " + turn.failure());
       }
-      return wrong;
+    }
+    return wrong;
+  }
+
+  private void turnTo(Slate slate) throws SQLException, IOException, InterruptedException {
+    if (!loaded) {
+      Loading.loadAll(tables, reference::load);
+      loaded = true;
+    }
+    if (!slate.equals(current)) {
+      for (String table : answered) {
+        reference.execute("DROP TABLE " + table);
+      }
+      answered.clear();
+      current = slate;
+      // A failure here shows in the jobs that read the missing table.
+      Schedule.run(slate.preparation(), CHECKS_AT_ONCE, this::answer);
     }
   }
 
-  private static Optional<Difference> compare(SystemUnderTest system, DuckDb reference, Job job)
+  private void answer(Job job) throws SQLException {
+    if (!answered.contains(job.name())) {
+      reference.execute("CREATE TABLE " + job.name() + " AS " + job.query());
+      answered.add(job.name());
+    }
+  }
+
+  private Optional<Difference> compare(SystemUnderTest system, Job job)
       throws SQLException, IOException {
     Path csv = reference.folder().resolve(job.name() + ".csv");
     try {
@@ -64,5 +90,10 @@ final class Answers {
     } finally {
       Files.deleteIfExists(csv);
     }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    reference.close();
   }
 }

@@ -1,26 +1,29 @@
 package io.stowage.bench.night;
 
 import io.stowage.bench.night.Outcome.Verdict;
+import io.stowage.bench.systems.Cost;
 import io.stowage.bench.systems.Costs;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The sum of some jobs' outcomes. Times are those of the jobs that published.
  *
- * @param planningMs absent, as are the costs, if the system does not report them
+ * @param planningMs absent if the system does not report it
  */
 public record Figures(
-    int jobs,
-    long wrong,
-    long failed,
-    Spread elapsedMs,
-    @Nullable Spread planningMs,
-    @Nullable Costs costs) {
+    int jobs, long wrong, long failed, Spread elapsedMs, @Nullable Spread planningMs, Costs costs) {
   public static Figures of(List<Outcome> outcomes) {
-    List<Costs> costs = outcomes.stream().map(Outcome::costs).filter(Objects::nonNull).toList();
+    double[] planningMs =
+        outcomes.stream()
+            .flatMap(outcome -> outcome.costs().of(Cost.PLANNING_MS).stream())
+            .mapToDouble(Double::doubleValue)
+            .toArray();
     return new Figures(
         outcomes.size(),
         outcomes.stream().filter(outcome -> outcome.verdict() == Verdict.WRONG).count(),
@@ -29,8 +32,18 @@ public record Figures(
             outcomes.stream()
                 .filter(outcome -> outcome.verdict() != Verdict.FAILED)
                 .mapToDouble(Outcome::elapsedMs)),
-        costs.isEmpty() ? null : Spread.of(costs.stream().mapToDouble(Costs::planningMs)),
-        costs.isEmpty() ? null : costs.stream().reduce(Costs.NONE, Costs::plus));
+        planningMs.length == 0 ? null : Spread.of(DoubleStream.of(planningMs)),
+        outcomes.stream().map(Outcome::costs).reduce(Costs.NONE, Costs::plus));
+  }
+
+  /** By the name of the heading that each outcome falls under. */
+  public static Map<String, Figures> by(Function<Outcome, String> heading, List<Outcome> outcomes) {
+    return outcomes.stream()
+        .collect(
+            Collectors.groupingBy(
+                heading,
+                TreeMap::new,
+                Collectors.collectingAndThen(Collectors.toList(), Figures::of)));
   }
 
   public long right() {
@@ -39,7 +52,7 @@ public record Figures(
 
   /** Percentiles by nearest rank, so each is a value that was measured. */
   public record Spread(double p50, double p99, double max) {
-    static Spread of(DoubleStream values) {
+    public static Spread of(DoubleStream values) {
       double[] sorted = values.sorted().toArray();
       return new Spread(percentile(sorted, 50), percentile(sorted, 99), percentile(sorted, 100));
     }

@@ -10,7 +10,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Makes several tables at a time, because DuckDB gives a {@code generate_series} one thread. */
+/** Makes several tables at a time, because few of them can keep all the cores busy alone. */
 final class Loading {
   private static final int TABLES_AT_ONCE = 6;
 

@@ -4,9 +4,9 @@ import io.stowage.bench.night.Outcome.Verdict;
 import io.stowage.bench.systems.Costs;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.Job;
-import io.stowage.bench.workload.Workload;
+import io.stowage.bench.workload.Slate;
+import io.stowage.bench.workload.Table;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -14,56 +14,73 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A workload on a system.
+ * Runs slates of jobs on one system.
  *
  * @param concurrency how many jobs are submitted at a time
- * @param scratch where the reference keeps its files
  * @param progress is told of each step, a line at a time
  */
 public record Night(
-    Workload workload,
-    SystemUnderTest system,
-    int concurrency,
-    Path scratch,
-    Consumer<String> progress) {
-  public void load() throws IOException, InterruptedException {
-    progress.accept("Loading the tables");
-    Loading.loadAll(workload.tables(), system::load);
+    SystemUnderTest system, Answers answers, int concurrency, Consumer<String> progress) {
+  /** Is told when the timed part of a night starts and ends. */
+  public interface Timekeeper {
+    Timekeeper NONE = new Timekeeper() {};
+
+    default void starting() throws InterruptedException {}
+
+    default void ended() {}
   }
 
-  /** Runs jobs that are neither timed nor checked, and are not those of a night with this seed. */
-  public void warmUp(int count, long seed) throws SQLException, IOException, InterruptedException {
-    progress.accept("Warming up on " + count + " jobs");
-    List<Job> jobs = workload.jobs("warm", count, ~seed);
-    for (Schedule.Turn turn : Schedule.run(jobs, concurrency, system::run)) {
-      if (turn.failure() != null) {
-        progress.accept(turn.job().name() + " failed: " + turn.failure());
-      }
-    }
-    drop(jobs);
+  public void load(List<Table> tables) throws IOException, InterruptedException {
+    progress.accept("Loading the tables");
+    Loading.loadAll(tables, system::load);
+  }
+
+  /** Runs jobs that are neither timed nor checked. */
+  public void warmUp(Slate slate) throws SQLException, IOException, InterruptedException {
+    progress.accept("Warming up on " + slate.timed().size() + " jobs");
+    prepare(slate);
+    runUntimed(slate.timed());
+    drop(slate.timed());
+    drop(slate.preparation());
   }
 
   /** Times the jobs, then checks what they published, and drops what was right. */
-  public List<Outcome> run(int count, long seed)
+  public List<Outcome> run(Slate slate, Timekeeper timekeeper)
       throws SQLException, IOException, InterruptedException {
-    progress.accept("Running " + count + " jobs, " + concurrency + " at a time");
-    List<Schedule.Turn> turns =
-        Schedule.run(workload.jobs("night", count, seed), concurrency, system::run);
+    prepare(slate);
+    progress.accept("Running " + slate.timed().size() + " jobs, " + concurrency + " at a time");
+    timekeeper.starting();
+    List<Schedule.Turn> turns = Schedule.run(slate.timed(), concurrency, system::run);
+    timekeeper.ended();
     Map<String, Costs> costs = system.costs();
 
     List<Job> published =
         turns.stream().filter(turn -> turn.failure() == null).map(Schedule.Turn::job).toList();
     progress.accept("Checking " + published.size() + " answers against DuckDB");
-    Map<String, String> wrong = Answers.check(system, workload.tables(), published, scratch);
+    Map<String, String> wrong = answers.check(system, slate, published);
     drop(published.stream().filter(job -> !wrong.containsKey(job.name())).toList());
+    drop(slate.preparation().stream().filter(job -> !slate.times(job)).toList());
 
-    return turns.stream()
-        .map(turn -> outcome(turn, wrong.get(turn.job().name()), costs.get(turn.job().name())))
-        .toList();
+    return turns.stream().map(turn -> outcome(turn, wrong.get(turn.job().name()), costs)).toList();
+  }
+
+  private void prepare(Slate slate) throws SQLException, IOException, InterruptedException {
+    runUntimed(slate.preparation());
+    drop(slate.preparation().stream().filter(slate::times).toList());
+    // Some systems tell each cost once, and these must not be added to the timed run's.
+    system.costs();
+  }
+
+  private void runUntimed(List<Job> jobs) throws InterruptedException {
+    for (Schedule.Turn turn : Schedule.run(jobs, concurrency, system::run)) {
+      if (turn.failure() != null) {
+        progress.accept(turn.job().name() + " failed: " + turn.failure());
+      }
+    }
   }
 
   private static Outcome outcome(
-      Schedule.Turn turn, @Nullable String difference, @Nullable Costs costs) {
+      Schedule.Turn turn, @Nullable String difference, Map<String, Costs> costs) {
     Job job = turn.job();
     boolean failed = turn.failure() != null;
     Verdict checked = difference == null ? Verdict.RIGHT : Verdict.WRONG;
@@ -75,7 +92,7 @@ public record Night(
         turn.endMs() - turn.startMs(),
         failed ? Verdict.FAILED : checked,
         failed ? turn.failure() : difference,
-        failed ? null : costs);
+        failed ? Costs.NONE : costs.getOrDefault(job.name(), Costs.NONE));
   }
 
   private void drop(List<Job> jobs) throws SQLException, IOException {

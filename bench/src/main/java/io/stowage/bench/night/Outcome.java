@@ -8,7 +8,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param startMs when it was submitted, from the start of the night
  * @param problem why it is not right
- * @param costs absent if the system does not report them
  */
 public record Outcome(
     String job,
@@ -18,7 +17,7 @@ public record Outcome(
     double elapsedMs,
     Verdict verdict,
     @Nullable String problem,
-    @Nullable Costs costs) {
+    Costs costs) {
   public enum Verdict {
     RIGHT,
     WRONG,

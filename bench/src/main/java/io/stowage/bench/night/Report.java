@@ -1,18 +1,10 @@
 package io.stowage.bench.night;
 
-import com.fasterxml.jackson.databind.ObjectMapper;
-import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import io.stowage.bench.systems.Costs;
-import java.io.IOException;
-import java.nio.file.Path;
+import io.stowage.bench.systems.Cost;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.TreeMap;
-import java.util.function.Function;
-import java.util.function.ToLongFunction;
-import java.util.stream.Collectors;
 
 /**
  * A night's results.
@@ -45,24 +37,14 @@ public record Report(
         wallMs,
         jobsPerHour,
         total,
-        figuresBy(Outcome::group, jobs),
-        figuresBy(Outcome::template, jobs),
+        Figures.by(Outcome::group, jobs),
+        Figures.by(Outcome::template, jobs),
         jobs);
-  }
-
-  public void writeJson(Path file) throws IOException {
-    new ObjectMapper()
-        .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-        .writerWithDefaultPrettyPrinter()
-        .writeValue(file.toFile(), this);
   }
 
   /** The problems, a table, and last the {@link #summary}. */
   public List<String> lines() {
-    List<String> lines = new ArrayList<>();
-    jobs.stream()
-        .filter(job -> job.problem() != null)
-        .forEach(job -> lines.add(job.verdict() + " " + job.job() + ": " + job.problem()));
+    List<String> lines = new ArrayList<>(problems());
     lines.add(
         ROW.formatted(
             "",
@@ -84,6 +66,14 @@ public record Report(
     return lines;
   }
 
+  /** A line for each job that is not right. */
+  public List<String> problems() {
+    return jobs.stream()
+        .filter(job -> job.problem() != null)
+        .map(job -> job.verdict() + " " + job.job() + ": " + job.problem())
+        .toList();
+  }
+
   /** Scripts compare versions by this line, so its form must not change. */
   public String summary() {
     return String.format(
@@ -99,16 +89,9 @@ public record Report(
         total.elapsedMs().p50(),
         total.elapsedMs().p99(),
         maxPlanningMs(total),
-        total.costs() == null ? UNKNOWN : total.costs().shuffledBytes(),
-        total.costs() == null ? UNKNOWN : total.costs().wireBytes(),
+        bytes(Cost.SHUFFLED_BYTES),
+        bytes(Cost.WIRE_BYTES),
         jobsPerHour);
-  }
-
-  private static Map<String, Figures> figuresBy(Function<Outcome, String> key, List<Outcome> jobs) {
-    return jobs.stream()
-        .collect(
-            Collectors.groupingBy(
-                key, TreeMap::new, Collectors.collectingAndThen(Collectors.toList(), Figures::of)));
   }
 
   private static String row(String name, Figures figures) {
@@ -120,17 +103,21 @@ public record Report(
         tenths(figures.elapsedMs().p50()),
         tenths(figures.elapsedMs().p99()),
         maxPlanningMs(figures),
-        megabytes(figures, Costs::shuffledBytes),
-        megabytes(figures, Costs::naiveBytes),
-        megabytes(figures, Costs::wireBytes));
+        megabytes(figures, Cost.SHUFFLED_BYTES),
+        megabytes(figures, Cost.NAIVE_BYTES),
+        megabytes(figures, Cost.WIRE_BYTES));
   }
 
   private static String maxPlanningMs(Figures figures) {
     return figures.planningMs() == null ? UNKNOWN : tenths(figures.planningMs().max());
   }
 
-  private static String megabytes(Figures figures, ToLongFunction<Costs> bytes) {
-    return figures.costs() == null ? UNKNOWN : tenths(bytes.applyAsLong(figures.costs()) / 1e6);
+  private String bytes(Cost cost) {
+    return total.costs().of(cost).map(bytes -> Long.toString(bytes.longValue())).orElse(UNKNOWN);
+  }
+
+  private static String megabytes(Figures figures, Cost cost) {
+    return figures.costs().of(cost).map(bytes -> tenths(bytes / 1e6)).orElse(UNKNOWN);
   }
 
   private static String tenths(double value) {

@@ -10,11 +10,20 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Queue;
+import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** As many connections as there were ever callers at once, spread over the coordinators. */
 final class Connections implements AutoCloseable {
+  /**
+   * A frozen coordinator closes no socket. Giving up on a long job by mistake is harmless: sent
+   * again under its key, it waits for its first run.
+   */
+  private static final String SILENCE_SECONDS = "60";
+
+  private static final String LOGIN_SECONDS = "10";
+
   private final List<URI> coordinators;
   private final String setUp;
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
@@ -24,23 +33,20 @@ final class Connections implements AutoCloseable {
     T apply(Connection connection) throws SQLException, E;
   }
 
-  /** Runs {@code setUp} on each new connection. */
-  Connections(List<URI> coordinators, String setUp) {
+  /** Runs {@code setUp} on each new connection. Fails at once if no coordinator answers. */
+  Connections(List<URI> coordinators, String setUp) throws SQLException {
     this.coordinators = List.copyOf(coordinators);
     this.setUp = setUp;
+    idle.add(openAny());
   }
 
   /** A connection on which something failed is not used again: its coordinator may be gone. */
   <T, E extends Exception> T borrow(Use<T, E> use) throws SQLException, E {
     Connection connection = idle.poll();
-    boolean fresh = connection == null;
     if (connection == null) {
-      connection = open(coordinators.get(opened.getAndIncrement() % coordinators.size()));
+      connection = openAny();
     }
     try {
-      if (fresh) {
-        execute(connection, setUp);
-      }
       T result = use.apply(connection);
       idle.add(connection);
       return result;
@@ -50,13 +56,43 @@ final class Connections implements AutoCloseable {
     }
   }
 
-  void execute(String sql) throws SQLException {
-    borrow(connection -> execute(connection, sql));
+  /** For what may be done twice. It is tried again, anywhere, while its outcome is unknown. */
+  <T, E extends Exception> T repeatable(Use<T, E> use) throws SQLException, E {
+    return Resending.IN_REAL_TIME.untilKnown(() -> borrow(use));
+  }
+
+  /** Runs a job exactly once, however many coordinators fail under it. */
+  void submit(String sql) throws SQLException {
+    String keyed = "SET job_key = '%s';\n%s".formatted(UUID.randomUUID(), sql);
+    repeatable(connection -> execute(connection, keyed));
   }
 
   private static boolean execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       return statement.execute(sql);
+    }
+  }
+
+  private Connection openAny() throws SQLException {
+    int first = opened.getAndIncrement();
+    for (int tried = 1; ; tried++) {
+      try {
+        return setUp(open(coordinators.get((first + tried) % coordinators.size())));
+      } catch (SQLException e) {
+        if (tried == coordinators.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Connection setUp(Connection connection) throws SQLException {
+    try {
+      execute(connection, setUp);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
     }
   }
 
@@ -67,6 +103,8 @@ final class Connections implements AutoCloseable {
             .limit(2)
             .splitToList(Objects.requireNonNullElse(url.getUserInfo(), "admin"));
     Properties properties = new Properties();
+    properties.setProperty("socketTimeout", SILENCE_SECONDS);
+    properties.setProperty("loginTimeout", LOGIN_SECONDS);
     properties.setProperty("user", login.getFirst());
     if (login.size() > 1) {
       properties.setProperty("password", login.getLast());

@@ -1,24 +1,39 @@
 package io.stowage.bench.systems;
 
-/** A job's costs, with the meanings of the same columns of {@code system.jobs}. */
-public record Costs(
-    double planningMs,
-    long shuffledBytes,
-    long naiveBytes,
-    long wireBytes,
-    long replicaBytes,
-    long sortedRows,
-    long scannedRows) {
-  public static final Costs NONE = new Costs(0, 0, 0, 0, 0, 0, 0);
+import com.fasterxml.jackson.annotation.JsonValue;
+import com.google.common.collect.Maps;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** The costs of one or more jobs. One that the system does not report is absent, and not zero. */
+public record Costs(Map<Cost, Double> amounts) {
+  public static final Costs NONE = new Costs(Map.of());
+
+  public Costs {
+    amounts = Maps.immutableEnumMap(amounts);
+  }
+
+  public Optional<Double> of(Cost cost) {
+    return Optional.ofNullable(amounts.get(cost));
+  }
 
   public Costs plus(Costs other) {
-    return new Costs(
-        planningMs + other.planningMs,
-        shuffledBytes + other.shuffledBytes,
-        naiveBytes + other.naiveBytes,
-        wireBytes + other.wireBytes,
-        replicaBytes + other.replicaBytes,
-        sortedRows + other.sortedRows,
-        scannedRows + other.scannedRows);
+    Map<Cost, Double> sums = new HashMap<>(amounts);
+    other.amounts.forEach((cost, amount) -> sums.merge(cost, amount, Double::sum));
+    return new Costs(sums);
+  }
+
+  /** Counts are written as whole numbers. */
+  @JsonValue
+  public Map<String, Number> byColumn() {
+    Map<String, Number> columns = new LinkedHashMap<>();
+    amounts.forEach(
+        (cost, amount) ->
+            columns.put(
+                cost.column(),
+                cost == Cost.PLANNING_MS ? (Number) amount : (Number) amount.longValue()));
+    return columns;
   }
 }

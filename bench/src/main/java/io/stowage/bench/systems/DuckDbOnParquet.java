@@ -16,9 +16,14 @@ import java.util.Map;
 public final class DuckDbOnParquet implements SystemUnderTest {
   private final DuckDb database;
 
-  public DuckDbOnParquet(Path folder, int threads) throws SQLException {
+  /** The {@code settings} are DuckDB's own, and replace those chosen here. */
+  public DuckDbOnParquet(Path folder, int threads, Map<String, String> settings)
+      throws SQLException {
     database = new DuckDb(folder, threads);
     database.execute("SET GLOBAL parquet_metadata_cache = true");
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      database.execute("SET GLOBAL %s = '%s'".formatted(setting.getKey(), setting.getValue()));
+    }
   }
 
   @Override
@@ -66,7 +71,8 @@ public final class DuckDbOnParquet implements SystemUnderTest {
 
   private void publish(String table) throws SQLException {
     database.execute(
-        "CREATE VIEW %s AS FROM read_parquet(%s)".formatted(table, DuckDb.literal(file(table))));
+        "CREATE OR REPLACE VIEW %s AS FROM read_parquet(%s)"
+            .formatted(table, DuckDb.literal(file(table))));
   }
 
   private Path file(String table) {

@@ -17,23 +17,28 @@ import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
 /** A running Stowage cluster, reached as any client reaches it. */
 public final class StowageOverJdbc implements SystemUnderTest {
+  private static final Set<Cost> REPORTED = EnumSet.complementOf(EnumSet.of(Cost.BROADCAST_BYTES));
+
   /** In order of id, so that the latest job to write a table is the one that counts. */
   private static final String COSTS =
-      """
-      SELECT target, planning_ms, shuffled_bytes, naive_bytes, wire_bytes, replica_bytes, sorted_rows, scanned_rows
-      FROM system.jobs WHERE state = 'done' AND target IS NOT NULL ORDER BY id""";
+      "SELECT target, %s FROM system.jobs WHERE state = 'done' AND target IS NOT NULL ORDER BY id"
+          .formatted(REPORTED.stream().map(Cost::column).collect(Collectors.joining(", ")));
 
   private final Connections connections;
 
-  public StowageOverJdbc(List<URI> coordinators, String planner) {
+  public StowageOverJdbc(List<URI> coordinators, String planner) throws SQLException {
     connections = new Connections(coordinators, "SET planner = '" + planner + "'");
   }
 
@@ -42,7 +47,7 @@ public final class StowageOverJdbc implements SystemUnderTest {
     switch (table) {
       case Table.Computed computed -> create(computed.name(), computed.layout(), computed.query());
       case Table.Streamed streamed -> {
-        connections.execute(
+        connections.submit(
             "CREATE OR REPLACE TABLE %s (%s) %s"
                 .formatted(streamed.name(), streamed.columnDefinitions(), streamed.layout()));
         connections.borrow(connection -> copyIn(connection, streamed));
@@ -57,21 +62,23 @@ public final class StowageOverJdbc implements SystemUnderTest {
 
   @Override
   public Map<String, Costs> costs() throws SQLException {
-    return connections.borrow(StowageOverJdbc::readCosts);
+    return connections.repeatable(StowageOverJdbc::readCosts);
   }
 
   @Override
   public void export(String table, Path csv) throws SQLException, IOException {
     String copy = "COPY (SELECT * FROM " + table + ") TO STDOUT (FORMAT csv)";
-    try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(csv))) {
-      connections.borrow(
-          connection -> connection.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, out));
-    }
+    connections.repeatable(
+        connection -> {
+          try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(csv))) {
+            return connection.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, out);
+          }
+        });
   }
 
   @Override
   public void drop(String table) throws SQLException {
-    connections.execute("DROP TABLE IF EXISTS " + table);
+    connections.submit("DROP TABLE IF EXISTS " + table);
   }
 
   @Override
@@ -80,12 +87,15 @@ public final class StowageOverJdbc implements SystemUnderTest {
   }
 
   private void create(String table, String layout, String query) throws SQLException {
-    connections.execute("CREATE OR REPLACE TABLE %s %s AS\n%s".formatted(table, layout, query));
+    connections.submit("CREATE OR REPLACE TABLE %s %s AS\n%s".formatted(table, layout, query));
   }
 
   /** One COPY for all the parts, so that each partition ends up as a single sorted run. */
   private static long copyIn(Connection connection, Table.Streamed table)
       throws SQLException, IOException {
+    // Such a COPY is not sent again, so it must not be given up on while the table is sorted.
+    int silenceMillis = connection.getNetworkTimeout();
+    connection.setNetworkTimeout(Runnable::run, 0);
     PGCopyOutputStream copy =
         new PGCopyOutputStream(
             connection.unwrap(PGConnection.class),
@@ -96,7 +106,9 @@ public final class StowageOverJdbc implements SystemUnderTest {
       part.writeCsv(out);
     }
     out.flush();
-    return copy.endCopy();
+    long rows = copy.endCopy();
+    connection.setNetworkTimeout(Runnable::run, silenceMillis);
+    return rows;
   }
 
   private static Map<String, Costs> readCosts(Connection connection) throws SQLException {
@@ -104,16 +116,11 @@ public final class StowageOverJdbc implements SystemUnderTest {
     try (Statement statement = connection.createStatement();
         ResultSet jobs = statement.executeQuery(COSTS)) {
       while (jobs.next()) {
-        costs.put(
-            jobs.getString("target"),
-            new Costs(
-                jobs.getDouble("planning_ms"),
-                jobs.getLong("shuffled_bytes"),
-                jobs.getLong("naive_bytes"),
-                jobs.getLong("wire_bytes"),
-                jobs.getLong("replica_bytes"),
-                jobs.getLong("sorted_rows"),
-                jobs.getLong("scanned_rows")));
+        Map<Cost, Double> amounts = new EnumMap<>(Cost.class);
+        for (Cost cost : REPORTED) {
+          amounts.put(cost, jobs.getDouble(cost.column()));
+        }
+        costs.put(jobs.getString("target"), new Costs(amounts));
       }
     }
     return costs;

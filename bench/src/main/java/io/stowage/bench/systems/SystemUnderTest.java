@@ -15,7 +15,7 @@ public interface SystemUnderTest extends AutoCloseable {
   /** Returns once later jobs can read the output. This is the only call that is timed. */
   void run(Job job) throws SQLException;
 
-  /** What the system says that its jobs cost, by job name. Empty if it does not say. */
+  /** What the system says that its jobs cost, by job name: at least those since the last call. */
   Map<String, Costs> costs() throws SQLException;
 
   /** Writes a table in its stored order, as PostgreSQL's {@code COPY (FORMAT csv)} would. */

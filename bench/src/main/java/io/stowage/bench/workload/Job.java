@@ -1,6 +1,7 @@
 package io.stowage.bench.workload;
 
 import java.util.List;
+import java.util.Set;
 
 /**
  * A query whose result is published as a table.
@@ -22,5 +23,11 @@ public record Job(
     List<String> inputs) {
   public Job {
     inputs = List.copyOf(inputs);
+  }
+
+  /** This job, if all its inputs but {@code unfinished} are there already. */
+  Job waitingOnlyFor(Set<String> unfinished) {
+    List<String> awaited = inputs.stream().filter(unfinished::contains).toList();
+    return new Job(name, template, group, layout, query, ordered, awaited);
   }
 }

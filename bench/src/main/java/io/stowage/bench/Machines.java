@@ -1,0 +1,137 @@
+package io.stowage.bench;
+
+import io.stowage.bench.spark.SparkSetup;
+import io.stowage.bench.systems.Commands;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Option;
+
+/** The options that say what the systems run on. */
+final class Machines {
+  private static final String SPARK_MEMORY = "6g";
+
+  @Option(
+      names = "--url",
+      split = ",",
+      paramLabel = "URL",
+      defaultValue = "${env:STOWAGE_URL}",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description =
+          "Coordinators of a running cluster, in which the workload's tables are replaced. Default: STOWAGE_URL, or else a temporary local cluster.")
+  @Nullable List<URI> urls;
+
+  @Option(
+      names = "--dir",
+      paramLabel = "FOLDER",
+      description = "A running local cluster, instead of --url.")
+  @Nullable Path dir;
+
+  @Option(
+      names = "--no-load",
+      description = "The running cluster has the tables of this scale and seed already.")
+  boolean noLoad;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Workers of the local cluster, and of Spark's.")
+  int workers = 4;
+
+  @Option(
+      names = "--worker-cores",
+      paramLabel = "N",
+      description =
+          "Cores of each; DuckDB gets those of all. Default: an equal share of this machine.")
+  @Nullable Integer workerCores;
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      description = "Memory of each, as 2g. Spark's default: " + SPARK_MEMORY + ".")
+  @Nullable String workerMemory;
+
+  @Option(
+      names = "--launcher",
+      paramLabel = "FILE",
+      defaultValue = "${sys:stowage.launcher:-./stowage}",
+      description = "The command that starts the local cluster.")
+  Path launcher;
+
+  @Option(
+      names = "--cpus",
+      paramLabel = "LIST",
+      description =
+          "Pins the benchmark and all that it starts to these cores, as 0-15. Linux only.")
+  @Nullable String cpus;
+
+  @Option(
+      names = "--spark-buckets",
+      paramLabel = "N",
+      description = "Buckets of Spark's tables, and its shuffle partitions. Default: by the scale.")
+  @Nullable Integer sparkBuckets;
+
+  @Option(
+      names = "--spark-set",
+      paramLabel = "NAME=VALUE",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Overrides a setting of Spark's.")
+  Map<String, String> sparkSettings = new HashMap<>();
+
+  @Option(
+      names = "--duckdb-set",
+      paramLabel = "NAME=VALUE",
+      showDefaultValue = CommandLine.Help.Visibility.NEVER,
+      description = "Overrides a setting of the DuckDB that is timed.")
+  Map<String, String> duckDbSettings = new HashMap<>();
+
+  boolean namesRunningCluster() {
+    return urls != null || dir != null;
+  }
+
+  /** Threads and processes that start later inherit the pinning. */
+  void pin() throws IOException {
+    if (cpus != null) {
+      String self = Long.toString(ProcessHandle.current().pid());
+      Commands.run(List.of("taskset", "--all-tasks", "--cpu-list", "--pid", cpus, self));
+    }
+  }
+
+  SparkSetup spark(double scale) {
+    return new SparkSetup(
+        launcher.toAbsolutePath().resolveSibling("").normalize(),
+        workers,
+        cores(),
+        Objects.requireNonNullElse(workerMemory, SPARK_MEMORY),
+        Objects.requireNonNullElse(sparkBuckets, workers * cores()),
+        sparkSettings);
+  }
+
+  List<String> clusterOptions() {
+    List<String> options =
+        new ArrayList<>(
+            List.of(
+                "--port",
+                "0",
+                "--workers",
+                Integer.toString(workers),
+                "--worker-cores",
+                Integer.toString(cores())));
+    if (workerMemory != null) {
+      options.addAll(List.of("--worker-memory", workerMemory));
+    }
+    return options;
+  }
+
+  int cores() {
+    return Objects.requireNonNullElse(
+        workerCores, Math.max(1, Runtime.getRuntime().availableProcessors() / workers));
+  }
+}

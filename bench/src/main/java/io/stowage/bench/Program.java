@@ -1,0 +1,28 @@
+package io.stowage.bench;
+
+import io.stowage.bench.contest.Contest;
+import io.stowage.bench.contest.Contestant;
+import io.stowage.bench.night.Report;
+import io.stowage.bench.workload.Slate;
+import io.stowage.bench.workload.Workload;
+import java.util.Objects;
+
+/** The jobs that a run's options ask for. */
+record Program(String name, Workload workload, int jobs, Run run) implements Contest.Program {
+  @Override
+  public Slate slate(String prefix, long seed) {
+    return Slate.of(workload, run::wants, prefix, jobs, seed);
+  }
+
+  @Override
+  public Report.Setup setup(Contestant contestant, long seed) {
+    return new Report.Setup(
+        name, contestant.system(), contestant.planner(), run.scale, seed, run.concurrency);
+  }
+
+  /** Never the jobs of a timed slate. */
+  Slate warmUp(Contestant contestant) {
+    int count = Objects.requireNonNullElse(run.warmup, jobs);
+    return Slate.of(workload, run::wants, "warm", count, ~run.seed);
+  }
+}

@@ -1,0 +1,31 @@
+package io.stowage.bench.contest;
+
+import com.fasterxml.jackson.annotation.JsonValue;
+import java.util.Locale;
+
+/** A system, and for Stowage its planner. */
+public enum Contestant {
+  AWARE,
+  BLIND,
+  NAIVE,
+  SPARK,
+  DUCKDB;
+
+  public boolean isStowage() {
+    return this != SPARK && this != DUCKDB;
+  }
+
+  public String system() {
+    return isStowage() ? "stowage" : toString();
+  }
+
+  public String planner() {
+    return isStowage() ? toString() : "-";
+  }
+
+  @JsonValue
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

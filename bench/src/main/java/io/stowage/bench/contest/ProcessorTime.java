@@ -1,0 +1,65 @@
+package io.stowage.bench.contest;
+
+import io.stowage.bench.night.Night;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+
+/**
+ * Holds a contestant's turn back until all have gone quiet, after their copying, collecting and
+ * compiling. Then it counts the processor time of the turn, so that a report shows if they did.
+ */
+final class ProcessorTime implements Night.Timekeeper {
+  private static final Duration GLANCE = Duration.ofMillis(500);
+  private static final int MOST_GLANCES = 40;
+  private static final double QUIET_CORES = 0.3;
+
+  private final List<ProcessHandle> own;
+  private final Set<ProcessHandle> all;
+  private double ownSeconds;
+  private double allSeconds;
+
+  ProcessorTime(Entry running, List<Entry> entries) {
+    own = running.processes();
+    all = entries.stream().flatMap(entry -> entry.processes().stream()).collect(Collectors.toSet());
+  }
+
+  @Override
+  public void starting() throws InterruptedException {
+    int glances = 1;
+    while (busyCores() > QUIET_CORES && glances < MOST_GLANCES) {
+      glances++;
+    }
+    ownSeconds = -seconds(own);
+    allSeconds = -seconds(all);
+  }
+
+  @Override
+  public void ended() {
+    ownSeconds += seconds(own);
+    allSeconds += seconds(all);
+  }
+
+  double ownSeconds() {
+    return ownSeconds;
+  }
+
+  double othersSeconds() {
+    return Math.max(0, allSeconds - ownSeconds);
+  }
+
+  private double busyCores() throws InterruptedException {
+    double before = seconds(all);
+    Thread.sleep(GLANCE);
+    return (seconds(all) - before) * 1000 / GLANCE.toMillis();
+  }
+
+  private static double seconds(Collection<ProcessHandle> processes) {
+    return processes.stream()
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToDouble(time -> time.toMillis() / 1000.0)
+        .sum();
+  }
+}

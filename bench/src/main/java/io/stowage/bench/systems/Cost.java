@@ -1,0 +1,22 @@
+package io.stowage.bench.systems;
+
+import java.util.Locale;
+
+/** What a system may say that a job cost, with the meanings of {@code system.jobs}. */
+public enum Cost {
+  PLANNING_MS,
+  SHUFFLED_BYTES,
+  NAIVE_BYTES,
+  WIRE_BYTES,
+  /** The part of Spark's wire bytes that was broadcast. Stowage does not tell the two apart. */
+  BROADCAST_BYTES,
+  REPLICA_BYTES,
+  EXCHANGES,
+  SORTS,
+  SORTED_ROWS,
+  SCANNED_ROWS;
+
+  public String column() {
+    return name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,5 +1,6 @@
 package io.stowage.bench;
 
+import io.stowage.bench.faults.Faults;
 import io.stowage.bench.freight.Freight;
 import io.stowage.bench.kernels.KernelBenchmarks;
 import io.stowage.bench.planning.PlanningBenchmark;
@@ -18,7 +19,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
-    subcommands = KernelBenchmarks.class)
+    subcommands = {Faults.class, KernelBenchmarks.class})
 public final class Bench {
   @Option(
       names = {"-h", "--help"},

@@ -17,6 +17,10 @@ public final class Commands {
 
   private Commands() {}
 
+  public static String run(String... command) throws IOException {
+    return run(List.of(command));
+  }
+
   /** Returns what the command printed, or throws unless it succeeded. */
   public static String run(List<String> command) throws IOException {
     // A file and not a pipe, which the command's children could inherit and hold open.

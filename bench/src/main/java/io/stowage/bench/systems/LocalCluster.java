@@ -26,6 +26,24 @@ public final class LocalCluster implements AutoCloseable {
     stowage("up", options);
   }
 
+  /** A node as {@code stowage status} lists it. */
+  public record Node(String name, String role, long pid, Path dir, String state) {}
+
+  public List<Node> nodes() throws IOException {
+    return status()
+        .path("nodes")
+        .valueStream()
+        .map(
+            node ->
+                new Node(
+                    node.path("name").asText(),
+                    node.path("role").asText(),
+                    node.path("pid").asLong(),
+                    Path.of(node.path("dir").asText()),
+                    node.path("state").asText()))
+        .toList();
+  }
+
   /** One for each coordinator. */
   public List<URI> urls() throws IOException {
     return status().path("urls").valueStream().map(url -> URI.create(url.asText())).toList();
@@ -33,10 +51,8 @@ public final class LocalCluster implements AutoCloseable {
 
   /** The nodes that are running. */
   public List<ProcessHandle> processes() throws IOException {
-    return status()
-        .path("nodes")
-        .valueStream()
-        .map(node -> node.path("pid").asLong())
+    return nodes().stream()
+        .map(Node::pid)
         .filter(pid -> pid > 0)
         .flatMap(pid -> ProcessHandle.of(pid).stream())
         .toList();

@@ -1,0 +1,45 @@
+package io.stowage.bench.faults;
+
+import io.stowage.bench.faults.check.Checker;
+import io.stowage.bench.faults.check.Summary;
+import io.stowage.bench.faults.check.Verdict;
+import io.stowage.bench.faults.history.History;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench faults check}. */
+@Command(name = "check", description = "Checks a record against the promises. It needs no cluster.")
+final class Check implements Callable<Integer> {
+  @Spec CommandSpec command;
+
+  @Parameters(paramLabel = "FOLDER", description = "The record.")
+  Path folder;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    return report(History.read(folder), Path.of(System.getProperty("java.io.tmpdir")), command);
+  }
+
+  /** Prints the verdict, and returns the exit code. */
+  static int report(History history, Path scratch, CommandSpec command) throws SQLException {
+    PrintWriter out = command.commandLine().getOut();
+    Summary.of(history).forEach(out::println);
+    Verdict verdict = Checker.check(history, scratch);
+    verdict.lines().forEach(out::println);
+    boolean kept = verdict.broken().isEmpty();
+    out.printf(
+        "The record in %s %s.%n",
+        history.folder(),
+        kept ? "keeps every promise" : "breaks " + new TreeSet<>(verdict.broken()));
+    return kept ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+}

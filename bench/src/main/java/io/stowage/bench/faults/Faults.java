@@ -1,0 +1,122 @@
+package io.stowage.bench.faults;
+
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.History;
+import io.stowage.bench.faults.inject.Episodes;
+import io.stowage.bench.faults.inject.Kind;
+import io.stowage.bench.faults.inject.Nemesis;
+import io.stowage.bench.faults.inject.Role;
+import io.stowage.bench.faults.inject.Sandbox;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench faults}. It exits with 0 only if the record keeps every promise. */
+@Command(
+    name = "faults",
+    description =
+        "Runs a night while nodes fail, and checks what its clients saw against the promises.",
+    showDefaultValues = true,
+    subcommands = {KillOne.class, Overload.class, Watch.class, Check.class})
+public final class Faults implements Callable<Integer> {
+  /** Between episodes, so that some jobs meet no fault and must show two full copies. */
+  private static final Duration CALM = Duration.ofSeconds(1);
+
+  @Spec CommandSpec command;
+  @Mixin Setting setting;
+  @Mixin Shape shape;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "The fewest jobs to send.")
+  int jobs = 5_000;
+
+  @Option(names = "--faults", paramLabel = "N", description = "The fewest faults to strike.")
+  int faults = 200;
+
+  @Option(
+      names = "--kinds",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Set<Kind> kinds;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Set<Role> roles;
+
+  @Option(
+      names = "--analysts",
+      paramLabel = "N",
+      description = "Clients that each run a freight night.")
+  int analysts = 3;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    Set<Kind> chosen = kinds == null ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
+    if (!Sandbox.inside() && chosen.stream().anyMatch(Kind::needsSandbox)) {
+      if (Sandbox.isPossible()) {
+        CommandSpec root = command.root();
+        return Sandbox.rerun(
+            root.userObject().getClass(), root.commandLine().getParseResult().originalArgs());
+      }
+      String need = "Partitions and full disks need root, unshare, iproute2 and nftables.";
+      chosen.removeIf(Kind::needsSandbox);
+      if (Boolean.parseBoolean(System.getenv("CI")) || chosen.isEmpty()) {
+        throw new IOException(need);
+      }
+      command.commandLine().getErr().println(need + " They are skipped.");
+    }
+    Map<Role, Integer> victims = new EnumMap<>(shape.nodes());
+    if (roles != null) {
+      victims.keySet().retainAll(roles);
+    }
+    Episodes episodes = new Episodes(chosen, victims, setting.seed);
+    History history =
+        Trial.run(
+            setting,
+            shape,
+            "A night under faults",
+            Event.Leeway.DURING_FAULTS,
+            trial -> play(trial, episodes));
+    return Check.report(history, setting.scratch, command);
+  }
+
+  /** Faults go on until there have been enough of them, and of jobs. */
+  private void play(Trial trial, Episodes episodes) throws IOException, InterruptedException {
+    Nemesis nemesis = new Nemesis(trial.rig(), trial.audit(), trial.clients().recorder());
+    trial.traffic().startContention();
+    trial.traffic().startNight(analysts, true);
+    int struck = 0;
+    while (trial.traffic().flows() && (struck < faults || trial.clients().jobsSent() < jobs)) {
+      Thread.sleep(CALM);
+      for (Event.Fault fault :
+          faults > 0 ? nemesis.play(episodes.next()) : List.<Event.Fault>of()) {
+        command
+            .commandLine()
+            .getErr()
+            .printf(
+                "%6d jobs, fault %3d: %s of %s, over in %.1f s (%s)%n",
+                trial.clients().jobsSent(),
+                ++struck,
+                fault.kind(),
+                fault.victim(),
+                fault.span().millis() / 1e3,
+                fault.observed());
+      }
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.stowage.bench.faults;
+
+import io.stowage.bench.faults.client.Flood;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.History;
+import io.stowage.bench.faults.history.Span;
+import io.stowage.bench.faults.history.Submission;
+import io.stowage.bench.faults.inject.Node;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
+import java.util.function.Function;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench faults overload}. */
+@Command(
+    name = "overload",
+    description =
+        "Finds the peak rate, then sends jobs at a multiple of it. Throughput must stay within 20%% of the peak, and memory level.",
+    showDefaultValues = true)
+final class Overload implements Callable<Integer> {
+  private static final double LEAST_SHARE_OF_PEAK = 0.8;
+
+  /** From the middle of the flood to its end. A queue without a limit would double in that time. */
+  private static final double MOST_GROWTH = 1.25;
+
+  /** Jobs in flight for each core, in the search for the peak. */
+  private static final List<Integer> DEPTHS = List.of(1, 2, 4);
+
+  @Spec CommandSpec command;
+  @Mixin Setting setting;
+  @Mixin Shape shape;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description =
+          "The length of the warm-up, and of the flood. Each try for the peak takes a third of it.")
+  int seconds = 60;
+
+  @Option(names = "--times", paramLabel = "X", description = "Arrivals, as a multiple of the peak.")
+  double times = 10;
+
+  private boolean withstood;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    History history = Trial.run(setting, shape, "Overload", Event.Leeway.REFUSALS, this::play);
+    int checked = Check.report(history, setting.scratch, command);
+    command
+        .commandLine()
+        .getOut()
+        .println(withstood ? "It withstood the flood." : "It did not withstand the flood.");
+    return withstood ? checked : ExitCode.SOFTWARE;
+  }
+
+  private void play(Trial trial) throws IOException, InterruptedException {
+    PrintWriter out = command.commandLine().getOut();
+    Duration length = Duration.ofSeconds(seconds);
+    int cores = shape.workers * shape.workerCores;
+    try (Flood flood = new Flood(trial.clients(), setting.freight(), setting.seed)) {
+      flood.closedLoop(cores * DEPTHS.getLast(), length);
+      double peak = 0;
+      for (int depth : DEPTHS) {
+        double rate =
+            perHour(
+                trial,
+                flood.closedLoop(cores * depth, length.dividedBy(DEPTHS.size())),
+                Overload::published);
+        out.printf("%d jobs in flight: %,.0f jobs an hour%n", cores * depth, rate);
+        peak = Math.max(peak, rate);
+      }
+      long before = residentBytes(trial);
+      FutureTask<Long> midway =
+          new FutureTask<>(
+              () -> {
+                Thread.sleep(length.dividedBy(2));
+                return residentBytes(trial);
+              });
+      Thread.startVirtualThread(midway);
+      Span flooded = flood.openLoop(times * peak / 3600, length);
+      long after = residentBytes(trial);
+      double arrived = perHour(trial, flooded, job -> Optional.of(job.span().from()));
+      double completed = perHour(trial, flooded, Overload::published);
+      out.printf(
+          "%,.0f arrivals an hour, %.1f times the peak: %,.0f jobs an hour, %.0f%% of it%n",
+          arrived, arrived / peak, completed, 100 * completed / peak);
+      out.printf(
+          "Resident memory of all nodes: %d MB before, %d MB midway, %d MB after%n",
+          before >> 20, midway.get() >> 20, after >> 20);
+      withstood =
+          arrived >= LEAST_SHARE_OF_PEAK * times * peak
+              && completed >= LEAST_SHARE_OF_PEAK * peak
+              && after <= MOST_GROWTH * midway.get();
+    } catch (ExecutionException e) {
+      throw new IOException("a node's memory could not be read: " + e.getCause(), e);
+    }
+  }
+
+  private static Optional<Long> published(Submission job) {
+    return job.confirmed() ? Optional.of(job.span().to()) : Optional.empty();
+  }
+
+  /** The rate of those instants, one or none for each job, that lie within the span. */
+  private static double perHour(
+      Trial trial, Span span, Function<Submission, Optional<Long>> instant) throws IOException {
+    long count =
+        History.read(trial.clients().recorder().folder()).jobs().stream()
+            .flatMap(job -> instant.apply(job).stream())
+            .filter(span::contains)
+            .count();
+    return count * 3_600_000.0 / span.millis();
+  }
+
+  private static long residentBytes(Trial trial) throws IOException {
+    long bytes = 0;
+    for (Node node : trial.rig().nodes()) {
+      bytes += node.residentBytes();
+    }
+    return bytes;
+  }
+}

@@ -1,0 +1,74 @@
+package io.stowage.bench.faults;
+
+import io.stowage.bench.faults.client.Audit;
+import io.stowage.bench.faults.client.Clients;
+import io.stowage.bench.faults.client.Traffic;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.Recorder;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.net.URI;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench faults record}. */
+@Command(
+    name = "record",
+    description =
+        "Runs the clients against an empty cluster whose faults are someone else's doing, for `check` to judge later.",
+    showDefaultValues = true)
+final class Watch implements Callable<Integer> {
+  @Spec CommandSpec command;
+  @Mixin Setting setting;
+
+  @Option(
+      names = "--url",
+      required = true,
+      split = ",",
+      paramLabel = "URL",
+      description = "The coordinators.")
+  List<URI> urls = List.of();
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "How long the clients write. The faults should be over by then.")
+  int seconds = 300;
+
+  @Option(
+      names = "--analysts",
+      paramLabel = "N",
+      description = "Clients that each run a freight night.")
+  int analysts = 3;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    PrintWriter out = command.commandLine().getOut();
+    try (Recorder recorder =
+        setting.recorder("A night under others' faults", Event.Leeway.ALWAYS)) {
+      Clients clients = new Clients(urls, recorder);
+      try (Traffic traffic = new Traffic(clients, setting.freight(), setting.seed);
+          Audit audit = new Audit(clients)) {
+        traffic.load();
+        traffic.startContention();
+        traffic.startNight(analysts, true);
+        out.printf(
+            "The night has begun, and lasts %d s. The record is in %s.%n",
+            seconds, recorder.folder());
+        Thread.sleep(Duration.ofSeconds(seconds));
+        traffic.finish();
+        audit.recordJobs();
+      }
+      recorder.add(new Event.End());
+      out.printf("Recorded %d jobs.%n", clients.jobsSent());
+    }
+    return ExitCode.OK;
+  }
+}

@@ -1,0 +1,107 @@
+package io.stowage.bench.faults.check;
+
+import io.stowage.bench.faults.history.Effect;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.History;
+import io.stowage.bench.faults.history.Submission;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Checks what the run cost in bytes, planning time and disk, and that it was what it claims. */
+record Accounts(History history, Verdict verdict) {
+  private static final long PLANNING_LIMIT_MS = 3_000;
+
+  void check() {
+    Map<String, Event.JobRow> done = new HashMap<>();
+    for (Event.JobRow row : history.all(Event.JobRow.class)) {
+      checkJob(row);
+      if (row.state().equals("done")) {
+        done.put(row.key(), row);
+      }
+    }
+    for (Submission job : history.jobs()) {
+      if (job.effect() instanceof Effect.NaiveTwin(String ofKey)) {
+        Event.JobRow aware = done.get(ofKey);
+        Event.JobRow naive = done.get(job.key());
+        if (aware != null && naive != null) {
+          checkTwins(aware, naive);
+        }
+      }
+    }
+    for (Event.DiskUse use : history.all(Event.DiskUse.class)) {
+      verdict.require(
+          Rule.NO_GARBAGE,
+          use.usedBytes() <= use.liveBytes(),
+          "the workers hold %d bytes, where the live tables take %d",
+          use.usedBytes(),
+          use.liveBytes());
+    }
+    checkRun();
+  }
+
+  private void checkJob(Event.JobRow row) {
+    verdict.require(
+        Rule.QUICK_PLANNING,
+        row.planningMs() < PLANNING_LIMIT_MS,
+        "job %d %s was planned for %d ms",
+        row.id(),
+        row.key(),
+        row.planningMs());
+    verdict.require(
+        Rule.BYTE_BOUND,
+        !row.state().equals("done") || row.shuffledBytes() <= row.naiveBytes(),
+        "job %d %s shuffled %d bytes, over its own bound of %d",
+        row.id(),
+        row.key(),
+        row.shuffledBytes(),
+        row.naiveBytes());
+  }
+
+  /** The bound that a job reports for itself must be a true one, too. */
+  private void checkTwins(Event.JobRow aware, Event.JobRow naive) {
+    verdict.require(
+        Rule.BYTE_BOUND,
+        Math.max(aware.shuffledBytes(), aware.naiveBytes()) <= naive.shuffledBytes(),
+        "%s shuffled %d bytes and claimed a bound of %d, but its naive run shuffled %d",
+        aware.key(),
+        aware.shuffledBytes(),
+        aware.naiveBytes(),
+        naive.shuffledBytes());
+  }
+
+  private void checkRun() {
+    for (Event.Fault fault : history.all(Event.Fault.class)) {
+      verdict.require(
+          Rule.SOUND_RUN,
+          !fault.observed().isEmpty(),
+          "%s of %s at %d had no effect",
+          fault.kind(),
+          fault.victim(),
+          fault.span().from());
+    }
+    checkRearrangements();
+    for (Event.Mishap mishap : history.all(Event.Mishap.class)) {
+      verdict.require(Rule.SOUND_RUN, false, "at %d, %s", mishap.at(), mishap.what());
+    }
+    verdict.require(
+        Rule.SOUND_RUN, !history.all(Event.End.class).isEmpty(), "the record has no end");
+  }
+
+  /** One client rearranges a table at a time, so each of its changes must show a new version. */
+  private void checkRearrangements() {
+    Map<String, Long> versions = new HashMap<>();
+    for (Event.Copies sample : history.all(Event.Copies.class)) {
+      Submission job = history.job(sample.key());
+      if (job.effect() instanceof Effect.Rearrange) {
+        Long before = versions.put(job.table(), sample.layoutVersion());
+        verdict.require(
+            Rule.SOUND_RUN,
+            before == null || before < sample.layoutVersion(),
+            "%s left the layout version of %s at %d",
+            job.key(),
+            job.table(),
+            sample.layoutVersion());
+      }
+    }
+  }
+}

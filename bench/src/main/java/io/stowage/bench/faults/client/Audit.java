@@ -1,0 +1,72 @@
+package io.stowage.bench.faults.client;
+
+import io.stowage.bench.faults.history.Event;
+import java.io.IOException;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What the system tables say of the cluster as a whole. */
+public final class Audit implements AutoCloseable {
+  private static final int COPIES = 3;
+
+  private final Client client;
+
+  public Audit(Clients clients) {
+    client = clients.open();
+  }
+
+  /** The fewest live machines that hold any piece of any table. */
+  public long fewestCopies() throws IOException, InterruptedException {
+    return single("SELECT min(min_copies) FROM system.tables");
+  }
+
+  public long workersUp() throws IOException, InterruptedException {
+    return single("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'up'");
+  }
+
+  /** The size of all the copies that the live tables are due. */
+  public long liveBytes(int workers) throws IOException, InterruptedException {
+    return single(
+        """
+      SELECT sum(bytes * CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END) FROM system.tables"""
+            .formatted(workers, COPIES));
+  }
+
+  public void recordJobs() throws IOException, InterruptedException {
+    Clients clients = client.clients();
+    String jobs =
+        """
+      SELECT id, job_key, state, planning_ms, shuffled_bytes, naive_bytes, replans, retries
+      FROM system.jobs WHERE job_key IS NULL OR job_key LIKE '%s%%'"""
+            .formatted(clients.keyPrefix());
+    for (List<@Nullable Object> row : client.lookUp(jobs).values()) {
+      clients
+          .recorder()
+          .add(
+              new Event.JobRow(
+                  number(row.get(0)),
+                  Objects.toString(row.get(1), ""),
+                  String.valueOf(row.get(2)),
+                  number(row.get(3)),
+                  number(row.get(4)),
+                  number(row.get(5)),
+                  number(row.get(6)),
+                  number(row.get(7))));
+    }
+  }
+
+  /** NULL counts as 0. */
+  static long number(@Nullable Object value) {
+    return value == null ? 0 : ((Number) value).longValue();
+  }
+
+  private long single(String sql) throws IOException, InterruptedException {
+    return number(client.lookUp(sql).values().getFirst().getFirst());
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+}

@@ -1,0 +1,53 @@
+package io.stowage.bench.faults.client;
+
+import io.stowage.bench.faults.history.Recorder;
+import io.stowage.bench.faults.history.Span;
+import java.net.URI;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * What the clients of one run share: the cluster, the record, and the tables that they have made.
+ */
+public final class Clients {
+  private final List<URI> coordinators;
+  private final Recorder recorder;
+  private final String run = Long.toString(Span.now(), Character.MAX_RADIX);
+  private final AtomicInteger opened = new AtomicInteger();
+  private final AtomicLong keys = new AtomicLong();
+  private final Set<String> tables = ConcurrentHashMap.newKeySet();
+
+  public Clients(List<URI> coordinators, Recorder recorder) {
+    this.coordinators = List.copyOf(coordinators);
+    this.recorder = recorder;
+  }
+
+  public Client open() {
+    return new Client(this, new Line(coordinators, opened.getAndIncrement()));
+  }
+
+  public long jobsSent() {
+    return keys.get();
+  }
+
+  public Recorder recorder() {
+    return recorder;
+  }
+
+  /** Keys of earlier runs on the same cluster are still in force, so each run has its own. */
+  String keyPrefix() {
+    return run + "-";
+  }
+
+  String newKey() {
+    return keyPrefix() + keys.incrementAndGet();
+  }
+
+  /** Those that a job has tried to create, and none has dropped. */
+  Set<String> tables() {
+    return tables;
+  }
+}

@@ -1,0 +1,91 @@
+package io.stowage.bench.faults.client;
+
+import io.stowage.bench.faults.history.Effect;
+import io.stowage.bench.faults.history.Span;
+import io.stowage.bench.freight.Freight;
+import io.stowage.bench.workload.Job;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Deque;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Freight jobs that read no other job's output, sent as fast as asked, whatever the replies. */
+public final class Flood implements AutoCloseable {
+  /** Far more than the coordinators queue. An arrival beyond it waits, which the report shows. */
+  private static final int MOST_IN_FLIGHT = 1_500;
+
+  private static final int JOBS_DEALT = 400;
+
+  /** One job in so many is read back at the end. The others replace one another's outputs. */
+  private static final int JOBS_PER_KEPT = 25;
+
+  private static final int REPLACED_TABLES = 64;
+
+  private final Clients clients;
+  private final List<Job> jobs;
+  private final Deque<Client> idle = new ConcurrentLinkedDeque<>();
+  private final AtomicLong sent = new AtomicLong();
+
+  public Flood(Clients clients, Freight freight, long seed) {
+    this.clients = clients;
+    jobs =
+        freight.jobs("flood", JOBS_DEALT, seed).stream()
+            .filter(job -> job.inputs().isEmpty())
+            .toList();
+  }
+
+  /** Keeps so many jobs in flight, and returns when the last has ended. */
+  public Span closedLoop(int inFlight, Duration length) throws InterruptedException {
+    return send(inFlight, Double.POSITIVE_INFINITY, length);
+  }
+
+  /** Sends jobs at even intervals, and returns when the last has ended. */
+  public Span openLoop(double perSecond, Duration length) throws InterruptedException {
+    return send(MOST_IN_FLIGHT, perSecond, length);
+  }
+
+  private Span send(int inFlight, double perSecond, Duration length) throws InterruptedException {
+    Span span = new Span(Span.now(), Span.now() + length.toMillis());
+    Semaphore room = new Semaphore(inFlight);
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (long arrival = 0; Span.now() < span.to(); arrival++) {
+        Thread.sleep(Math.max(0, span.from() + (long) (arrival * 1000 / perSecond) - Span.now()));
+        room.acquire();
+        threads.execute(
+            () -> {
+              sendNext();
+              room.release();
+            });
+      }
+    }
+    return span;
+  }
+
+  private void sendNext() {
+    long number = sent.getAndIncrement();
+    Job job = jobs.get((int) (number % jobs.size()));
+    boolean kept = number % JOBS_PER_KEPT == 0;
+    String table = kept ? "kept" + number : "flood" + number % REPLACED_TABLES;
+    Client client = Objects.requireNonNullElseGet(idle.poll(), clients::open);
+    try {
+      client.submit(
+          table,
+          kept ? new Effect.Create(job.query(), job.ordered()) : new Effect.Unread(),
+          "CREATE OR REPLACE TABLE %s %s AS\n%s".formatted(table, job.layout(), job.query()));
+    } catch (IOException | InterruptedException e) {
+      clients.recorder().mishap("a client gave up: " + e);
+    }
+    idle.add(client);
+  }
+
+  @Override
+  public void close() {
+    idle.forEach(Client::close);
+  }
+}

@@ -1,0 +1,123 @@
+package io.stowage.bench.faults.client;
+
+import io.stowage.bench.freight.Freight;
+import io.stowage.bench.workload.Table;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** Clients at work, each on a thread of its own, from their start until this is closed. */
+public final class Traffic implements AutoCloseable {
+  /** Between the steps of a client of the shared tables, whose jobs are too small to pace it. */
+  private static final Duration BREATHER = Duration.ofMillis(300);
+
+  private final Clients clients;
+  private final Freight freight;
+  private final Random seeds;
+  private final SharedTables shared = new SharedTables();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private boolean contended;
+  private volatile boolean stopped;
+
+  public Traffic(Clients clients, Freight freight, long seed) {
+    this.clients = clients;
+    this.freight = freight;
+    seeds = new Random(seed);
+  }
+
+  /** Makes the freight tables. Others would be in the way, and are not ours to drop. */
+  public void load() throws IOException, InterruptedException {
+    try (Analyst analyst = analyst()) {
+      if (!analyst.client().lookUp("SELECT name FROM system.tables").values().isEmpty()) {
+        throw new IOException("the cluster has tables already; drop them, or start a new one");
+      }
+      load(freight.tables(), analyst);
+    }
+  }
+
+  /** Starts clients that each run their own freight night. */
+  public void startNight(int analysts, boolean naiveTwins) {
+    for (int i = 0; i < analysts; i++) {
+      start(new Rounds(freight, "night" + i + "_", naiveTwins), Duration.ZERO);
+    }
+  }
+
+  /** Starts clients that write, read and rearrange the same few tables. */
+  public void startContention() throws IOException, InterruptedException {
+    try (Analyst analyst = analyst()) {
+      load(SharedTables.fixed(), analyst);
+      if (!shared.open(analyst)) {
+        throw new IOException("the shared tables could not be made");
+      }
+    }
+    contended = true;
+    List.<Routine>of(
+            shared::append,
+            shared::append,
+            shared::append,
+            shared::replace,
+            shared::replace,
+            shared::tally,
+            shared::join,
+            shared::rearrange)
+        .forEach(routine -> start(routine, BREATHER));
+  }
+
+  /** False once a client has given up. */
+  public boolean flows() {
+    return !stopped;
+  }
+
+  /** Lets each client finish its step, and then reads every table that should still be there. */
+  public void finish() throws IOException, InterruptedException {
+    close();
+    try (Analyst analyst = analyst()) {
+      if (contended) {
+        shared.tally(analyst);
+      }
+      for (String table : new TreeSet<>(clients.tables())) {
+        analyst.client().export(table);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    stopped = true;
+    threads.close();
+  }
+
+  private static void load(List<Table> tables, Analyst analyst)
+      throws IOException, InterruptedException {
+    for (Table table : tables) {
+      if (!(table instanceof Table.Computed(String name, String layout, String query))
+          || analyst.create(name, layout, query, false).isEmpty()) {
+        throw new IOException("the table " + table.name() + " could not be made");
+      }
+    }
+  }
+
+  private Analyst analyst() {
+    return new Analyst(clients.open(), new Random(seeds.nextLong()));
+  }
+
+  private void start(Routine routine, Duration breather) {
+    Analyst analyst = analyst();
+    threads.execute(
+        () -> {
+          try (analyst) {
+            while (!stopped) {
+              routine.step(analyst);
+              Thread.sleep(breather);
+            }
+          } catch (IOException | InterruptedException | RuntimeException e) {
+            stopped = true;
+            clients.recorder().mishap("a client gave up: " + e);
+          }
+        });
+  }
+}

@@ -1,0 +1,25 @@
+package io.stowage.bench.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a write does to its table if it is published. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "effect")
+public sealed interface Effect {
+  /** Makes the table. No run gives one name to the results of two different queries. */
+  record Create(String query, boolean ordered) implements Effect {}
+
+  /** Does the work of the job with this key again, under the naive planner. */
+  record NaiveTwin(String ofKey) implements Effect {}
+
+  /** Makes a table that is there only for the work of making it. */
+  record Unread() implements Effect {}
+
+  record Append(Batch batch) implements Effect {}
+
+  record Replace(Batch batch) implements Effect {}
+
+  /** Changes the layout, and no row. */
+  record Rearrange() implements Effect {}
+
+  record Drop() implements Effect {}
+}

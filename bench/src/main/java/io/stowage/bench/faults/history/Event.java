@@ -1,0 +1,84 @@
+package io.stowage.bench.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.List;
+
+/** One line of a record. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
+public sealed interface Event {
+  /** When a job may end without publishing. */
+  enum Leeway {
+    NONE,
+    REFUSALS,
+    DURING_FAULTS,
+    /** For a record that does not say when the faults were. */
+    ALWAYS
+  }
+
+  /** The first line. */
+  record Start(String description, Leeway leeway) implements Event {}
+
+  /** One sending of a job, and its reply. */
+  record Write(
+      Span span,
+      String coordinator,
+      String key,
+      String sql,
+      String table,
+      Effect effect,
+      Reply reply)
+      implements Event {}
+
+  /** One try at reading a table. */
+  sealed interface Read extends Event {
+    Span span();
+
+    String table();
+
+    Reply reply();
+  }
+
+  /** A whole table was asked for. If it came, it is in {@code file}, as compressed CSV. */
+  record Export(Span span, String table, Reply reply, String file) implements Read {}
+
+  /** A table's rows were counted and summed by their tags. */
+  record Tally(Span span, String table, Reply reply, List<Batch> batches) implements Read {}
+
+  /**
+   * What the system tables said right after the job with this key was confirmed.
+   *
+   * @param machines the fewest that hold any piece of the job's table
+   */
+  record Copies(Span span, String key, int machines, long layoutVersion, List<String> workersDown)
+      implements Event {}
+
+  /**
+   * A fault, until the cluster had recovered from it.
+   *
+   * @param workers those of its victims that are workers
+   * @param observed what showed that it took effect; empty if nothing did
+   */
+  record Fault(Span span, String kind, String victim, List<String> workers, String observed)
+      implements Event {}
+
+  /** Something went wrong that a client could not have seen, or that ended the run. */
+  record Mishap(long at, String what) implements Event {}
+
+  /** A row of {@code system.jobs}, read at the end. The key is empty if the job had none. */
+  record JobRow(
+      long id,
+      String key,
+      String state,
+      long planningMs,
+      long shuffledBytes,
+      long naiveBytes,
+      long replans,
+      long retries)
+      implements Event {}
+
+  /** The bytes in the workers' folders at the end, and those of the live tables' due copies. */
+  record DiskUse(long usedBytes, long liveBytes) implements Event {}
+
+  /** The last line: the faults are over, and every table that was kept has been read. */
+  record End() implements Event {}
+}

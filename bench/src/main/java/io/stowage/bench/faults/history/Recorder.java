@@ -1,0 +1,56 @@
+package io.stowage.bench.faults.history;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Writes a record into a folder: the events as JSON lines, and the tables that were read. */
+public final class Recorder implements AutoCloseable {
+  static final String EVENTS = "events.jsonl";
+
+  private final ObjectMapper json = new ObjectMapper();
+  private final AtomicLong exports = new AtomicLong();
+  private final Path folder;
+  private final Writer lines;
+
+  public Recorder(Path folder) throws IOException {
+    if (Files.exists(folder.resolve(EVENTS))) {
+      throw new IOException(folder + " holds a record already; name another folder");
+    }
+    this.folder = folder;
+    Files.createDirectories(folder.resolve("tables"));
+    lines = Files.newBufferedWriter(folder.resolve(EVENTS));
+  }
+
+  public Path folder() {
+    return folder;
+  }
+
+  public synchronized void add(Event event) throws IOException {
+    lines.write(json.writeValueAsString(event) + "\n");
+    lines.flush();
+  }
+
+  /** For those who have no caller left to tell. */
+  public void mishap(String what) {
+    try {
+      add(new Event.Mishap(Span.now(), what));
+    } catch (IOException e) {
+      throw new UncheckedIOException("could not record that " + what, e);
+    }
+  }
+
+  /** An unused name, relative to the folder. */
+  public String newExport(String table) {
+    return "tables/%d-%s.csv.gz".formatted(exports.incrementAndGet(), table);
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    lines.close();
+  }
+}

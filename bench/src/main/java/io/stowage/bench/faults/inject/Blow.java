@@ -1,0 +1,23 @@
+package io.stowage.bench.faults.inject;
+
+import java.time.Duration;
+
+/**
+ * A fault to come.
+ *
+ * @param index the victim's place among the nodes of its role
+ * @param delay from the start of its episode
+ * @param seed for whatever it chooses as it strikes
+ */
+public record Blow(Kind kind, Role role, int index, Duration delay, Duration length, long seed) {
+  /**
+   * Whether the system promises to survive the two together. It keeps a job's output on two
+   * machines, so of each role only one disk may be lost before repair has had its turn.
+   */
+  boolean mayOverlap(Blow other) {
+    boolean clash =
+        role == other.role
+            && (index == other.index || (kind.destroysData() && other.kind.destroysData()));
+    return !clash && !kind.strikesAll() && !other.kind.strikesAll();
+  }
+}

@@ -1,0 +1,80 @@
+package io.stowage.bench.faults.inject;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * An endless, seeded schedule: episodes of one to four faults that overlap. Kinds are dealt like
+ * cards, and so are the roles of each, so that even a short run meets every kind.
+ */
+public final class Episodes {
+  private static final int MOST_AT_ONCE = 4;
+  private static final int LONGEST_DELAY_MS = 3_000;
+
+  /** From well below to well above the time after which a silent node is declared dead. */
+  private static final int SHORTEST_MS = 1_000;
+
+  private static final int LONGEST_MS = 14_000;
+
+  private final List<Kind> kinds;
+  private final Map<Role, Integer> nodes;
+  private final Random random;
+  private final Deque<Kind> deck = new ArrayDeque<>();
+  private final Map<Kind, Deque<Role>> roles = new EnumMap<>(Kind.class);
+  private final List<Blow> putOff = new ArrayList<>();
+
+  /** Strikes only the roles that {@code nodes} counts. */
+  public Episodes(Set<Kind> kinds, Map<Role, Integer> nodes, long seed) {
+    this.nodes = Map.copyOf(nodes);
+    this.kinds = kinds.stream().filter(kind -> !victims(kind).isEmpty()).sorted().toList();
+    if (this.kinds.isEmpty()) {
+      throw new IllegalArgumentException("none of " + kinds + " can strike " + nodes.keySet());
+    }
+    random = new Random(seed);
+  }
+
+  /** A fault that does not fit in is put off, and starts the next episode. */
+  public List<Blow> next() {
+    List<Blow> episode = new ArrayList<>(putOff);
+    putOff.clear();
+    int size = 1 + random.nextInt(MOST_AT_ONCE);
+    while (episode.size() < size && putOff.isEmpty()) {
+      Blow blow = draw();
+      (episode.stream().allMatch(blow::mayOverlap) ? episode : putOff).add(blow);
+    }
+    return episode;
+  }
+
+  private Blow draw() {
+    Kind kind = deal(deck, kinds);
+    Role role = deal(roles.computeIfAbsent(kind, _ -> new ArrayDeque<>()), victims(kind));
+    return new Blow(
+        kind,
+        role,
+        random.nextInt(nodes.getOrDefault(role, 0)),
+        Duration.ofMillis(random.nextInt(LONGEST_DELAY_MS)),
+        Duration.ofMillis(random.nextInt(SHORTEST_MS, LONGEST_MS)),
+        random.nextLong());
+  }
+
+  private List<Role> victims(Kind kind) {
+    return kind.victims().stream().filter(nodes::containsKey).toList();
+  }
+
+  private <T> T deal(Deque<T> cards, List<T> pack) {
+    if (cards.isEmpty()) {
+      List<T> shuffled = new ArrayList<>(pack);
+      Collections.shuffle(shuffled, random);
+      cards.addAll(shuffled);
+    }
+    return cards.removeFirst();
+  }
+}

@@ -1,0 +1,55 @@
+package io.stowage.bench.faults.inject;
+
+import static io.stowage.bench.faults.inject.Role.CATALOG;
+import static io.stowage.bench.faults.inject.Role.COORDINATOR;
+import static io.stowage.bench.faults.inject.Role.WORKER;
+
+import java.util.EnumSet;
+import java.util.List;
+
+/** What can be done to a node. Coordinators keep nothing on disk, so no disk of theirs fails. */
+public enum Kind {
+  KILL,
+  /** Asked to stop, and started again at once. */
+  RESTART,
+  PAUSE,
+  /** No call to or from it gets through. */
+  CUT_OFF,
+  /** Its calls are lost, while calls to it are answered. */
+  UNHEARD,
+  /** Calls to it are lost, while its own are answered. */
+  UNREACHABLE,
+  /** It and half of the others cannot reach one another, while all else can. */
+  HALF_CUT,
+  EMPTY_DISK,
+  /** It comes back with the disk that it had some seconds before it was killed. */
+  OLD_DISK,
+  FLIPPED_BYTES,
+  FULL_DISK,
+  /** Every node is killed at once. */
+  BLACKOUT,
+  /** As a blackout, and the victim's disk does not survive it. */
+  BLACKOUT_AND_EMPTY_DISK;
+
+  List<Role> victims() {
+    return switch (this) {
+      case KILL, RESTART, PAUSE, CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT ->
+          List.of(CATALOG, COORDINATOR, WORKER);
+      case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
+          List.of(CATALOG, WORKER);
+      case BLACKOUT -> List.of(WORKER);
+    };
+  }
+
+  public boolean needsSandbox() {
+    return EnumSet.of(CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT, FULL_DISK).contains(this);
+  }
+
+  boolean destroysData() {
+    return EnumSet.of(EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, BLACKOUT_AND_EMPTY_DISK).contains(this);
+  }
+
+  boolean strikesAll() {
+    return this == BLACKOUT || this == BLACKOUT_AND_EMPTY_DISK;
+  }
+}

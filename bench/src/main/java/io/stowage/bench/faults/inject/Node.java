@@ -1,0 +1,139 @@
+package io.stowage.bench.faults.inject;
+
+import com.google.common.base.Splitter;
+import io.stowage.bench.systems.Commands;
+import io.stowage.bench.systems.LocalCluster;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+
+/**
+ * One node, supervised: it is started again just as {@code stowage up} started it, but alone and
+ * without waiting for the others. For one thread at a time.
+ */
+public final class Node {
+  private static final Duration TO_EXIT = Duration.ofSeconds(30);
+
+  private final LocalCluster.Node listed;
+  private final ProcessBuilder launch;
+  private final int group;
+  private ProcessHandle process;
+
+  /** In a sandbox it will run under {@code group}, by which the packet filter knows its sockets. */
+  Node(LocalCluster.Node listed, int group) throws IOException {
+    this.listed = listed;
+    this.group = group;
+    process =
+        ProcessHandle.of(listed.pid())
+            .orElseThrow(() -> new IOException(listed.name() + " is not running"));
+    List<String> command = new ArrayList<>(words("cmdline"));
+    if (Sandbox.inside()) {
+      command.addAll(0, List.of("setpriv", "--regid", Integer.toString(group), "--clear-groups"));
+    }
+    launch =
+        new ProcessBuilder(command)
+            .directory(proc("cwd").toRealPath().toFile())
+            .redirectOutput(Redirect.appendTo(proc("fd/1").toRealPath().toFile()))
+            .redirectErrorStream(true);
+    for (String variable : words("environ")) {
+      List<String> parts = Splitter.on('=').limit(2).splitToList(variable);
+      launch.environment().put(parts.getFirst(), parts.getLast());
+    }
+  }
+
+  public String name() {
+    return listed.name();
+  }
+
+  public Role role() {
+    return Role.valueOf(listed.role().toUpperCase(Locale.ROOT));
+  }
+
+  public Disk disk() {
+    return new Disk(listed.dir());
+  }
+
+  /** A process that has ended stays alive until it is reaped, but loses its command. */
+  public boolean runs() {
+    return process.isAlive() && process.info().command().isPresent();
+  }
+
+  public long residentBytes() throws IOException {
+    return 1024 * Long.parseLong(status("VmRSS").replace(" kB", ""));
+  }
+
+  /** Returns what was seen of it; nothing if the process had ended before. */
+  public String kill() throws IOException, InterruptedException {
+    return end(true);
+  }
+
+  String terminate() throws IOException, InterruptedException {
+    return end(false);
+  }
+
+  public void start() throws IOException {
+    process = launch.start().toHandle();
+  }
+
+  void pause() throws IOException {
+    Commands.run("sh", "-c", "kill -STOP " + process.pid());
+  }
+
+  boolean isPaused() throws IOException {
+    return status("State").startsWith("T");
+  }
+
+  void resume() throws IOException {
+    Commands.run("sh", "-c", "kill -CONT " + process.pid());
+  }
+
+  int group() {
+    return group;
+  }
+
+  long pid() {
+    return process.pid();
+  }
+
+  Path log() {
+    return launch.redirectOutput().file().toPath();
+  }
+
+  private String end(boolean forcibly) throws IOException, InterruptedException {
+    boolean signalled = runs() && (forcibly ? process.destroyForcibly() : process.destroy());
+    if (!Waiting.until(TO_EXIT, () -> !runs() && threads() <= 1)) {
+      throw new IOException(name() + " did not end in " + TO_EXIT.toSeconds() + " s");
+    }
+    return signalled ? "process " + process.pid() + " ended" : "";
+  }
+
+  /** Its sockets and locks are free only when its last thread is gone. */
+  private int threads() {
+    try {
+      return Integer.parseInt(status("Threads"));
+    } catch (IOException _) {
+      return 0;
+    }
+  }
+
+  private String status(String field) throws IOException {
+    return Files.readAllLines(proc("status")).stream()
+        .filter(line -> line.startsWith(field + ":"))
+        .map(line -> line.substring(field.length() + 1).strip())
+        .findFirst()
+        .orElseThrow(() -> new IOException(name() + " has no " + field));
+  }
+
+  private List<String> words(String file) throws IOException {
+    return Splitter.on('\0').splitToList(Files.readString(proc(file)).replaceFirst("\0$", ""));
+  }
+
+  private Path proc(String file) {
+    return Path.of("/proc", Long.toString(process.pid()), file);
+  }
+}

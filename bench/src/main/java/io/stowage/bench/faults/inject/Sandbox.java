@@ -1,0 +1,66 @@
+package io.stowage.bench.faults.inject;
+
+import io.stowage.bench.systems.Commands;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Network, mount and process namespaces of the harness's own. Packet filters and small disks made
+ * in there touch nothing else on the machine, and they and every node end when the harness does.
+ */
+public final class Sandbox {
+  private static final String INSIDE = "stowage.sandboxed";
+
+  /** The shell stays, as the namespace's first process, to reap the orphans of {@code up}. */
+  private static final List<String> UNSHARE =
+      List.of(
+          "unshare",
+          "--net",
+          "--mount",
+          "--pid",
+          "--fork",
+          "--kill-child",
+          "--mount-proc",
+          "sh",
+          "-c",
+          "ip link set lo up && \"$@\"; exit $?",
+          "sandbox");
+
+  private static final String PROBE =
+      "nft add table inet probe && setpriv --regid 1 --clear-groups ss -l && mount -t tmpfs none /tmp";
+
+  private Sandbox() {}
+
+  public static boolean inside() {
+    return Boolean.getBoolean(INSIDE);
+  }
+
+  /** Whether this machine and user can make one. If not, the tool that failed has said why. */
+  public static boolean isPossible() {
+    try {
+      Commands.run(Stream.concat(UNSHARE.stream(), Stream.of("sh", "-c", PROBE)).toList());
+      return true;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  /** Runs this program again in a sandbox, and returns its exit code. */
+  public static int rerun(Class<?> main, List<String> arguments)
+      throws IOException, InterruptedException {
+    List<String> command = new ArrayList<>(UNSHARE);
+    command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
+    command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    command.addAll(List.of("-D" + INSIDE + "=true", main.getName()));
+    command.addAll(arguments);
+    ProcessBuilder builder = new ProcessBuilder(command).inheritIO();
+    builder.environment().put("CLASSPATH", System.getProperty("java.class.path"));
+    Process process = builder.start();
+    Runtime.getRuntime().addShutdownHook(new Thread(process::destroyForcibly));
+    return process.waitFor();
+  }
+}

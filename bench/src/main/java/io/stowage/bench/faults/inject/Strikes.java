@@ -1,0 +1,181 @@
+package io.stowage.bench.faults.inject;
+
+import io.stowage.bench.faults.inject.Network.Calls;
+import io.stowage.bench.systems.Commands;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+
+/**
+ * Does each kind of fault, and lifts it again. Each returns what it saw of its own effect, or
+ * nothing if it saw none.
+ */
+final class Strikes {
+  private static final Duration TO_NOTICE = Duration.ofSeconds(90);
+
+  private final Rig rig;
+  private final Optional<Network> network;
+
+  /** Files that the night keeps reading and never drops: if one goes, it was found damaged. */
+  private final Set<Path> inputFiles = new HashSet<>();
+
+  /** The cluster must hold the night's inputs, and nothing else yet. */
+  Strikes(Rig rig) throws IOException {
+    this.rig = rig;
+    network = Sandbox.inside() ? Optional.of(new Network(rig.nodes())) : Optional.empty();
+    for (Node worker : rig.nodes(Role.WORKER)) {
+      worker.disk().files().keySet().stream()
+          .filter(file -> file.toString().endsWith(".parquet"))
+          .forEach(inputFiles::add);
+    }
+  }
+
+  String strike(Blow blow, Node victim) throws IOException, InterruptedException {
+    Duration length = blow.length();
+    Random random = new Random(blow.seed());
+    List<Node> it = List.of(victim);
+    List<Node> others = new ArrayList<>(rig.nodes());
+    others.remove(victim);
+    Collections.shuffle(others, random);
+    List<Node> half = others.subList(0, others.size() / 2);
+    return switch (blow.kind()) {
+      case KILL -> startAfter(length, it, victim.kill());
+      case RESTART -> startAfter(Duration.ZERO, it, victim.terminate());
+      case PAUSE -> pause(victim, length);
+      case CUT_OFF -> cut(victim, length, new Calls(it, others), new Calls(others, it));
+      case UNHEARD -> cut(victim, length, new Calls(it, others));
+      case UNREACHABLE -> cut(victim, length, new Calls(others, it));
+      case HALF_CUT -> cut(victim, length, new Calls(it, half), new Calls(half, it));
+      case EMPTY_DISK -> startAfter(length, it, both(victim.kill(), empty(victim)));
+      case OLD_DISK -> rollBack(victim, length);
+      case FLIPPED_BYTES ->
+          victim.role() == Role.WORKER
+              ? flipInputs(victim, length, random)
+              : flipLog(victim, random);
+      case FULL_DISK -> victim.disk().keepFull(length);
+      case BLACKOUT -> startAfter(Duration.ZERO, rig.nodes(), killAll());
+      case BLACKOUT_AND_EMPTY_DISK ->
+          startAfter(Duration.ZERO, rig.nodes(), both(killAll(), empty(victim)));
+    };
+  }
+
+  private static String startAfter(Duration length, List<Node> nodes, String observed)
+      throws IOException, InterruptedException {
+    Thread.sleep(length);
+    for (Node node : nodes) {
+      node.start();
+    }
+    return observed;
+  }
+
+  private static String pause(Node victim, Duration length)
+      throws IOException, InterruptedException {
+    victim.pause();
+    Thread.sleep(length);
+    boolean paused = victim.isPaused();
+    victim.resume();
+    return paused ? "the kernel had it stopped" : "";
+  }
+
+  private String cut(Node victim, Duration length, Calls... lost)
+      throws IOException, InterruptedException {
+    return network.orElseThrow().cut(victim, List.of(lost), length);
+  }
+
+  private static String empty(Node victim) throws IOException {
+    long before = victim.disk().bytes();
+    victim.disk().empty();
+    return before > 0 && victim.disk().bytes() == 0 ? before + " bytes erased" : "";
+  }
+
+  private String rollBack(Node victim, Duration age) throws IOException, InterruptedException {
+    Disk old = rig.spare(victim);
+    victim.pause();
+    Waiting.until(TO_NOTICE, victim::isPaused);
+    victim.disk().copyTo(old);
+    victim.resume();
+    Thread.sleep(age);
+    Waiting.until(TO_NOTICE, () -> victim.disk().filesUnlike(old) > 0);
+    String killed = victim.kill();
+    long changed = victim.disk().filesUnlike(old);
+    old.copyTo(victim.disk());
+    return startAfter(
+        Duration.ZERO,
+        List.of(victim),
+        both(killed, changed > 0 ? changed + " files set back" : ""));
+  }
+
+  /**
+   * Flips a byte of each input file under the running worker. Those that it has not found by the
+   * end are mended, since the cluster cannot tell the next fault that they do not count as copies.
+   */
+  private String flipInputs(Node victim, Duration length, Random random)
+      throws IOException, InterruptedException {
+    List<Flip> flips = flip(victim, inputFiles::contains, random);
+    Thread.sleep(length);
+    Waiting.until(TO_NOTICE, () -> anyGone(flips));
+    int found = 0;
+    for (Flip flip : flips) {
+      found += flip.undo() ? 0 : 1;
+    }
+    return found > 0 ? "%d of %d damaged files discarded".formatted(found, flips.size()) : "";
+  }
+
+  /** A member reads its files only as it starts. */
+  private String flipLog(Node victim, Random random) throws IOException, InterruptedException {
+    String killed = victim.kill();
+    List<Flip> flips = flip(victim, file -> file.getNameCount() > 1, random);
+    victim.start();
+    return both(
+        killed,
+        Waiting.until(TO_NOTICE, () -> anyGone(flips))
+            ? "damage to %d files found".formatted(flips.size())
+            : "");
+  }
+
+  private static List<Flip> flip(Node victim, Predicate<Path> chosen, Random random)
+      throws IOException {
+    List<Flip> flips = new ArrayList<>();
+    for (Path file : victim.disk().files().keySet().stream().filter(chosen).toList()) {
+      Flip.somewhereIn(victim.disk().folder().resolve(file), random).ifPresent(flips::add);
+    }
+    return flips;
+  }
+
+  private static boolean anyGone(List<Flip> flips) throws IOException {
+    for (Flip flip : flips) {
+      if (!flip.remains()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** One signal for all, so that none outlives another long enough to react. */
+  private String killAll() throws IOException, InterruptedException {
+    List<Node> running = rig.nodes().stream().filter(Node::runs).toList();
+    Commands.run(
+        "sh",
+        "-c",
+        running.stream()
+            .map(node -> " " + node.pid())
+            .collect(Collectors.joining("", "kill -KILL", "")));
+    for (Node node : running) {
+      node.kill();
+    }
+    return running.equals(rig.nodes()) ? running.size() + " processes ended" : "";
+  }
+
+  private static String both(String first, String second) {
+    return first.isEmpty() || second.isEmpty() ? "" : first + ", " + second;
+  }
+}

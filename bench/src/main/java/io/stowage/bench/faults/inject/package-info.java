@@ -1,0 +1,5 @@
+/** Faults, done to the processes, folders and sockets of a cluster on this machine. */
+@NullMarked
+package io.stowage.bench.faults.inject;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,233 @@
+package io.stowage.bench.faults.check;
+
+import static io.stowage.bench.faults.check.Rule.BYTE_BOUND;
+import static io.stowage.bench.faults.check.Rule.HONEST_ERRORS;
+import static io.stowage.bench.faults.check.Rule.NOTHING_LOST;
+import static io.stowage.bench.faults.check.Rule.NOTHING_UNCONFIRMED;
+import static io.stowage.bench.faults.check.Rule.NO_GARBAGE;
+import static io.stowage.bench.faults.check.Rule.ONE_OUTCOME;
+import static io.stowage.bench.faults.check.Rule.QUICK_PLANNING;
+import static io.stowage.bench.faults.check.Rule.RIGHT_ANSWERS;
+import static io.stowage.bench.faults.check.Rule.SOUND_RUN;
+import static io.stowage.bench.faults.check.Rule.TWO_MACHINES;
+import static io.stowage.bench.faults.check.Rule.WHOLE_AND_ONCE;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.bench.faults.history.Batch;
+import io.stowage.bench.faults.history.Effect;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.Event.Leeway;
+import io.stowage.bench.faults.history.Span;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each way to break a promise is found, and named, and the lawful history next to it passes. */
+final class CheckerTest {
+  private static final Effect PAIR =
+      new Effect.Create("SELECT * FROM (VALUES (1), (2)) t(n) ORDER BY n", true);
+  private static final Effect TOTAL = new Effect.Create("SELECT sum(n) AS total FROM pair", false);
+  private static final Batch ONE = new Batch(1, 10, 55);
+  private static final Batch TWO = new Batch(2, 20, 210);
+  private static final Effect ADD_ONE = new Effect.Append(ONE);
+  private static final Span THROUGHOUT = new Span(0, 1000);
+
+  @TempDir Path folder;
+  private int stories;
+
+  @Test
+  void answersAreComparedWithTheReferencesOwnChain() throws Exception {
+    assertThat(pair().exported("pair", "1\n2\n").broken()).isEmpty();
+    assertThat(pair().exported("pair", "2\n1\n").broken()).containsExactly(RIGHT_ANSWERS);
+    assertThat(pair().exported("pair", "1\n").broken()).containsExactly(RIGHT_ANSWERS);
+    assertThat(pair().confirmed("b", "total", TOTAL).exported("total", "3\n").broken()).isEmpty();
+    assertThat(pair().confirmed("b", "total", TOTAL).exported("total", "3\n3\n").broken())
+        .containsExactly(RIGHT_ANSWERS);
+  }
+
+  @Test
+  void aConfirmedTableStaysUntilItIsDropped() throws Exception {
+    assertThat(pair().unread("pair", "42P01").broken()).containsExactly(NOTHING_LOST);
+    assertThat(pair().unread("pair", "58P01").broken()).containsExactly(NOTHING_LOST);
+    assertThat(pair().unread("pair", "58P01").exported("pair", "1\n2\n").broken()).isEmpty();
+    assertThat(dropped().unread("pair", "42P01").broken()).isEmpty();
+    assertThat(dropped().exported("pair", "1\n2\n").broken()).containsExactly(NOTHING_LOST);
+  }
+
+  @Test
+  void aFailedJobPublishesNothing() throws Exception {
+    assertThat(story().failed("a", "pair", PAIR).unread("pair", "42P01").broken()).isEmpty();
+    assertThat(story().failed("a", "pair", PAIR).exported("pair", "1\n2\n").broken())
+        .containsExactly(NOTHING_UNCONFIRMED);
+    assertThat(story().failed("a", "t", ADD_ONE).tallied("t", ONE).broken())
+        .containsExactly(NOTHING_UNCONFIRMED);
+  }
+
+  @Test
+  void aBatchIsThereWholeAndOnce() throws Exception {
+    assertThat(appended().tallied("t", ONE).broken()).isEmpty();
+    assertThat(appended().tallied("t").broken()).containsExactly(NOTHING_LOST);
+    assertThat(appended().tallied("t", new Batch(1, 9, 45)).broken())
+        .containsExactly(WHOLE_AND_ONCE);
+    assertThat(appended().tallied("t", new Batch(1, 20, 110)).broken())
+        .containsExactly(WHOLE_AND_ONCE);
+    assertThat(appended().tallied("t", ONE, ONE).broken()).containsExactly(WHOLE_AND_ONCE);
+    assertThat(appended().tallied("t", ONE, TWO).broken()).containsExactly(WHOLE_AND_ONCE);
+  }
+
+  @Test
+  void aWriteInFlightMayAppearButNotVanish() throws Exception {
+    assertThat(
+            story()
+                .confirmed(THROUGHOUT, "a", "t", ADD_ONE)
+                .tallied("t")
+                .tallied("t", ONE)
+                .broken())
+        .isEmpty();
+    assertThat(
+            story()
+                .confirmed(THROUGHOUT, "a", "t", ADD_ONE)
+                .tallied("t", ONE)
+                .tallied("t")
+                .broken())
+        .containsExactly(NOTHING_LOST);
+    assertThat(story().tallied("t", ONE).confirmed("a", "t", ADD_ONE).broken())
+        .containsExactly(NOTHING_UNCONFIRMED);
+  }
+
+  @Test
+  void aReaderSeesOneVersionAndNotAnOldOne() throws Exception {
+    assertThat(replacedTwice().tallied("t", TWO).broken()).isEmpty();
+    assertThat(replacedTwice().tallied("t", ONE).broken()).containsExactly(NOTHING_LOST);
+    assertThat(replacedTwice().tallied("t").broken()).containsExactly(NOTHING_LOST);
+    assertThat(replacedTwice().tallied("t", ONE, TWO).broken()).containsExactly(WHOLE_AND_ONCE);
+  }
+
+  @Test
+  void ofTwoRacingReplacementsEitherMayWin() throws Exception {
+    for (Batch winner : List.of(ONE, TWO)) {
+      Story story = story();
+      Span together = story.next();
+      story.confirmed(together, "a", "t", new Effect.Replace(ONE));
+      story.confirmed(together, "b", "t", new Effect.Replace(TWO));
+      assertThat(story.tallied("t", winner).broken()).isEmpty();
+    }
+  }
+
+  @Test
+  void aKeyHasOneOutcome() throws Exception {
+    assertThat(told("08006", "40003", "00000", "00000").row("a", "done", 0, 0).broken()).isEmpty();
+    assertThat(told("53000", "00000").row("a", "refused", 0, 0).row("a", "done", 0, 0).broken())
+        .isEmpty();
+    assertThat(told("00000", "42P07").row("a", "done", 0, 0).broken()).containsExactly(ONE_OUTCOME);
+    assertThat(told("08006", "00000").row("a", "done", 0, 0).row("a", "done", 0, 0).broken())
+        .containsExactly(ONE_OUTCOME);
+    assertThat(told("08006", "53000").row("a", "done", 0, 0).broken()).containsExactly(ONE_OUTCOME);
+    assertThat(told("00000").broken()).containsExactly(ONE_OUTCOME);
+    assertThat(told("57P01").broken()).containsExactly(ONE_OUTCOME);
+  }
+
+  @Test
+  void eachAbsentWorkerExcusesOneCopy() throws Exception {
+    assertThat(appended().copies("a", 2).broken()).isEmpty();
+    assertThat(appended().copies("a", 1).broken()).containsExactly(TWO_MACHINES);
+    assertThat(appended().copies("a", 1, "w1").broken()).isEmpty();
+    assertThat(appended().fault(THROUGHOUT, "w1").copies("a", 1).broken()).isEmpty();
+    assertThat(appended().fault(THROUGHOUT, "w1").copies("a", 0, "w1").broken())
+        .containsExactly(TWO_MACHINES);
+    assertThat(appended().fault(THROUGHOUT).copies("a", 1).broken()).containsExactly(TWO_MACHINES);
+    assertThat(appended().fault(new Span(0, 1), "w1").copies("a", 1).broken())
+        .containsExactly(TWO_MACHINES);
+  }
+
+  @Test
+  void bytesAreHeldAgainstARealNaiveRun() throws Exception {
+    assertThat(twins(100, 100, 100).broken()).isEmpty();
+    assertThat(twins(101, 101, 100).broken()).containsExactly(BYTE_BOUND);
+    assertThat(twins(50, 101, 100).broken()).containsExactly(BYTE_BOUND);
+    assertThat(twins(60, 50, 100).broken()).containsExactly(BYTE_BOUND);
+  }
+
+  @Test
+  void aFailureNeedsACause() throws Exception {
+    assertThat(story(Leeway.DURING_FAULTS).failed("a", "t", ADD_ONE).broken())
+        .containsExactly(HONEST_ERRORS);
+    assertThat(story(Leeway.DURING_FAULTS).fault(THROUGHOUT).failed("a", "t", ADD_ONE).broken())
+        .isEmpty();
+    assertThat(story(Leeway.NONE).fault(THROUGHOUT).failed("a", "t", ADD_ONE).broken())
+        .containsExactly(HONEST_ERRORS);
+    assertThat(story(Leeway.REFUSALS).failed("a", "t", ADD_ONE).broken())
+        .containsExactly(HONEST_ERRORS);
+    assertThat(story(Leeway.REFUSALS).send(THROUGHOUT, "a", "t", ADD_ONE, "53000").broken())
+        .isEmpty();
+    assertThat(told("XX000").broken()).containsExactly(HONEST_ERRORS);
+  }
+
+  @Test
+  void planningAndDiskHaveLimits() throws Exception {
+    assertThat(story().add(new Event.JobRow(1, "", "done", 3000, 0, 0, 0, 0)).broken())
+        .containsExactly(QUICK_PLANNING);
+    assertThat(story().add(new Event.DiskUse(300, 300)).broken()).isEmpty();
+    assertThat(story().add(new Event.DiskUse(301, 300)).broken()).containsExactly(NO_GARBAGE);
+  }
+
+  @Test
+  void aRunThatProvesNothingDoesNotPass() throws Exception {
+    assertThat(story().brokenWithoutAnEnd()).containsExactly(SOUND_RUN);
+    assertThat(story().add(new Event.Fault(THROUGHOUT, "kill", "w1", List.of(), "")).broken())
+        .containsExactly(SOUND_RUN);
+    assertThat(story().add(new Event.Mishap(1, "w1 died")).broken()).containsExactly(SOUND_RUN);
+    Effect split = new Effect.Rearrange();
+    assertThat(
+            story()
+                .confirmed("a", "t", split)
+                .copies("a", 2)
+                .confirmed("b", "t", split)
+                .copies("b", 2)
+                .broken())
+        .containsExactly(SOUND_RUN);
+  }
+
+  private Story story() throws IOException {
+    return story(Leeway.ALWAYS);
+  }
+
+  private Story story(Leeway leeway) throws IOException {
+    return new Story(folder.resolve("story" + stories++), leeway);
+  }
+
+  private Story pair() throws IOException {
+    return story().confirmed("a", "pair", PAIR);
+  }
+
+  private Story dropped() throws IOException {
+    return pair().confirmed("b", "pair", new Effect.Drop());
+  }
+
+  private Story appended() throws IOException {
+    return story().confirmed("a", "t", ADD_ONE);
+  }
+
+  private Story replacedTwice() throws IOException {
+    return story()
+        .confirmed("a", "t", new Effect.Replace(ONE))
+        .confirmed("b", "t", new Effect.Replace(TWO));
+  }
+
+  private Story told(String... sqlStates) throws IOException {
+    Story story = story();
+    for (String sqlState : sqlStates) {
+      story.send(story.next(), "a", "t", ADD_ONE, sqlState);
+    }
+    return story;
+  }
+
+  private Story twins(long shuffled, long claimedBound, long naiveShuffled) throws IOException {
+    return told("00000")
+        .row("a", "done", shuffled, claimedBound)
+        .send(THROUGHOUT, "b", "twin", new Effect.NaiveTwin("a"), "00000")
+        .row("b", "done", naiveShuffled, naiveShuffled);
+  }
+}

@@ -43,6 +43,23 @@ passes after the first gain 1.6% together, and 10,000 recipes get nearly all of 
 A profile showed 8% of the time hashing types inside columns and 8% comparing range bounds. Columns now hash by id, and the
 common cut of two schemes is made once.
 
+## The planning benchmark
+`./stowage bench planning --seed 7` with a 1 GB heap, at commit 3590577, while the machine's 32 cores were busy with other work:
+9,000 jobs of 5-60 operators against 600 workers, from SQL text to checked plan on one warm thread.
+
+| | Jobs | p50 ms | p99 ms | Longest ms | Ran out of budget |
+|---|---|---|---|---|---|
+| Chains | 1,500 | 40 | 122 | 325 | 883 |
+| Stars | 1,500 | 39 | 111 | 203 | 916 |
+| Cliques | 1,500 | 48 | 138 | 188 | 1,149 |
+| Stacked windows | 1,500 | 7 | 29 | 49 | 0 |
+| Wide unions | 1,500 | 10 | 87 | 219 | 0 |
+| Mixed | 1,500 | 11 | 86 | 185 | 184 |
+| 25 operators or more | 2,620 | 43 | 138 | 219 | 1,420 |
+| **All** | 9,000 | 17 | 113 | 325 | 3,132 |
+
+A job that runs out of budget gets the best plan found so far.
+
 ## Shared subplans
 Readers are planned first, as if the subplan could have any layout that it offers, and then vote. The subplan is planned for the
 winner, and the readers again against what it really delivers. That is three linear passes where trying every combination is

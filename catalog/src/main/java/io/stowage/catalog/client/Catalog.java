@@ -44,8 +44,13 @@ public interface Catalog {
 
   /** Every job in the history, read a page at a time as the stream is consumed. */
   default Stream<Job> allJobs() {
+    return jobsAfter(0);
+  }
+
+  /** Likewise, those with higher ids than this. */
+  default Stream<Job> jobsAfter(long id) {
     return pages(
-        last -> call(new Query.ListJobs(last.map(Job::id).orElse(0L), Query.MAX_PAGE, false)));
+        last -> call(new Query.ListJobs(last.map(Job::id).orElse(id), Query.MAX_PAGE, false)));
   }
 
   private static <T> Stream<T> pages(Function<Optional<T>, List<T>> after) {

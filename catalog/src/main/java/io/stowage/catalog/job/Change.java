@@ -7,6 +7,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableStatistics;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What a commit does to its attempt's target. The catalog gives the versions, and counts rows and
@@ -19,6 +20,29 @@ public sealed interface Change {
    */
   List<DataFile> files();
 
+  /** The same change, with these in place of its {@link #files()}. */
+  default Change withFiles(List<DataFile> files) {
+    return switch (this) {
+      case Create(Contents contents) -> new Create(contents.withFiles(files));
+      case Replace(Contents contents) -> new Replace(contents.withFiles(files));
+      case Append old -> new Append(old.layoutVersion(), old.layout(), old.statistics(), files);
+      case Rewrite old ->
+          new Rewrite(old.layoutVersion(), old.dataVersion(), old.layout(), old.kept(), files);
+      case Drop drop -> drop;
+    };
+  }
+
+  /** The layout that it leaves the target in, unless it drops it. */
+  default Optional<Layout> targetLayout() {
+    return switch (this) {
+      case Create(Contents contents) -> Optional.of(contents.layout());
+      case Replace(Contents contents) -> Optional.of(contents.layout());
+      case Append append -> Optional.of(append.layout());
+      case Rewrite rewrite -> Optional.of(rewrite.layout());
+      case Drop _ -> Optional.empty();
+    };
+  }
+
   /**
    * A whole table.
    *
@@ -30,6 +54,10 @@ public sealed interface Change {
       List<List<Integer>> uniqueKeys,
       List<FieldStatistics> statistics,
       List<DataFile> files) {
+    Contents withFiles(List<DataFile> others) {
+      return new Contents(fields, layout, uniqueKeys, statistics, others);
+    }
+
     public static Contents empty(List<Field> fields, Layout layout) {
       return new Contents(
           fields, layout, List.of(), TableStatistics.empty(fields.size()).fields(), List.of());

@@ -27,6 +27,11 @@ public record Submission(
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
   }
 
+  /** The same, sent through another coordinator. */
+  public Submission through(CoordinatorId other) {
+    return new Submission(token, other, key, user, text, settings, target);
+  }
+
   /** The same, with no more than the first {@code chars} of its text. */
   public Submission abridged(int chars) {
     if (text.length() <= chars) {

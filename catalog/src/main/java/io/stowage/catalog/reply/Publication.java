@@ -18,6 +18,13 @@ public sealed interface Publication {
    */
   record ShortOfCopies(List<FileId> files) implements Publication {}
 
+  /**
+   * An older job has had to start again on the same target, and goes first, so that a stream of
+   * small writes cannot keep a long one from ever being published. The attempt stays current:
+   * commit again later.
+   */
+  record Deferred(long senior) implements Publication {}
+
   /** The attempt is no longer the job's, and never will be. */
   record Fenced(Job job) implements Publication {}
 }

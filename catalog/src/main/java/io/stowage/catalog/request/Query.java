@@ -8,6 +8,7 @@ import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.Repairs;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.reply.TablesRead;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
@@ -32,11 +33,20 @@ public sealed interface Query<R> extends Request<R> {
    */
   record ListTables(String after, int limit) implements Query<List<TableSummary>> {}
 
+  /**
+   * The different layouts whose routing is that of this partitioned one, the oldest first, up to a
+   * page.
+   */
+  record FindAlike(Layout layout) implements Query<List<Layout>> {}
+
   /** None if there is no such table. */
   record ListPartitions(String table) implements Query<List<PartitionSummary>> {}
 
   /** Finds a job that is unfinished or still in the history. */
   record ReadJob(long id) implements Query<Optional<Job>> {}
+
+  /** The latest page of the jobs that any user sent under this key, refused ones included. */
+  record FindJobs(String key) implements Query<List<Job>> {}
 
   /** A page of the jobs whose ids come after {@code after}, in order. */
   record ListJobs(long after, int limit, boolean unfinishedOnly) implements Query<List<Job>> {}

@@ -19,9 +19,13 @@ import io.stowage.catalog.table.RepairSurvey;
 import io.stowage.catalog.table.Summaries;
 import io.stowage.catalog.table.TableStore;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Spread;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -122,7 +126,9 @@ public final class CatalogState {
       case Query.ReadManifest(String name) -> manifest(name);
       case Query.ListTables(String after, int limit) -> summaries(after, limit);
       case Query.ListPartitions(String name) -> partitions(name);
+      case Query.FindAlike(Layout layout) -> alike(layout);
       case Query.ReadJob(long id) -> ready(book.find(id));
+      case Query.FindJobs(String key) -> ready(book.sentUnder(key, Query.MAX_PAGE));
       case Query.ListJobs(long after, int limit, boolean unfinishedOnly) ->
           ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));
       case Query.ReadTopology(long known) ->
@@ -156,6 +162,25 @@ public final class CatalogState {
     Topology topology = roster.topology();
     return () ->
         manifest.get().map(found -> Summaries.partitions(found, topology)).orElse(List.of());
+  }
+
+  private Supplier<List<Layout>> alike(Layout layout) {
+    List<Table> alike =
+        tables.lineages().keySet().stream()
+            .flatMap(name -> tables.table(name).stream())
+            .filter(
+                table ->
+                    table.layout().spread() instanceof Spread.Partitioned other
+                        && layout.spread() instanceof Spread.Partitioned own
+                        && own.scheme().routing().equals(other.scheme().routing()))
+            .toList();
+    return () ->
+        alike.stream()
+            .sorted(Comparator.comparingLong(Table::layoutVersion))
+            .map(Table::layout)
+            .distinct()
+            .limit(Query.MAX_PAGE)
+            .toList();
   }
 
   private Supplier<Repairs> repairs(int limit) {

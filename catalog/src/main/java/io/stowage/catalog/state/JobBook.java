@@ -43,6 +43,7 @@ final class JobBook {
   private final NavigableMap<Long, Job> unfinished = new TreeMap<>();
   private final NavigableMap<Long, Job> history = new TreeMap<>();
   private final Map<String, Long> byToken = new HashMap<>();
+  private final Map<String, NavigableSet<Long>> byKey = new HashMap<>();
   private final Map<Key, KeyUse> keys = new HashMap<>();
   private final NavigableSet<Job> keysByEnd =
       new TreeSet<>(Comparator.comparingLong(JobBook::endedAt).thenComparingLong(Job::id));
@@ -91,6 +92,15 @@ final class JobBook {
         .sorted(Comparator.comparingLong(Job::id))
         .limit(limit)
         .toList();
+  }
+
+  /** The latest of the jobs that any user sent under a key, oldest first. */
+  List<Job> sentUnder(String key, int limit) {
+    return byKey.getOrDefault(key, Collections.emptyNavigableSet()).reversed().stream()
+        .limit(limit)
+        .map(this::get)
+        .toList()
+        .reversed();
   }
 
   /** The job that an earlier sending of this very submission made. */
@@ -166,6 +176,13 @@ final class JobBook {
           history.values().stream().filter(old -> old.id() != job.id()).findFirst().orElseThrow();
       history.remove(oldest.id());
       byToken.remove(oldest.submission().token());
+      oldest
+          .submission()
+          .key()
+          .ifPresent(
+              key ->
+                  byKey.computeIfPresent(
+                      key, (_, ids) -> ids.remove(oldest.id()) && ids.isEmpty() ? null : ids));
     }
     return ended;
   }
@@ -173,6 +190,9 @@ final class JobBook {
   private void file(Job job) {
     (job.ended() ? history : unfinished).put(job.id(), job);
     byToken.put(job.submission().token(), job.id());
+    job.submission()
+        .key()
+        .ifPresent(key -> byKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(job.id()));
   }
 
   private void remember(KeyUse use) {

@@ -177,6 +177,14 @@ final class JobRules {
     if (conflict.isPresent()) {
       return new Publication.Conflict(conflict.get());
     }
+    Optional<Job> senior =
+        book.unfinished().stream()
+            .takeWhile(other -> other.id() < job.id())
+            .filter(other -> isRetrying(other, target))
+            .findFirst();
+    if (senior.isPresent()) {
+      return new Publication.Deferred(senior.get().id());
+    }
     List<FileId> unsafe =
         command.change().files().stream()
             .filter(file -> machines(withValidReceipts(file, command)) < Copyset.SAFE_COPIES)
@@ -208,6 +216,14 @@ final class JobRules {
         () -> tables.drop(target));
     return new Publication.Published(
         end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures())));
+  }
+
+  private static boolean isRetrying(Job job, String target) {
+    return job.liveAttempt()
+        .filter(attempt -> attempt.turn() > 0)
+        .flatMap(Attempt::target)
+        .filter(target::equals)
+        .isPresent();
   }
 
   private DataFile withValidReceipts(DataFile file, JobCommand.Commit commit) {

@@ -24,6 +24,10 @@ public record DataFile(
     holders = List.copyOf(holders);
   }
 
+  public DataFile inPartition(int other) {
+    return new DataFile(id, interval, other, rows, size, checksum, holders);
+  }
+
   public DataFile heldBy(List<WorkerId> workers) {
     return new DataFile(id, interval, partition, rows, size, checksum, workers);
   }

@@ -1,0 +1,182 @@
+package io.stowage.coordinator.admission;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+
+/**
+ * Lets so many jobs run at once, and so many wait. The next to run belongs to the user with the
+ * fewest running. When the queue is full, the user with the most waiting gives way, so that one
+ * user's flood costs nobody else a place.
+ */
+public final class Gate {
+  /** How much of the running average each new job's time makes up. */
+  private static final double RECENT_WEIGHT = 0.1;
+
+  private final int maxQueued;
+  private final LongSupplier nanoClock;
+  private final Map<String, Line> lines = new HashMap<>();
+  private int capacity;
+  private int running;
+  private int queued;
+  private long turns;
+  private double typicalNanos;
+
+  public Gate(int capacity, int maxQueued, LongSupplier nanoClock) {
+    this.capacity = capacity;
+    this.maxQueued = maxQueued;
+    this.nanoClock = nanoClock;
+  }
+
+  /** One user's jobs. */
+  private static final class Line {
+    private final String user;
+    private final Deque<Place> waiting = new ArrayDeque<>();
+    private int running;
+    private long lastTurn;
+
+    Line(String user, long lastTurn) {
+      this.user = user;
+      this.lastTurn = lastTurn;
+    }
+  }
+
+  private enum State {
+    WAITING,
+    RUNNING,
+    GONE
+  }
+
+  /** A job's place, in the queue and then among those that run. */
+  public final class Place implements AutoCloseable {
+    private final Line line;
+    private final CountDownLatch decided = new CountDownLatch(1);
+    private State state = State.WAITING;
+    private long startedAt;
+
+    private Place(Line line) {
+      this.line = line;
+    }
+
+    public boolean mayRun() {
+      synchronized (Gate.this) {
+        return state == State.RUNNING;
+      }
+    }
+
+    /** Returns when the job may run, and throws 53000 if it loses its place. */
+    public Place await() throws InterruptedException {
+      decided.await();
+      synchronized (Gate.this) {
+        if (state != State.RUNNING) {
+          throw refusal(line.user);
+        }
+      }
+      return this;
+    }
+
+    @Override
+    public void close() {
+      leave(this);
+    }
+  }
+
+  /**
+   * A place, unless the queue is full and this user has a fair share of it: then it throws 53000.
+   */
+  public synchronized Place enter(String user) {
+    if (running >= capacity && queued >= maxQueued) {
+      Line own = lines.get(user);
+      int share = own == null ? 1 : own.waiting.size() + 1;
+      Line longest =
+          lines.values().stream()
+              .max(Comparator.comparingInt(line -> line.waiting.size()))
+              .filter(line -> line.waiting.size() > share)
+              .orElseThrow(() -> refusal(user));
+      leave(longest.waiting.getLast());
+    }
+    Place place = new Place(lineOf(user));
+    place.line.waiting.add(place);
+    queued++;
+    admit();
+    return place;
+  }
+
+  /** A place among the running, room or not, for a job that was admitted once already. */
+  public synchronized Place readmit(String user) {
+    Place place = new Place(lineOf(user));
+    start(place);
+    return place;
+  }
+
+  /** Jobs that run beyond a lower capacity go on to their end. */
+  public synchronized void resize(int jobsAtOnce) {
+    capacity = jobsAtOnce;
+    admit();
+  }
+
+  private Line lineOf(String user) {
+    return lines.computeIfAbsent(user, _ -> new Line(user, turns++));
+  }
+
+  private void admit() {
+    while (running < capacity && queued > 0) {
+      Line next =
+          lines.values().stream()
+              .filter(line -> !line.waiting.isEmpty())
+              .min(
+                  Comparator.<Line>comparingInt(line -> line.running)
+                      .thenComparingLong(line -> line.lastTurn))
+              .orElseThrow();
+      queued--;
+      start(next.waiting.remove());
+    }
+  }
+
+  private void start(Place place) {
+    running++;
+    place.line.running++;
+    place.line.lastTurn = turns++;
+    place.state = State.RUNNING;
+    place.startedAt = nanoClock.getAsLong();
+    place.decided.countDown();
+  }
+
+  private synchronized void leave(Place place) {
+    Line line = place.line;
+    switch (place.state) {
+      case WAITING -> {
+        line.waiting.removeLastOccurrence(place);
+        queued--;
+      }
+      case RUNNING -> {
+        running--;
+        line.running--;
+        typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - place.startedAt - typicalNanos);
+      }
+      case GONE -> {}
+    }
+    place.state = State.GONE;
+    place.decided.countDown();
+    if (line.running == 0 && line.waiting.isEmpty()) {
+      lines.remove(line.user, line);
+    }
+    admit();
+  }
+
+  /** Advises coming back when half of those that now wait should have run. */
+  private StowageException refusal(String user) {
+    Line own = lines.get(user);
+    long seconds = Math.max(1, Math.round(typicalNanos * (queued / 2.0 + 1) / capacity / 1e9));
+    return new StowageException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the queue is full: %d jobs are running and %d are waiting, %d of them %s's; retry in about %d s"
+            .formatted(running, queued, own == null ? 0 : own.waiting.size(), user, seconds));
+  }
+}

@@ -1,0 +1,141 @@
+package io.stowage.coordinator.copy;
+
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.coordinator.run.Summaries;
+import io.stowage.coordinator.tiling.Unavailable;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+
+/** Has workers parse a spool, side by side, into a table that only their attempt can see. */
+public final class Load {
+  /** The name of that table. */
+  public static final String TABLE = "system.stdin";
+
+  private static final int MOST_CHUNKS_UNDER_WAY = 8;
+  private static final Duration WATCH = Duration.ofMillis(250);
+
+  private final Spool spool;
+  private final List<Field> fields;
+  private final Execution execution;
+  private final Supplier<Topology> topologies;
+  private final List<WorkerId> workers;
+  private final int partitions;
+  private int tasks;
+
+  private record Sent(int chunk, WorkerId worker, CompletableFuture<TaskOutcome> outcome) {}
+
+  public Load(
+      Spool spool,
+      List<Field> fields,
+      long attempt,
+      Execution execution,
+      Supplier<Topology> topologies) {
+    this.spool = spool;
+    this.fields = fields;
+    this.execution = execution;
+    this.topologies = topologies;
+    Topology topology = topologies.get();
+    this.workers = new ArrayList<>(topology.up().stream().map(Worker::id).toList());
+    this.partitions = Math.clamp(spool.chunks(), 1, topology.placement().slices());
+    Collections.rotate(workers, Long.hashCode(attempt));
+  }
+
+  /** Takes the answers in the input's order, so that the first bad line is the one reported. */
+  public Manifest run() throws InterruptedException {
+    Deque<Sent> underWay = new ArrayDeque<>();
+    List<TaskReport> reports = new ArrayList<>();
+    int next = 0;
+    while (reports.size() < spool.chunks()) {
+      while (next < spool.chunks() && underWay.size() < MOST_CHUNKS_UNDER_WAY) {
+        underWay.add(send(next++));
+      }
+      Sent first = underWay.remove();
+      switch (await(first)) {
+        case TaskOutcome.Done(TaskReport report) -> reports.add(report);
+        case TaskOutcome.Failed(Fault.JobError(SqlState state, String message)) ->
+            throw new StowageException(state, message);
+        case TaskOutcome.Failed _ -> {
+          workers.remove(first.worker());
+          underWay.push(send(first.chunk()));
+        }
+      }
+    }
+    return manifest(reports);
+  }
+
+  /** How many task ids it has used. */
+  public int tasks() {
+    return tasks;
+  }
+
+  private Sent send(int chunk) {
+    if (workers.isEmpty()) {
+      throw new Unavailable(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "no worker could take the input of COPY; check that they are up and have room, and try again");
+    }
+    WorkerId worker = workers.get(chunk % partitions % workers.size());
+    return new Sent(chunk, worker, execution.load(worker, tasks++, fields, spool.chunk(chunk)));
+  }
+
+  private TaskOutcome await(Sent sent) throws InterruptedException {
+    while (topologies.get().serves(sent.worker())) {
+      try {
+        return sent.outcome().get(WATCH.toMillis(), TimeUnit.MILLISECONDS);
+      } catch (TimeoutException _) {
+        // A worker that has frozen is given up when the cluster gives it up.
+      } catch (ExecutionException _) {
+        break;
+      }
+    }
+    sent.outcome().cancel(true);
+    return new TaskOutcome.Failed(new Fault.WorkerLost(sent.worker()));
+  }
+
+  private Manifest manifest(List<TaskReport> reports) {
+    List<DataFile> files =
+        IntStream.range(0, reports.size())
+            .boxed()
+            .flatMap(
+                chunk ->
+                    reports.get(chunk).files().stream()
+                        .map(file -> file.inPartition(chunk % partitions)))
+            .sorted(Comparator.comparingInt(DataFile::partition))
+            .toList();
+    long rows = files.stream().mapToLong(DataFile::rows).sum();
+    var statistics =
+        new TableStatistics(
+            rows,
+            Math.ceilDiv(rows, partitions),
+            files.size(),
+            Summaries.merge(reports, fields.size()));
+    Layout layout = new Layout(new Spread.Unpartitioned(partitions), List.of());
+    return new Manifest(new Table(TABLE, fields, layout, 0, 0, List.of(), statistics), files);
+  }
+}

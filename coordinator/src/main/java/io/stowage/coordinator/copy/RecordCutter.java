@@ -1,0 +1,93 @@
+package io.stowage.coordinator.copy;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.statement.CopyOptions;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Finds where a COPY's input can be cut between records, without parsing them. */
+final class RecordCutter {
+  private static final int MOST_RECORD_BYTES = 16 << 20;
+  private static final int END_MARK = '\\' << 8 | '.';
+
+  /** Whole records, at {@code offset} of the input. */
+  record Stretch(long offset, int length, long firstLine) {}
+
+  private final boolean quoted;
+  private final byte special;
+  private final int stretchBytes;
+  private final List<Stretch> stretches = new ArrayList<>();
+
+  private boolean inHeader;
+  private boolean shielded;
+  private boolean ended;
+  private int lastBytes;
+  private long offset;
+  private long line = 1;
+  private long recordStart;
+  private long recordLine = 1;
+  private long stretchStart;
+  private long stretchLine = 1;
+
+  RecordCutter(CopyOptions options, int stretchBytes) {
+    this.quoted = options.format() == CopyOptions.Format.CSV;
+    this.special = (byte) (quoted ? options.quote() : '\\');
+    this.inHeader = options.header();
+    this.stretchBytes = stretchBytes;
+  }
+
+  /** Reads the next bytes of the input, without consuming them. */
+  void scan(ByteBuffer bytes) {
+    for (int i = bytes.position(); i < bytes.limit() && !ended; i++) {
+      byte b = bytes.get(i);
+      offset++;
+      if (b == '\n') {
+        line++;
+        if (!shielded) {
+          endRecord();
+        }
+      }
+      // A quote shields everything up to the next one, and a backslash just one byte.
+      shielded = quoted ? shielded != (b == special) : !shielded && b == special;
+      lastBytes = lastBytes << 8 | (b & 0xFF);
+    }
+    if (offset - recordStart > MOST_RECORD_BYTES) {
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the record that starts at line %d is longer than %d MB; look for a quote that is never closed"
+              .formatted(recordLine, MOST_RECORD_BYTES >> 20));
+    }
+  }
+
+  /** All the records, the last of which needs no newline. */
+  List<Stretch> finish() {
+    if (!inHeader && offset > stretchStart) {
+      cut();
+    }
+    return List.copyOf(stretches);
+  }
+
+  private void endRecord() {
+    long length = offset - recordStart - 1;
+    ended =
+        (length == 2 && (lastBytes & 0xFFFF) == END_MARK)
+            || (length == 3 && (lastBytes & 0xFFFFFF) == (END_MARK << 8 | '\r'));
+    recordStart = offset;
+    recordLine = line;
+    if (inHeader) {
+      inHeader = false;
+      stretchStart = offset;
+      stretchLine = line;
+    } else if (offset - stretchStart >= stretchBytes) {
+      cut();
+    }
+  }
+
+  private void cut() {
+    stretches.add(new Stretch(stretchStart, Math.toIntExact(offset - stretchStart), stretchLine));
+    stretchStart = offset;
+    stretchLine = line;
+  }
+}

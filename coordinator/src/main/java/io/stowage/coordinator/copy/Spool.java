@@ -1,0 +1,129 @@
+package io.stowage.coordinator.copy;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.Bytes;
+import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.sql.statement.CopyOptions;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
+ * streams, since a channel would close itself when a cancellation interrupts its thread.
+ */
+public final class Spool implements AutoCloseable {
+  private static final int CHUNK_BYTES = 4 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** What a spool leaves to whatever else lives on its disk. */
+  private static final long SPARE_DISK_BYTES = 256 << 20;
+
+  private final CopyOptions options;
+  private final RecordCutter cutter;
+  private final File file;
+  private final OutputStream out;
+  private List<RecordCutter.Stretch> stretches = List.of();
+  private long bytesSinceCheck;
+
+  public Spool(Path folder, CopyOptions options) {
+    if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
+    }
+    this.options = options;
+    this.cutter = new RecordCutter(options, CHUNK_BYTES);
+    try {
+      file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
+      out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Deletes the spools that an earlier run of the coordinator left in a folder. */
+  public static void sweep(Path folder) {
+    File[] left = folder.toFile().listFiles((_, name) -> name.endsWith(".spool"));
+    Stream.ofNullable(left).flatMap(Stream::of).forEach(File::delete);
+  }
+
+  public void write(ByteBuffer bytes) {
+    cutter.scan(bytes);
+    bytesSinceCheck += bytes.remaining();
+    if (bytesSinceCheck > CHUNK_BYTES) {
+      bytesSinceCheck = 0;
+      if (file.getUsableSpace() < SPARE_DISK_BYTES) {
+        throw new StowageException(
+            SqlState.DISK_FULL,
+            "the coordinator's disk has no room for the input; copy it in several parts");
+      }
+    }
+    byte[] array = new byte[bytes.remaining()];
+    bytes.get(array);
+    try {
+      out.write(array);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Ends the input. */
+  public void seal() {
+    stretches = cutter.finish();
+    try {
+      out.close();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  int chunks() {
+    return stretches.size();
+  }
+
+  CsvChunk chunk(int index) {
+    RecordCutter.Stretch stretch = stretches.get(index);
+    byte[] bytes = new byte[stretch.length()];
+    try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
+      in.seek(stretch.offset());
+      in.readFully(bytes);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    return new CsvChunk(
+        Bytes.copyOf(bytes),
+        stretch.firstLine(),
+        options.format() == CopyOptions.Format.CSV,
+        options.delimiter(),
+        options.quote(),
+        options.escape(),
+        options.nullText());
+  }
+
+  @Override
+  public void close() {
+    try {
+      out.close();
+    } catch (IOException _) {
+      // What could not be flushed is about to be deleted.
+    }
+    var _ = file.delete();
+  }
+
+  private static StowageException failure(IOException cause) {
+    return new StowageException(
+        SqlState.IO_ERROR,
+        "the coordinator cannot keep the input of COPY on its disk: " + cause.getMessage(),
+        cause);
+  }
+}

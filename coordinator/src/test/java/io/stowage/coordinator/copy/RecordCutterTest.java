@@ -1,0 +1,42 @@
+package io.stowage.coordinator.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.sql.statement.Statement;
+import io.stowage.sql.statement.StatementParser;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class RecordCutterTest {
+  /** Cuts after every record, having seen the input a byte at a time. */
+  private static List<String> cut(String options, String input) {
+    var copy = (Statement.CopyIn) StatementParser.parseOne("COPY t FROM STDIN " + options);
+    RecordCutter cutter = new RecordCutter(copy.options(), 1);
+    input.chars().forEach(c -> cutter.scan(ByteBuffer.wrap(new byte[] {(byte) c})));
+    return cutter.finish().stream()
+        .map(
+            part ->
+                part.firstLine()
+                    + ":"
+                    + input.substring((int) part.offset(), (int) part.offset() + part.length()))
+        .toList();
+  }
+
+  @Test
+  void csvIsNeverCutInsideQuotes() {
+    assertThat(cut("(FORMAT csv, HEADER)", "\"h\n\"\n\"a\"\"\n\"\r\nb\\\nc"))
+        .containsExactly("3:\"a\"\"\n\"\r\n", "5:b\\\n", "6:c");
+  }
+
+  @Test
+  void textIsNeverCutAfterABackslashAndStopsAtItsEndMark() {
+    assertThat(cut("", "a\\\nb\n\"\\\\\n\\.\nc\n"))
+        .containsExactly("1:a\\\nb\n", "3:\"\\\\\n", "4:\\.\n");
+  }
+
+  @Test
+  void aHeaderAloneIsNoRecord() {
+    assertThat(cut("(FORMAT csv, HEADER)", "h")).isEmpty();
+  }
+}

@@ -3,6 +3,7 @@ package io.stowage.coordinator.order;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +34,11 @@ public final class Cancellation {
     if (reason != null) {
       throw cancelled();
     }
+  }
+
+  /** The error to end with, if the statement has been called off. */
+  public synchronized Optional<StowageException> error() {
+    return reason == null ? Optional.empty() : Optional.of(cancelled());
   }
 
   /** Runs work that a cancellation ends with QUERY_CANCELED. */

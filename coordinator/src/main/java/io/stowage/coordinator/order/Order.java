@@ -1,8 +1,10 @@
 package io.stowage.coordinator.order;
 
 import io.stowage.sql.bind.Parameter;
+import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.Statement;
 import java.util.List;
+import java.util.Optional;
 
 /** A statement to run, with the values of its parameters. */
 public record Order(Terms terms, Statement statement, List<Parameter> parameters) {
@@ -10,6 +12,25 @@ public record Order(Terms terms, Statement statement, List<Parameter> parameters
 
   public Order {
     parameters = List.copyOf(parameters);
+  }
+
+  /** The form of the input that the client sends after the statement, if it sends any. */
+  public Optional<CopyOptions> input() {
+    if (statement instanceof Statement.CopyIn copy) {
+      return Optional.of(copy.options());
+    }
+    return statement instanceof Statement.CreateTableFrom create
+        ? Optional.of(create.options())
+        : Optional.empty();
+  }
+
+  /** For an order that never arrived whole, and so leaves its key free to be sent again. */
+  public Order withoutKey() {
+    return new Order(
+        new Terms(
+            terms.user(), Optional.empty(), terms.planner(), terms.broadcast(), terms.engine()),
+        statement,
+        parameters);
   }
 
   /** A look at system tables is not a job, so that it is answered however busy the cluster is. */

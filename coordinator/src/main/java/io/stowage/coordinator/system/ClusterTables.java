@@ -1,0 +1,147 @@
+package io.stowage.coordinator.system;
+
+import static io.stowage.coordinator.system.SystemTable.bigint;
+import static io.stowage.coordinator.system.SystemTable.text;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.Coordinator;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.request.Query;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.sql.bind.LayoutText;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.Stream;
+
+/** {@code system.tables}, {@code system.partitions} and {@code system.nodes}. */
+final class ClusterTables {
+  record Partition(String table, PartitionSummary summary) {}
+
+  record Node(
+      String name,
+      String role,
+      String machine,
+      String rack,
+      Address address,
+      String state,
+      long incarnation,
+      long cores,
+      long memory) {}
+
+  static final SystemTable<TableSummary> TABLES =
+      new SystemTable<>(
+          "system.tables",
+          List.of(
+              text("name", summary -> summary.table().name()),
+              text(
+                  "layout",
+                  summary -> LayoutText.of(summary.table().layout(), summary.table().fields())),
+              bigint("layout_version", summary -> summary.table().layoutVersion()),
+              bigint("partitions", summary -> summary.table().layout().spread().partitions()),
+              bigint("row_count", summary -> summary.table().statistics().rows()),
+              bigint("bytes", TableSummary::bytes),
+              bigint("min_copies", TableSummary::minCopies),
+              bigint("data_version", summary -> summary.table().dataVersion()),
+              bigint("files", summary -> summary.table().statistics().files())),
+          ClusterTables::tables);
+
+  static final SystemTable<Partition> PARTITIONS =
+      new SystemTable<>(
+          "system.partitions",
+          List.of(
+              text("table_name", Partition::table),
+              bigint("partition_index", partition -> partition.summary().index()),
+              bigint("row_count", partition -> partition.summary().rows()),
+              bigint("bytes", partition -> partition.summary().bytes()),
+              text("machines", partition -> String.join(",", partition.summary().machines()))),
+          ClusterTables::partitions);
+
+  static final SystemTable<Node> NODES =
+      new SystemTable<>(
+          "system.nodes",
+          List.of(
+              text("name", Node::name),
+              text("role", Node::role),
+              text("machine", Node::machine),
+              text("rack", Node::rack),
+              text("address", Node::address),
+              text("state", Node::state),
+              bigint("incarnation", Node::incarnation),
+              bigint("cores", Node::cores),
+              bigint("memory_bytes", Node::memory)),
+          (catalog, _) -> nodes(catalog.topology()));
+
+  private ClusterTables() {}
+
+  private static Stream<TableSummary> tables(Catalog catalog, Sought sought) {
+    return sought
+        .values("name", Value.Text.class)
+        .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
+        .orElseGet(catalog::allTables);
+  }
+
+  /** Lists one table, from just before its name. */
+  private static Stream<TableSummary> summary(Catalog catalog, String name) {
+    int last = name.length() - 1;
+    String before =
+        last < 0
+            ? ""
+            : name.substring(0, last) + (char) (name.charAt(last) - 1) + Character.MAX_VALUE;
+    return catalog.call(new Query.ListTables(before, 1)).stream()
+        .filter(summary -> summary.table().name().equals(name));
+  }
+
+  private static Stream<Partition> partitions(Catalog catalog, Sought sought) {
+    return sought
+        .values("table_name", Value.Text.class)
+        .map(names -> names.map(Value.Text::value))
+        .orElseGet(() -> catalog.allTables().map(summary -> summary.table().name()))
+        .flatMap(
+            table ->
+                catalog.call(new Query.ListPartitions(table)).stream()
+                    .map(summary -> new Partition(table, summary)));
+  }
+
+  private static Stream<Node> nodes(Topology topology) {
+    return Stream.concat(
+        topology.coordinators().stream().map(ClusterTables::node),
+        topology.workers().values().stream().map(ClusterTables::node));
+  }
+
+  private static Node node(Coordinator node) {
+    return new Node(
+        node.id().name(),
+        "coordinator",
+        node.machine(),
+        "",
+        node.address(),
+        node.alive() ? "up" : "down",
+        node.id().incarnation(),
+        0,
+        0);
+  }
+
+  private static Node node(Worker worker) {
+    WorkerSpec spec = worker.spec();
+    String state =
+        worker.state() == WorkerState.DEAD
+            ? "down"
+            : worker.state().name().toLowerCase(Locale.ROOT);
+    return new Node(
+        spec.id().name(),
+        "worker",
+        spec.machine(),
+        spec.rack(),
+        spec.address(),
+        state,
+        worker.incarnation(),
+        spec.cores(),
+        spec.memory());
+  }
+}

@@ -1,0 +1,85 @@
+package io.stowage.coordinator.system;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Values;
+import io.stowage.model.type.Value;
+import io.stowage.sql.rewrite.scalar.Simplifier;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Answers a query that only picks and orders values written into it. So {@code SELECT 1} and a
+ * plain look at a system table need no worker, and still work when none is up.
+ */
+public final class ConstantQuery {
+  private ConstantQuery() {}
+
+  /** The rows of a plan; empty if it takes a worker to find them. */
+  public static Optional<List<List<Value>>> rows(LogicalPlan plan) {
+    if (plan.operator() instanceof Values values) {
+      return Optional.of(values.rows());
+    }
+    if (plan.inputs().size() != 1) {
+      return Optional.empty();
+    }
+    return rows(plan.input()).flatMap(rows -> apply(plan.operator(), plan.input().columns(), rows));
+  }
+
+  /** An expression with one row's values in place of its columns. */
+  static Expr at(Expr expr, List<Column> columns, List<Value> row) {
+    return expr.substitute(column -> new Literal(row.get(columns.indexOf(column)), column.type()));
+  }
+
+  private static Optional<List<List<Value>>> apply(
+      LogicalOperator operator, List<Column> columns, List<List<Value>> rows) {
+    if (operator instanceof Project project) {
+      return evaluate(
+          project.assignments().stream().map(Project.Assignment::value).toList(), columns, rows);
+    }
+    if (operator instanceof Limit limit) {
+      return Optional.of(
+          sorted(limit.order(), columns, rows).skip(limit.offset()).limit(limit.count()).toList());
+    }
+    if (operator instanceof Result result) {
+      return evaluate(result.columns(), columns, sorted(result.order(), columns, rows).toList());
+    }
+    return Optional.empty();
+  }
+
+  private static Optional<List<List<Value>>> evaluate(
+      List<? extends Expr> exprs, List<Column> columns, List<List<Value>> rows) {
+    List<List<Value>> results = new ArrayList<>();
+    for (List<Value> row : rows) {
+      List<Value> result = new ArrayList<>();
+      for (Expr expr : exprs) {
+        if (!(Simplifier.value(at(expr, columns, row)) instanceof Literal literal)) {
+          return Optional.empty();
+        }
+        result.add(literal.value());
+      }
+      results.add(result);
+    }
+    return Optional.of(results);
+  }
+
+  private static Stream<List<Value>> sorted(
+      List<SortKey> order, List<Column> columns, List<List<Value>> rows) {
+    Comparator<List<Value>> comparator = (_, _) -> 0;
+    for (SortKey key : order) {
+      int position = columns.indexOf(key.column());
+      comparator = comparator.thenComparing(row -> row.get(position), key.direction()::compare);
+    }
+    return rows.stream().sorted(comparator);
+  }
+}

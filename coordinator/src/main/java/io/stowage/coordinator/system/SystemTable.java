@@ -1,0 +1,67 @@
+package io.stowage.coordinator.system;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/** A system table: its columns, and how to fetch the things that its rows describe. */
+record SystemTable<T>(
+    String name, List<Attribute<T>> attributes, BiFunction<Catalog, Sought, Stream<T>> source) {
+  /** A column, and its value for one thing. */
+  record Attribute<T>(Field field, Function<T, Value> value) {}
+
+  /** Its definition, for the binder. */
+  Table table() {
+    List<Field> fields = attributes.stream().map(Attribute::field).toList();
+    return new Table(
+        name,
+        fields,
+        new Layout(new Spread.Unpartitioned(1), List.of()),
+        0,
+        0,
+        List.of(),
+        TableStatistics.empty(fields.size()));
+  }
+
+  /** The scan's columns, of at least the rows that pass its filter. */
+  Stream<List<Value>> rows(Catalog catalog, Scan scan) {
+    return source
+        .apply(catalog, new Sought(scan, table().fields()))
+        .map(
+            thing ->
+                scan.fields().stream()
+                    .map(field -> attributes.get(field).value().apply(thing))
+                    .toList());
+  }
+
+  static <T> Attribute<T> bigint(String name, ToLongFunction<T> value) {
+    return new Attribute<>(
+        new Field(name, DataType.BIGINT), thing -> new Value.Whole(value.applyAsLong(thing)));
+  }
+
+  static <T> Attribute<T> text(String name, Function<T, Object> value) {
+    return nullableText(name, thing -> Optional.of(value.apply(thing)));
+  }
+
+  static <T> Attribute<T> nullableText(String name, Function<T, Optional<?>> value) {
+    return new Attribute<>(
+        new Field(name, DataType.TEXT),
+        thing ->
+            value
+                .apply(thing)
+                .<Value>map(known -> new Value.Text(known.toString()))
+                .orElse(Value.NULL));
+  }
+}

@@ -1,0 +1,134 @@
+package io.stowage.coordinator.work;
+
+import io.stowage.catalog.placement.Topology;
+import io.stowage.coordinator.copy.Load;
+import io.stowage.coordinator.copy.Spool;
+import io.stowage.coordinator.dispatch.Holdings;
+import io.stowage.coordinator.dispatch.Pacer;
+import io.stowage.coordinator.reply.Pages;
+import io.stowage.coordinator.run.JobRunner;
+import io.stowage.coordinator.run.Product;
+import io.stowage.coordinator.run.Run;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Manifest;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.protocol.engine.Execution;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/** Where one attempt runs: its pinned inputs, and its part of an engine. */
+public final class Site implements AutoCloseable {
+  /** Far above any number that the catalog will give out. */
+  private static final long FIRST_UNLISTED_ATTEMPT = 1L << 62;
+
+  private final long attempt;
+  private final Map<String, Manifest> inputs;
+  private final Engine engine;
+  private final Execution execution;
+  private final Supplier<Topology> topologies;
+  private final Topology topologyAtStart;
+  private final Tally tally;
+  private final Set<Holdings.Copy> damaged = new HashSet<>();
+
+  public Site(
+      long attempt,
+      Map<String, Manifest> inputs,
+      Engine engine,
+      Supplier<Topology> topologies,
+      Tally tally) {
+    this.attempt = attempt;
+    this.inputs = inputs;
+    this.engine = engine;
+    this.execution = engine.open(attempt);
+    this.topologies = topologies;
+    this.topologyAtStart = topologies.get();
+    this.tally = tally;
+  }
+
+  /** A number for an attempt that writes nothing, and of which the catalog is not told. */
+  public static long unlistedAttempt() {
+    return ThreadLocalRandom.current().nextLong(FIRST_UNLISTED_ATTEMPT, Long.MAX_VALUE);
+  }
+
+  public long attempt() {
+    return attempt;
+  }
+
+  public Execution execution() {
+    return execution;
+  }
+
+  public Topology topologyAtStart() {
+    return topologyAtStart;
+  }
+
+  /** The copies that tasks found missing or damaged. */
+  public Set<Holdings.Copy> damaged() {
+    return Set.copyOf(damaged);
+  }
+
+  Manifest input(String table) {
+    return Objects.requireNonNull(inputs.get(table), () -> "table " + table + " is not pinned");
+  }
+
+  Tally tally() {
+    return tally;
+  }
+
+  Load load(Spool spool, List<Field> fields) {
+    return new Load(spool, fields, attempt, execution, topologies);
+  }
+
+  /** Runs a plan over the pinned tables. */
+  Run run(Plan plan) throws InterruptedException {
+    return run(plan, inputs, attempt, execution, 0);
+  }
+
+  /** Runs a plan over one table of the attempt's own making. */
+  Run run(Plan plan, Manifest input, int firstTask) throws InterruptedException {
+    return run(plan, Map.of(input.table().name(), input), attempt, execution, firstTask);
+  }
+
+  /** The few rows of a query that prepares the attempt's real work. */
+  List<List<Value>> ask(Plan plan, Manifest input) throws InterruptedException {
+    long aside = unlistedAttempt();
+    try (Execution own = engine.open(aside)) {
+      var result =
+          (Product.Rows) run(plan, Map.of(input.table().name(), input), aside, own, 0).product();
+      List<DataType> types = result.fields().stream().map(Field::type).toList();
+      return result.pieces().stream()
+          .flatMap(piece -> own.read(piece, types))
+          .flatMap(page -> Pages.decode(result.fields(), page).stream())
+          .toList();
+    }
+  }
+
+  private Run run(
+      Plan plan, Map<String, Manifest> manifests, long number, Execution on, int firstTask)
+      throws InterruptedException {
+    Holdings holdings = new Holdings(manifests, topologies);
+    try {
+      Run run =
+          JobRunner.run(
+              plan.checked().plan(),
+              new JobRunner.Context(
+                  number, on, holdings, plan.settings(), plan.limits(), Pacer.REAL, firstTask));
+      tally.ran(run.figures());
+      return run;
+    } finally {
+      damaged.addAll(holdings.damaged());
+    }
+  }
+
+  @Override
+  public void close() {
+    execution.close();
+  }
+}

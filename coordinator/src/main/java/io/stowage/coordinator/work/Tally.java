@@ -1,0 +1,93 @@
+package io.stowage.coordinator.work;
+
+import io.stowage.catalog.job.Figures;
+import io.stowage.model.stage.Counters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Adds up a job's figures over all its attempts. */
+public final class Tally {
+  private final LongSupplier nanoClock;
+  private final long arrivedAt;
+  private OptionalLong admittedAt = OptionalLong.empty();
+  private long planningNanos;
+  private long retryBytes;
+  private int replans;
+  private int retries;
+
+  /** Of the latest attempt alone, as the bytes of earlier ones are outside the byte bound. */
+  private final List<Figures> runs = new ArrayList<>();
+
+  public Tally(LongSupplier nanoClock) {
+    this.nanoClock = nanoClock;
+    this.arrivedAt = nanoClock.getAsLong();
+  }
+
+  public void admitted() {
+    admittedAt = OptionalLong.of(nanoClock.getAsLong());
+  }
+
+  public <T> T planning(Supplier<T> planning) {
+    long start = nanoClock.getAsLong();
+    try {
+      return planning.get();
+    } finally {
+      planningNanos += nanoClock.getAsLong() - start;
+    }
+  }
+
+  void ran(Figures run) {
+    planningNanos += Duration.ofMillis(run.planningMs()).toNanos();
+    retryBytes += run.retryBytes();
+    replans += run.replans();
+    retries += run.retries();
+    runs.add(run);
+  }
+
+  /** The plan was out of date. */
+  public void replanned() {
+    replans++;
+  }
+
+  /** An attempt's work was in vain. */
+  public void retried() {
+    retries++;
+    retryBytes += counters().shuffledBytes();
+    runs.clear();
+  }
+
+  /** The figures of a job that sends no rows. */
+  public Figures figures() {
+    return figures(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
+  }
+
+  public Figures figures(long outputRows, long resultBytes) {
+    long now = nanoClock.getAsLong();
+    long start = admittedAt.orElse(now);
+    return new Figures(
+        millis(start - arrivedAt),
+        millis(planningNanos),
+        millis(Math.max(0, now - start - planningNanos)),
+        counters(),
+        runs.stream().mapToLong(Figures::naiveBytes).sum(),
+        retryBytes,
+        resultBytes,
+        runs.stream().mapToInt(Figures::exchanges).sum(),
+        runs.stream().mapToInt(Figures::sorts).sum(),
+        outputRows,
+        replans,
+        retries);
+  }
+
+  private Counters counters() {
+    return runs.stream().map(Figures::counters).reduce(Counters.ZERO, Counters::plus);
+  }
+
+  private static long millis(long nanos) {
+    return Math.round(nanos / 1e6);
+  }
+}

@@ -1,0 +1,121 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.coordinator.order.Cancellation;
+import io.stowage.coordinator.reply.Pages;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.work.Answer;
+import io.stowage.coordinator.work.Site;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.TextRows;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** A result on its way to the client. It ends once: read to its end, broken, or given up. */
+final class Delivery implements RowStream {
+  /** What had been sent when it ended, and why it ended early if that was not the client's wish. */
+  record Sent(long rows, long bytes, Optional<StowageException> failure) {}
+
+  private final List<Field> fields;
+  private final Iterator<Supplier<Stream<TextRows>>> parts;
+  private final Site site;
+  private final Cancellation cancellation;
+  private final Consumer<Sent> onEnd;
+  private final AtomicBoolean ended = new AtomicBoolean();
+  private final AtomicLong rows = new AtomicLong();
+  private final AtomicLong bytes = new AtomicLong();
+  private Iterator<TextRows> pages = Collections.emptyIterator();
+  private boolean exhausted;
+
+  /** Closes the site when it ends. */
+  Delivery(Answer answer, Site site, Cancellation cancellation, Consumer<Sent> onEnd) {
+    this.fields = answer.fields();
+    this.parts = parts(answer, site).iterator();
+    this.site = site;
+    this.cancellation = cancellation;
+    this.onEnd = onEnd;
+  }
+
+  static Optional<Answer.AtHand> atHand(Answer answer) {
+    return answer instanceof Answer.AtHand rows ? Optional.of(rows) : Optional.empty();
+  }
+
+  private static List<Supplier<Stream<TextRows>>> parts(Answer answer, Site site) {
+    List<DataType> types = answer.fields().stream().map(Field::type).toList();
+    return switch (answer) {
+      case Answer.None _ -> List.of();
+      case Answer.AtHand own -> List.of(() -> Pages.encode(own.fields(), own.rows()));
+      case Answer.Held held ->
+          held.pieces().stream()
+              .<Supplier<Stream<TextRows>>>map(piece -> () -> site.execution().read(piece, types))
+              .toList();
+    };
+  }
+
+  @Override
+  public List<Field> fields() {
+    return fields;
+  }
+
+  @Override
+  public Optional<TextRows> next() {
+    if (exhausted) {
+      return Optional.empty();
+    }
+    Optional<TextRows> page;
+    try {
+      page = cancellation.during(this::read);
+    } catch (StowageException e) {
+      StowageException broken = Life.definite(e);
+      end(Optional.of(broken));
+      throw broken;
+    }
+    if (page.isEmpty()) {
+      end(Optional.empty());
+      exhausted = true;
+    }
+    return page;
+  }
+
+  private Optional<TextRows> read() {
+    if (ended.get()) {
+      throw new StowageException(
+          SqlState.QUERY_CANCELED, "the result was closed before it had been read");
+    }
+    while (!pages.hasNext()) {
+      if (!parts.hasNext()) {
+        return Optional.empty();
+      }
+      pages = parts.next().get().iterator();
+    }
+    TextRows page = pages.next();
+    rows.addAndGet(page.rows());
+    bytes.addAndGet(page.values().size());
+    return Optional.of(page);
+  }
+
+  @Override
+  public void close() {
+    try {
+      end(cancellation.error());
+    } catch (StowageException _) {
+      // Whoever gives a result up has no use for its outcome.
+    }
+  }
+
+  private void end(Optional<StowageException> failure) {
+    if (ended.compareAndSet(false, true)) {
+      site.close();
+      onEnd.accept(new Sent(rows.get(), bytes.get(), failure));
+    }
+  }
+}

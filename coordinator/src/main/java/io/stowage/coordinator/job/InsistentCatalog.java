@@ -1,0 +1,57 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.Request;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.function.Supplier;
+
+/**
+ * Asks again when the catalog's answer is lost, which any request allows, and ends in {@link
+ * Silence}.
+ */
+final class InsistentCatalog implements Catalog {
+  /** The client underneath is patient itself, and outlasts an election each time. */
+  private static final int ASKS = 3;
+
+  private final Catalog catalog;
+  private volatile boolean hungUp;
+
+  InsistentCatalog(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  @Override
+  public <R> R call(Request<R> request) {
+    return insist(
+        () -> {
+          if (hungUp) {
+            throw new Silence(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+          }
+          return catalog.call(request);
+        });
+  }
+
+  static <R> R insist(Supplier<R> call) {
+    for (int ask = 1; ; ask++) {
+      try {
+        return call.get();
+      } catch (StowageException e) {
+        if (e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN
+            && e.state() != SqlState.CONNECTION_FAILURE) {
+          throw e;
+        }
+        if (ask == ASKS) {
+          throw new Silence(SqlState.STATEMENT_COMPLETION_UNKNOWN, String.valueOf(e.getMessage()));
+        }
+      }
+    }
+  }
+
+  /**
+   * Says no more, so that unfinished jobs stay as they are for another coordinator to take over.
+   */
+  void hangUp() {
+    hungUp = true;
+  }
+}

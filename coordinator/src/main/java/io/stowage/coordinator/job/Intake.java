@@ -1,0 +1,83 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.coordinator.copy.Spool;
+import io.stowage.coordinator.order.Cancellation;
+import io.stowage.coordinator.reply.CopySink;
+import io.stowage.coordinator.reply.Tag;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+
+/** Collects the input of a COPY FROM, and then runs its job. */
+final class Intake implements CopySink {
+  private final Spool spool;
+  private final Function<Spool, Tag> job;
+  private final Consumer<StowageException> onFailure;
+  private final Cancellation cancellation;
+
+  /** Whether the spool has gone to the job, or been deleted. */
+  private boolean over;
+
+  /** Exactly one of {@code job} and {@code onFailure} is called. */
+  Intake(
+      Spool spool,
+      Cancellation cancellation,
+      Function<Spool, Tag> job,
+      Consumer<StowageException> onFailure) {
+    this.spool = spool;
+    this.cancellation = cancellation;
+    this.job = job;
+    this.onFailure = onFailure;
+  }
+
+  @Override
+  public void write(ByteBuffer bytes) {
+    collect(() -> spool.write(bytes));
+  }
+
+  @Override
+  public Tag finish() {
+    collect(
+        () -> {
+          spool.seal();
+          over = true;
+        });
+    try (spool) {
+      return job.apply(spool);
+    }
+  }
+
+  @Override
+  public void close() {
+    giveUp(incomplete());
+  }
+
+  private synchronized void collect(Runnable step) {
+    if (over) {
+      throw incomplete();
+    }
+    try {
+      cancellation.check();
+      step.run();
+    } catch (StowageException e) {
+      giveUp(e);
+      throw e;
+    }
+  }
+
+  private synchronized void giveUp(StowageException reason) {
+    if (!over) {
+      over = true;
+      spool.close();
+      onFailure.accept(reason);
+    }
+  }
+
+  private static StowageException incomplete() {
+    return new StowageException(
+        SqlState.QUERY_CANCELED,
+        "COPY ended before its input was complete, and the table is as it was");
+  }
+}

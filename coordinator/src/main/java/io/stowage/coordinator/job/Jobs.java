@@ -1,0 +1,201 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.Submission;
+import io.stowage.coordinator.admission.Capacity;
+import io.stowage.coordinator.admission.Gate;
+import io.stowage.coordinator.copy.Spool;
+import io.stowage.coordinator.membership.View;
+import io.stowage.coordinator.order.Backend;
+import io.stowage.coordinator.order.Cancellation;
+import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.order.Submissions;
+import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.work.Answer;
+import io.stowage.coordinator.work.Tally;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.sql.bind.Description;
+import io.stowage.sql.statement.CopyOptions;
+import io.stowage.sql.statement.Statement;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+
+/** Takes a coordinator's orders, and turns each into a job and its outcome into a reply. */
+public final class Jobs implements Backend, AutoCloseable {
+  private static final int MOST_LOOKUPS = 8;
+  private static final int MOST_WAITING_LOOKUPS = 1000;
+
+  /** A flood waits here to be told no, and leaves the log to the jobs that were let in. */
+  private static final int MOST_REFUSALS_AT_ONCE = 4;
+
+  private final InsistentCatalog catalog;
+  private final Office office;
+  private final Path spools;
+  private final Gate gate;
+  private final Gate lookups = new Gate(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
+  private final Semaphore refusals = new Semaphore(MOST_REFUSALS_AT_ONCE, true);
+  private final Recovery recovery;
+
+  /** {@code engines} go by the names that {@code SET engine} takes. */
+  public Jobs(Catalog catalog, View view, Map<String, Engine> engines, JobOptions options) {
+    Standing standing = new Standing(view);
+    this.catalog = new InsistentCatalog(catalog);
+    this.office =
+        new Office(
+            this.catalog,
+            standing,
+            Map.copyOf(engines),
+            new CopyReports(this.catalog),
+            options.patience());
+    this.spools = options.spools();
+    this.gate = new Gate(Capacity.of(standing.topology()), options.maxQueued(), System::nanoTime);
+    this.recovery = new Recovery(office, gate);
+    Spool.sweep(spools);
+  }
+
+  /** Follows the topology: to be called a few times a second. */
+  public void tend() {
+    gate.resize(Capacity.of(office.standing().topology()));
+    recovery.adoptOrphans();
+  }
+
+  @Override
+  public Description describe(Statement statement, List<Optional<DataType>> declared) {
+    Statement subject =
+        statement instanceof Statement.Explain explain ? explain.statement() : statement;
+    boolean needsBinding =
+        statement instanceof Statement.Select
+            || (subject instanceof Statement.Planned planned
+                && planned.parameters() + declared.size() > 0);
+    Description bound =
+        needsBinding
+            ? office.snapshot(statement, Instant.now()).binder().describe(statement, declared)
+            : new Description(List.of(), Optional.empty());
+    return statement instanceof Statement.Explain
+        ? new Description(bound.parameters(), Optional.of(Answer.PLAN_FIELDS))
+        : bound;
+  }
+
+  @Override
+  public Reply execute(Order order, Cancellation cancellation) {
+    if (!Order.isJob(order.statement())) {
+      try (Gate.Place place = lookups.enter(order.terms().user())) {
+        cancellation.during(place::await);
+        return Replies.of(
+            order.statement(),
+            new Lookup(office, order, cancellation, Instant.now(), new Tally(System::nanoTime))
+                .run());
+      }
+    }
+    return order
+        .input()
+        .map(options -> intake(order, options, cancellation))
+        .orElseGet(() -> admit(order, Optional.empty(), cancellation));
+  }
+
+  @Override
+  public void recordFailure(Terms terms, String text, StowageException failure) {
+    record(Submissions.of(terms, text, office.standing().self()), failure);
+  }
+
+  private Reply admit(Order order, Optional<Spool> input, Cancellation cancellation) {
+    return see(
+        order,
+        input,
+        cancellation,
+        life -> {
+          Gate.Place place;
+          try {
+            place = gate.enter(order.terms().user());
+          } catch (StowageException refusal) {
+            return refuse(life, refusal);
+          }
+          return life.live(place);
+        });
+  }
+
+  private Step.Last refuse(Life life, StowageException refusal) {
+    refusals.acquireUninterruptibly();
+    try {
+      return life.fail(refusal);
+    } finally {
+      refusals.release();
+    }
+  }
+
+  /** Sees a job to its outcome, wherever that is decided. */
+  private Reply see(
+      Order order,
+      Optional<Spool> input,
+      Cancellation cancellation,
+      Function<Life, Step.Last> course) {
+    Instant now = Instant.now();
+    Submission submission = Submissions.of(order, office.standing().self());
+    Docket docket = new Docket(submission, catalog, office.standing());
+    Step.Last last =
+        course.apply(
+            new Life(
+                office,
+                order,
+                input,
+                docket,
+                cancellation,
+                now,
+                () -> recovery.settle(submission, docket, now)));
+    return Replies.of(
+        order.statement(),
+        last instanceof Step.Settled(Job job, Optional<RowStream> rows)
+            ? new Step.Settled(docket.await(job, cancellation), rows)
+            : last);
+  }
+
+  private Reply intake(Order order, CopyOptions options, Cancellation cancellation) {
+    try {
+      int columns =
+          office.snapshot(order.statement(), Instant.now()).inputFields(order.statement()).size();
+      return new Reply.CopyIn(
+          columns,
+          new Intake(
+              new Spool(spools, options),
+              cancellation,
+              spool -> ((Reply.Done) admit(order, Optional.of(spool), cancellation)).tag(),
+              failure ->
+                  record(Submissions.of(order.withoutKey(), office.standing().self()), failure)));
+    } catch (Silence e) {
+      throw e;
+    } catch (StowageException e) {
+      return see(order, Optional.empty(), cancellation, life -> life.fail(e));
+    }
+  }
+
+  /** The client hears of the failure itself, whether or not it can be recorded. */
+  private void record(Submission submission, StowageException failure) {
+    Docket docket = new Docket(submission, catalog, office.standing());
+    try {
+      docket.abort(failure, Figures.NONE);
+    } catch (Silence _) {
+      recovery.end(docket, failure);
+    } catch (StowageException _) {
+      // The catalog would not take the job, as when its key belongs to another statement.
+    }
+  }
+
+  /** Leaves unfinished jobs to other coordinators, or to this one's next start. */
+  @Override
+  public void close() {
+    catalog.hangUp();
+    recovery.close();
+    office.reports().close();
+  }
+}

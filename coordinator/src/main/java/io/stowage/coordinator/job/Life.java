@@ -1,0 +1,159 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.job.Failure;
+import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.reply.Beginning;
+import io.stowage.coordinator.admission.Gate;
+import io.stowage.coordinator.copy.Spool;
+import io.stowage.coordinator.order.Cancellation;
+import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.tiling.Unavailable;
+import io.stowage.coordinator.work.Answer;
+import io.stowage.coordinator.work.Harvest;
+import io.stowage.coordinator.work.Site;
+import io.stowage.coordinator.work.Tally;
+import io.stowage.coordinator.work.Work;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.optimizer.Settings;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** One job, from its place in the queue to its outcome. */
+final class Life {
+  private final Office office;
+  private final Order order;
+  private final Optional<Spool> input;
+  private final Docket docket;
+  private final Cancellation cancellation;
+  private final Instant now;
+  private final Runnable onDoubt;
+  private final Tally tally = new Tally(System::nanoTime);
+
+  /** {@code onDoubt} is told if the job is left unfinished because the catalog fell silent. */
+  Life(
+      Office office,
+      Order order,
+      Optional<Spool> input,
+      Docket docket,
+      Cancellation cancellation,
+      Instant now,
+      Runnable onDoubt) {
+    this.onDoubt = onDoubt;
+    this.office = office;
+    this.order = order;
+    this.input = input;
+    this.docket = docket;
+    this.cancellation = cancellation;
+    this.now = now;
+  }
+
+  /** Runs the job from a place, which it gives up before its client has any rows. */
+  Step.Last live(Gate.Place place) {
+    try (place) {
+      if (!place.mayRun()) {
+        Optional<Job> first = docket.submit();
+        if (first.isPresent()) {
+          return new Step.Settled(first.get());
+        }
+        cancellation.during(place::await);
+      }
+      tally.admitted();
+      return new Retries(order, office.patience(), tally, cancellation).run(this::attempt);
+    } catch (Silence e) {
+      onDoubt.run();
+      throw e;
+    } catch (StowageException e) {
+      return fail(e);
+    }
+  }
+
+  /**
+   * Throws the error once it is recorded. If the job has another outcome, then that is the answer.
+   */
+  Step.Last fail(StowageException error) {
+    StowageException definite = definite(error);
+    Job job = end(() -> docket.abort(definite, tally.figures(0, 0)));
+    if (job.failure().equals(Optional.of(Failure.of(definite)))) {
+      throw definite;
+    }
+    return new Step.Settled(job);
+  }
+
+  /** A worker's broken connection must not reach the client as if it were the client's own. */
+  static StowageException definite(StowageException error) {
+    boolean soundsUnknown = error.state().code().matches("08...|57P0.|40003");
+    return soundsUnknown
+        ? new StowageException(
+            SqlState.IO_ERROR, error.getMessage() + "; nothing was published", error)
+        : error;
+  }
+
+  private Step attempt(Settings settings) {
+    Work work;
+    try {
+      work = tally.planning(() -> office.prepare(order, input, now, settings));
+    } catch (Unavailable e) {
+      // Before it waits, the job must be on record, where its key may have an outcome already.
+      return new Step.Settled(docket.submit().orElseThrow(() -> e));
+    }
+    return switch (docket.begin(work.intent())) {
+      case Beginning.Begun begun -> run(work, begun);
+      case Beginning.Stale(List<String> tables) -> new Step.Stale(tables);
+      case Beginning.Superseded(Job job) -> new Step.Settled(job);
+    };
+  }
+
+  private Step run(Work work, Beginning.Begun begun) {
+    var _ = office.standing().topology(begun.topologyVersion());
+    Site site = office.site(order.terms().engine(), begun.attempt(), begun.inputs(), tally);
+    boolean delivering = false;
+    try {
+      Harvest harvest = cancellation.during(() -> work.body().run(site));
+      if (harvest.change().isPresent()) {
+        return new Publishing(office, docket, site, tally, cancellation)
+            .publish(harvest.change().get(), Delivery.atHand(harvest.answer()));
+      }
+      if (harvest.answer() instanceof Answer.None) {
+        return new Step.Settled(docket.finish(tally.figures()));
+      }
+      delivering = true;
+      return new Step.Delivering(
+          new Delivery(harvest.answer(), site, cancellation, this::delivered));
+    } finally {
+      office.reports().damaged(site);
+      if (!delivering) {
+        site.close();
+      }
+    }
+  }
+
+  private Job end(Supplier<Job> command) {
+    try {
+      return command.get();
+    } catch (Silence e) {
+      onDoubt.run();
+      throw e;
+    }
+  }
+
+  private void delivered(Delivery.Sent sent) {
+    Figures figures = tally.figures(sent.rows(), sent.bytes());
+    Job job =
+        end(
+            () ->
+                sent.failure()
+                    .map(error -> docket.abort(error, figures))
+                    .orElseGet(() -> docket.finish(figures)));
+    // The rows are right even if the job was taken over while they were sent.
+    job.failure()
+        .filter(failure -> failure.state() == SqlState.QUERY_CANCELED)
+        .ifPresent(
+            failure -> {
+              throw failure.toException();
+            });
+  }
+}

@@ -1,0 +1,63 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.request.Query;
+import io.stowage.coordinator.order.Cancellation;
+import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.work.Site;
+import io.stowage.coordinator.work.Tally;
+import io.stowage.coordinator.work.Work;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Assumption;
+import io.stowage.model.table.Manifest;
+import io.stowage.optimizer.Settings;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A read of system tables, which is not a job: it neither queues nor writes to the log. Any
+ * ordinary tables in it are verified but not pinned, so if one is replaced meanwhile the read
+ * starts again.
+ */
+record Lookup(Office office, Order order, Cancellation cancellation, Instant now, Tally tally) {
+  Step.Last run() {
+    try {
+      return new Retries(order, office.patience(), tally, cancellation).run(this::attempt);
+    } catch (Silence e) {
+      throw e;
+    } catch (StowageException e) {
+      throw Life.definite(e);
+    }
+  }
+
+  private Step attempt(Settings settings) {
+    Work work = office.prepare(order, Optional.empty(), now, settings);
+    Map<String, Manifest> inputs = new HashMap<>();
+    for (Assumption assumption : work.intent().assumptions()) {
+      Optional<Manifest> input =
+          office
+              .catalog()
+              .call(new Query.ReadManifest(assumption.table()))
+              .filter(found -> assumption.holdsFor(found.table()));
+      if (input.isEmpty()) {
+        return new Step.Stale(List.of(assumption.table()));
+      }
+      inputs.put(assumption.table(), input.get());
+    }
+    Site site = office.site(Terms.NATIVE, Site.unlistedAttempt(), inputs, tally);
+    try {
+      return new Step.Delivering(
+          new Delivery(
+              cancellation.during(() -> work.body().run(site)).answer(),
+              site,
+              cancellation,
+              _ -> {}));
+    } catch (RuntimeException e) {
+      site.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.coordinator.copy.Spool;
+import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.work.Preparation;
+import io.stowage.coordinator.work.Site;
+import io.stowage.coordinator.work.Snapshot;
+import io.stowage.coordinator.work.Tally;
+import io.stowage.coordinator.work.Work;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Manifest;
+import io.stowage.optimizer.Settings;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.sql.statement.Statement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/** What the jobs of one coordinator share. */
+record Office(
+    Catalog catalog,
+    Standing standing,
+    Map<String, Engine> engines,
+    CopyReports reports,
+    Duration patience) {
+  Snapshot snapshot(Statement statement, Instant now) {
+    return Snapshot.read(statement, now, catalog, standing::topology);
+  }
+
+  Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings) {
+    return new Preparation(catalog, snapshot(order.statement(), now), settings).of(order, input);
+  }
+
+  Site site(String engine, long attempt, Map<String, Manifest> inputs, Tally tally) {
+    Engine chosen = engines.get(engine);
+    if (chosen == null) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this cluster has no %s engine; SET engine = %s".formatted(engine, Terms.NATIVE));
+    }
+    return new Site(attempt, inputs, chosen, standing::topology, tally);
+  }
+}

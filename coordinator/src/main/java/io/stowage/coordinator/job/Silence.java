@@ -1,0 +1,15 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/** The catalog has stopped answering, so nothing can be said of a job's outcome. */
+final class Silence extends StowageException {
+  private static final long serialVersionUID = 1;
+
+  Silence(SqlState state, String reason) {
+    super(
+        state,
+        "the outcome is unknown, because %s; send the job again under its key".formatted(reason));
+  }
+}

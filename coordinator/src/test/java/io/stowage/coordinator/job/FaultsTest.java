@@ -1,0 +1,174 @@
+package io.stowage.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Request;
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.DataFile;
+import io.stowage.sql.bind.Parameter;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class FaultsTest extends OnCluster {
+  private static final String INSERT = "INSERT INTO t SELECT * FROM t";
+
+  private static StowageException noAnswer() {
+    return new StowageException(SqlState.STATEMENT_COMPLETION_UNKNOWN, "no answer");
+  }
+
+  @Test
+  void everyAnswerMayBeLostOnce() {
+    makeT("");
+    Set<Request<?>> seen =
+        Collections.synchronizedSet(Collections.newSetFromMap(new IdentityHashMap<>()));
+    cluster.first().tap =
+        (request, call) -> {
+          Object answer = call.get();
+          if (request instanceof JobCommand && seen.add(request)) {
+            throw noAnswer();
+          }
+          return answer;
+        };
+    assertThat(client.run(INSERT + "; SELECT count(*) FROM t")).isEqualTo("2000");
+    assertThat(client.run("SELECT count(*) FROM system.jobs")).isEqualTo("3");
+  }
+
+  @Test
+  void aSilentCatalogMeansAnUnknownOutcomeThatIsSettledLater() {
+    makeT("");
+    for (String key : List.of("", "k")) {
+      cluster.first().tap =
+          (request, call) -> {
+            if (request instanceof JobCommand.Commit || request instanceof JobCommand.Abort) {
+              throw noAnswer();
+            }
+            return call.get();
+          };
+      assertThat(client.error("SET job_key = '%s'; %s".formatted(key, INSERT))).startsWith("40003");
+      cluster.first().tap = TestCluster.Tap.NONE;
+      TestCluster.eventually(
+          () -> client.lastJob("state").equals(key.isEmpty() ? "cancelled" : "done"));
+    }
+    assertThat(client.run("SET job_key = 'k'; " + INSERT + "; SELECT count(*) FROM t"))
+        .isEqualTo("2000");
+  }
+
+  @Test
+  void aFileWhoseReceiptIsLostIsCopiedAgainWithoutRunningAgain() {
+    AtomicBoolean fired = new AtomicBoolean();
+    cluster.first().tap =
+        (request, call) -> {
+          if (request instanceof JobCommand.Commit commit && !fired.getAndSet(true)) {
+            commit.change().files().getFirst().holders().stream().skip(1).forEach(cluster::bury);
+          }
+          return call.get();
+        };
+    makeT("UNPARTITIONED PARTITIONS 1");
+    assertThat(client.lastJob("retries")).isEqualTo("0");
+    assertThat(
+            cluster
+                .catalog()
+                .topology()
+                .liveMachines(cluster.manifest("t").files().getFirst().holders()))
+        .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void aDamagedCopyIsReadElsewhereAndGivenUp() {
+    makeT("REPLICATED");
+    DataFile file = cluster.manifest("t").files().getFirst();
+    file.holders().stream()
+        .skip(1)
+        .forEach(holder -> cluster.engine().link(holder).store().delete(file.id()));
+    TestCluster.eventually(
+        () -> {
+          assertThat(client.run("SELECT count(DISTINCT k) FROM t")).isEqualTo("1000");
+          return cluster.manifest("t").files().getFirst().holders().size() < 4;
+        });
+  }
+
+  @Test
+  void oneMachineCanBeReadFromButNotWrittenTo() {
+    makeT("REPLICATED");
+    cluster.engine().workers().stream().skip(1).forEach(cluster::bury);
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1000");
+    assertThat(client.error(INSERT)).startsWith("53000").contains("two machines");
+    assertThat(client.lastJob("state")).isEqualTo("refused");
+  }
+
+  @Test
+  void aJobWhoseDataIsGoneSaysSoAndOthersRun() {
+    makeT("UNPARTITIONED PARTITIONS 1");
+    TestCluster.eventually(() -> cluster.manifest("t").files().getFirst().holders().size() == 3);
+    cluster.manifest("t").files().getFirst().holders().forEach(cluster::bury);
+    assertThat(client.error("TABLE t")).contains("no copy of file", "\"t\"");
+    assertThat(client.run("SELECT count(*) FROM generate_series(1, 3)")).isEqualTo("3");
+  }
+
+  @Test
+  void aResultThatBreaksEndsInAnErrorThatIsNotAnUnknownOutcome() {
+    makeT("PARTITIONED BY HASH (k)");
+    try (RowStream rows = ((Reply.Rows) client.reply("TABLE t")).rows()) {
+      cluster.engine().workers().forEach(cluster.engine()::kill);
+      assertThatThrownBy(rows::next)
+          .isInstanceOfSatisfying(
+              StowageException.class, e -> assertThat(e.state()).isEqualTo(SqlState.IO_ERROR));
+    }
+    assertThat(client.lastJob("state")).isEqualTo("failed");
+  }
+
+  @Test
+  void aFaultOfOurOwnIsTriedOnceMoreWithTheNaivePlan() {
+    makeT("PARTITIONED BY HASH (k)");
+    cluster
+        .first()
+        .before(
+            Query.ReadTables.class,
+            () -> {
+              throw new StowageException(
+                  SqlState.INTERNAL_ERROR, "a rejection planted by the test");
+            });
+    client.run("CREATE TABLE u AS SELECT k FROM t GROUP BY k");
+    assertThat(client.lastJob("retries, exchanges, output_rows")).isEqualTo("1|1|1000");
+  }
+
+  @Test
+  void aDeadCoordinatorsWritesAreFinishedOnceAndItsReadsFail() {
+    makeT("");
+    TestCluster.Node heir = cluster.addCoordinator(0);
+    Reply.Rows unread = (Reply.Rows) cluster.connect().reply("TABLE t");
+    TestCluster.Hold frozen = new TestCluster.Hold();
+    cluster.first().before(JobCommand.Commit.class, frozen::stay);
+    client.run("SET job_key = 'k'");
+    Parameter limit = new Parameter.Typed(Literal.bigint(10));
+    var first =
+        CompletableFuture.supplyAsync(
+            () -> client.run(INSERT + " WHERE k <= $1", limit), Thread::startVirtualThread);
+    frozen.awaitArrival();
+    cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    heir.tend();
+    Client other = heir.connect("ann");
+    TestCluster.eventually(
+        () ->
+            other
+                .run("SELECT state, coordinator FROM system.jobs WHERE id > 1 ORDER BY id")
+                .equals("failed|c1\ndone|c1"));
+    frozen.close();
+    assertThat(first.join()).isEqualTo("INSERT 0 10");
+    unread.rows().close();
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1010");
+  }
+}

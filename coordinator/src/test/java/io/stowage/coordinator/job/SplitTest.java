@@ -1,0 +1,75 @@
+package io.stowage.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.table.Manifest;
+import org.junit.jupiter.api.Test;
+
+class SplitTest extends OnCluster {
+  private static final String ROWS =
+      "SELECT row_count FROM system.partitions WHERE table_name = 't' ORDER BY partition_index";
+
+  @Test
+  void aHashSplitRewritesOnePartitionAndStillJoinsInPlace() {
+    makeT("PARTITIONED BY HASH (k) PARTITIONS 4 SORTED BY (k)");
+    Manifest before = cluster.manifest("t");
+    client.run("ALTER TABLE t SPLIT PARTITION 1");
+    assertThat(client.lastJob("shuffled_bytes, sorted_rows, retries, output_rows"))
+        .isEqualTo("0|0|0|" + before.files().get(1).rows());
+    Manifest after = cluster.manifest("t");
+    assertThat(after.table().layoutVersion()).isGreaterThan(before.table().layoutVersion());
+    assertThat(after.files())
+        .hasSize(5)
+        .filteredOn(file -> file.id().attempt() == before.files().getFirst().id().attempt())
+        .hasSize(3);
+    assertThat(rowsInPlace("t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aSplitAtASliceEdgeWritesNothing() {
+    makeT("PARTITIONED BY HASH (k) PARTITIONS 1");
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(client.lastJob("scanned_rows")).isEqualTo("0");
+    assertThat(client.run(ROWS).lines()).hasSize(2);
+  }
+
+  @Test
+  void aRangeSplitsAtItsMedian() {
+    makeT("PARTITIONED BY RANGE (k DESC) BOUNDS (400) SORTED BY (k DESC)");
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(client.lastJob("retries")).isEqualTo("0");
+    assertThat(client.run(ROWS)).isEqualTo("300\n300\n400");
+    assertThat(client.run("SELECT k FROM t"))
+        .isEqualTo(client.run("SELECT k FROM t ORDER BY k + 0 DESC"));
+  }
+
+  @Test
+  void aRangeOfOneKeyCannotBeSplit() {
+    makeT("PARTITIONED BY RANGE (v) BOUNDS (2)");
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(client.run(ROWS)).isEqualTo("100\n100\n800");
+    assertThat(client.error("ALTER TABLE t SPLIT PARTITION 0")).contains("two different keys");
+    assertThat(client.error("ALTER TABLE t SPLIT PARTITION 3")).contains("0 to 2");
+  }
+
+  @Test
+  void anUnpartitionedTableGainsAPartition() {
+    // Rows are dealt out a batch at a time, so the halves are even only if there are many.
+    client.run(
+        "CREATE TABLE t UNPARTITIONED PARTITIONS 1 SORTED BY (k) AS SELECT i AS k FROM generate_series(1, 100000) g(i)");
+    client.run("ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(client.run(ROWS).lines().map(Long::valueOf))
+        .hasSize(2)
+        .allMatch(rows -> rows > 40_000);
+    assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo("5000050000");
+  }
+
+  @Test
+  void aLayoutIsChangedWithoutChangingRows() {
+    makeT("PARTITIONED BY RANGE (v)");
+    client.run("ALTER TABLE t SET PARTITIONED BY HASH (k) PARTITIONS 3 SORTED BY (k)");
+    assertThat(client.run("SELECT partitions, row_count FROM system.tables WHERE name = 't'"))
+        .isEqualTo("3|1000");
+    assertThat(rowsInPlace("t")).isEqualTo("1000");
+  }
+}

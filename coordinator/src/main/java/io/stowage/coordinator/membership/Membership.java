@@ -74,6 +74,10 @@ public final class Membership implements AutoCloseable {
     return view.refresh();
   }
 
+  public View view() {
+    return view;
+  }
+
   /** Calls to a worker fail as soon as it is known to be dead. */
   public Workers workers() {
     return workers;

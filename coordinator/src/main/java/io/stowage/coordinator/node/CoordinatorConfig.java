@@ -1,0 +1,28 @@
+package io.stowage.coordinator.node;
+
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * How to start a coordinator.
+ *
+ * @param listen for other nodes; clients have the gateway's port
+ * @param advertise with port 0 for the one that {@code listen} was given
+ * @param seeds the catalog's members
+ * @param data a folder of its own, which holds nothing that must outlive it
+ */
+public record CoordinatorConfig(
+    String name,
+    Address listen,
+    Address advertise,
+    List<Address> seeds,
+    String machine,
+    Path data,
+    Secrets secrets,
+    int maxQueued) {
+  public CoordinatorConfig {
+    seeds = List.copyOf(seeds);
+  }
+}

@@ -1,0 +1,60 @@
+package io.stowage.coordinator.node;
+
+import io.stowage.model.layout.Cluster;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.plan.Query;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.Tables;
+import io.stowage.model.type.DataType;
+import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.Settings;
+import io.stowage.sql.bind.Binder;
+import io.stowage.sql.statement.LayoutClauses;
+import io.stowage.sql.statement.Statement;
+import io.stowage.sql.statement.StatementParser;
+import java.time.Instant;
+import java.util.List;
+
+/** Plans a few jobs over made-up tables, so that the first real one does not load the planner. */
+final class WarmUp {
+  private static final Cluster CLUSTER = Cluster.even(4, 8, 64 << 20);
+  private static final long ROWS = 1_000_000;
+  private static final String JOBS =
+      """
+      CREATE TABLE c PARTITIONED BY HASH (k) SORTED BY (k) AS
+        SELECT a.k, sum(b.v) AS v FROM a JOIN b ON a.k = b.k JOIN b c ON a.v = c.k WHERE a.v > 1 GROUP BY a.k;
+      SELECT k, row_number() OVER (PARTITION BY v ORDER BY k) FROM a UNION ALL SELECT * FROM b ORDER BY 1 LIMIT 9
+      """;
+
+  private WarmUp() {}
+
+  static void run() {
+    Binder.warmUp();
+    Tables tables = Tables.of(List.of(table("a"), table("b")));
+    for (Statement job : StatementParser.parse(JOBS)) {
+      Query query = new Binder(tables, CLUSTER, Instant.EPOCH).bind((Statement.Planned) job);
+      new Optimizer(tables, CLUSTER, Settings.DEFAULT, System::nanoTime).plan(query);
+    }
+  }
+
+  private static Table table(String name) {
+    List<Field> fields = List.of(new Field("k", DataType.BIGINT), new Field("v", DataType.BIGINT));
+    Layout layout =
+        new Binder(Tables.of(List.of()), CLUSTER, Instant.EPOCH)
+            .layout(LayoutClauses.parse("PARTITIONED BY HASH (k) SORTED BY (k)"), fields);
+    return new Table(
+        name,
+        fields,
+        layout,
+        1,
+        1,
+        List.of(),
+        new TableStatistics(
+            ROWS,
+            ROWS / CLUSTER.slices(),
+            CLUSTER.slices(),
+            TableStatistics.empty(fields.size()).fields()));
+  }
+}

@@ -48,7 +48,7 @@ final class Scenario {
   static void run(long seed, Path folder, DuckDb database, Tally tally)
       throws IOException, SQLException, InterruptedException {
     Dice dice = new Dice(seed);
-    int memory = dice.oneOf(32 << 10, 256 << 10, 4 << 20, 256 << 20, 256 << 20);
+    int memory = dice.oneOf(8 << 10, 32 << 10, 256 << 10, 4 << 20, 256 << 20);
     try (Testbed testbed =
             new Testbed(folder, dice.oneOf(2, 3, 3, 4, 4, 5, 7), dice.oneOf(1, 1, 2), memory);
         Oracle oracle = new Oracle(database)) {

@@ -12,13 +12,13 @@ import java.util.SequencedMap;
 /** Puts an operator on top of one relation. */
 record OneInput(Dice dice, Scalars scalars) {
   Relation any(Relation input) {
-    return switch (dice.between(0, 15)) {
+    return switch (dice.between(0, 16)) {
       case 0, 1, 2 -> input.where(scalars.condition(input));
-      case 3, 4, 5 -> project(input);
-      case 6, 7, 8, 9 -> aggregate(input);
-      case 10 -> distinct(input);
-      case 11 -> groupingSets(input);
-      case 12, 13, 14 -> new Windows(dice, scalars).over(input);
+      case 3, 4, 5, 6 -> project(input);
+      case 7, 8, 9, 10 -> aggregate(input);
+      case 11 -> distinct(input);
+      case 12 -> groupingSets(input);
+      case 13, 14, 15 -> new Windows(dice, scalars).over(input);
       default -> limit(input);
     };
   }
@@ -32,9 +32,9 @@ record OneInput(Dice dice, Scalars scalars) {
         input.extended(
             new LinkedHashMap<>(Map.of(column, value.sql())),
             dice.percent(75) ? input.bait().renamed(Map.of(key, column)) : input.bait());
-    return dice.percent(50)
-        ? extended
-        : extended.keeping(concat(List.of(column), dice.some(input.columns(), 3)));
+    List<Attribute> others =
+        extended.columns().stream().filter(other -> !other.equals(key)).toList();
+    return dice.percent(40) ? extended : extended.keeping(others);
   }
 
   private Relation aggregate(Relation input) {

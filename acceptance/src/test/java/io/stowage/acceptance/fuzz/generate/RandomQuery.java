@@ -40,7 +40,7 @@ final class RandomQuery {
       shared.put("w" + shared.size(), plan);
       return draw(operators - own);
     }
-    if (operators == 2 || dice.percent(45)) {
+    if (operators == 2 || dice.percent(50)) {
       Relation input = draw(operators - 1);
       return unlessTooLarge(new OneInput(dice, scalars).any(input), input);
     }
@@ -82,7 +82,7 @@ final class RandomQuery {
           plan.getKey(), plan.getValue().columns(), plan.getValue().bait(), plan.getValue().rows());
     }
     return switch (dice.between(0, 29)) {
-      case 0 -> series();
+      case 0 -> dice.percent(85) ? series() : longSeries();
       case 1 -> values();
       default -> scan(dice.among(tables));
     };
@@ -135,6 +135,17 @@ final class RandomQuery {
         List.of(number),
         new Bait(List.of(), List.of(new Ordered(number, Direction.ASC))),
         last + 3L);
+  }
+
+  /** Long enough for several tasks, each of which has a sorted stretch. */
+  private Relation longSeries() {
+    Attribute number = scalars.fresh(Family.WHOLE);
+    return new Relation(
+        "SELECT %1$s FROM generate_series(-2, 70000) AS g(%1$s) WHERE %1$s < 9 OR %1$s %% 997 = 0"
+            .formatted(number),
+        List.of(number),
+        new Bait(List.of(), List.of(new Ordered(number, Direction.ASC))),
+        100);
   }
 
   private Relation values() {

@@ -49,13 +49,14 @@ final class Scalars {
     Family family = column.family();
     String other = dice.among(input.columnsOf(family)).name();
     String sql =
-        switch (dice.between(0, 11)) {
-          case 0, 1 -> column.name();
+        switch (dice.between(1, 15)) {
+          case 1 -> column.name();
           case 2 -> "coalesce(%s, %s)".formatted(column, constant(family));
           case 3 -> "coalesce(%s, %s)".formatted(column, other);
           case 4 -> "nullif(%s, %s)".formatted(column, constant(family));
           case 5 -> "CASE WHEN %s THEN %s ELSE %s END".formatted(test(input), column, other);
           case 6 -> dice.percent(80) ? constant(family) : family.nullLiteral();
+          case 7, 8 -> family.isNumber() ? "(- %s)".formatted(column) : "";
           default -> "";
         };
     return sql.isEmpty() ? function(column, other) : new Typed(sql, family);
@@ -68,8 +69,7 @@ final class Scalars {
             switch (family) {
               case WHOLE ->
                   List.of(
-                      new Typed(
-                          dice.oneOf("(- $)", "($ + 1)", "abs($)", "($ % 3)", "($ / 2)"), family),
+                      new Typed(dice.oneOf("($ + 1)", "abs($)", "($ % 3)", "($ / 2)"), family),
                       new Typed(
                           dice.oneOf(
                               "CAST($ AS BIGINT)", "greatest($, @)", "(CAST($ AS BIGINT) - @)"),
@@ -79,10 +79,9 @@ final class Scalars {
                       new Typed("CAST($ AS VARCHAR)", Family.TEXT));
               case DECIMAL ->
                   List.of(
-                      new Typed(dice.oneOf("(- $)", "abs($)", "CAST($ AS DECIMAL(38,2))"), family),
+                      new Typed(dice.oneOf("abs($)", "CAST($ AS DECIMAL(38,2))"), family),
                       new Typed("CAST($ AS DOUBLE)", Family.REAL));
-              case REAL ->
-                  List.of(new Typed(dice.oneOf("(- $)", "abs($)", "floor($)", "($ + @)"), family));
+              case REAL -> List.of(new Typed(dice.oneOf("abs($)", "floor($)", "($ + @)"), family));
               case TEXT ->
                   List.of(
                       new Typed(

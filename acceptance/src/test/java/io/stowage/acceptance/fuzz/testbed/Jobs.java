@@ -2,7 +2,6 @@ package io.stowage.acceptance.fuzz.testbed;
 
 import io.stowage.catalog.job.Change;
 import io.stowage.coordinator.dispatch.Holdings;
-import io.stowage.coordinator.dispatch.Pacer;
 import io.stowage.coordinator.reply.Pages;
 import io.stowage.coordinator.run.JobRunner;
 import io.stowage.coordinator.run.Product;
@@ -102,7 +101,7 @@ public record Jobs(Testbed testbed) {
             holdings,
             conditions.settings(),
             conditions.limits(),
-            Pacer.REAL,
+            new Impatience(),
             firstTask));
   }
 

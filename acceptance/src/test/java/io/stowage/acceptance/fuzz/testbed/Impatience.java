@@ -1,0 +1,27 @@
+package io.stowage.acceptance.fuzz.testbed;
+
+import io.stowage.coordinator.dispatch.Pacer;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+
+/** Real time, up to a limit: a job that hangs then fails with its seed, like any other. */
+final class Impatience implements Pacer {
+  private static final Duration LIMIT = Duration.ofMinutes(3);
+
+  private final long start = nanos();
+
+  @Override
+  public long nanos() {
+    return REAL.nanos();
+  }
+
+  @Override
+  public <T> Optional<T> await(BlockingQueue<T> events, Duration patience)
+      throws InterruptedException {
+    if (nanos() - start > LIMIT.toNanos()) {
+      throw new AssertionError("the job is still running after " + LIMIT);
+    }
+    return REAL.await(events, patience);
+  }
+}

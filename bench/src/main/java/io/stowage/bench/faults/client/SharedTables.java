@@ -130,6 +130,6 @@ final class SharedTables {
   }
 
   private static String series(long rows) {
-    return "generate_series(CAST(0 AS BIGINT), CAST(%d AS BIGINT)) AS s(i)".formatted(rows - 1);
+    return "(SELECT CAST(i AS BIGINT) AS i FROM generate_series(0, %d) AS g(i)) AS series".formatted(rows - 1);
   }
 }

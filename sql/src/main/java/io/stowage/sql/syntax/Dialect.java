@@ -26,6 +26,9 @@ final class Dialect {
   /** The call that {@code DISTINCT ON (...)} becomes, as the first item of its select list. */
   static final String DISTINCT_ON = "distinct on";
 
+  /** In FROM the grammar won't let a first argument start with a call, so it gets parentheses. */
+  private static final String SERIES_START = "start of a series";
+
   private static final int MAX_NESTING = 100;
   private static final Set<String> ARITHMETIC = Keywords.words("+ - * / %");
   private static final Set<String> PLAIN_SYMBOLS = Keywords.words("= <> < <= > >= , .");
@@ -81,6 +84,10 @@ final class Dialect {
   }
 
   private void symbol(Token token) {
+    if (open.element().equals(SERIES_START) && (token.is(",") || token.is(")"))) {
+      out.add(token, ")");
+      open.pop();
+    }
     if (token.isOneOf(ARITHMETIC) || token.isOneOf(PLAIN_SYMBOLS)) {
       out.add(token, token.value());
     } else if (token.isOneOf(NAMED_OPERATORS)) {
@@ -126,6 +133,9 @@ final class Dialect {
       out.add(token.standIn(Kind.STRING, sided ? tokens.take().value() : "both"), Piece.CONSTANT);
       out.add(token, ",");
       tokens.accept("from");
+    } else if (function.equals("generate_series")) {
+      enter(token, SERIES_START);
+      out.add(token, "(");
     }
   }
 

@@ -2,6 +2,7 @@ package io.stowage.protocol.rpc;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Objects;
 import java.util.regex.Matcher;
@@ -26,6 +27,15 @@ public record Address(String host, int port) implements Comparable<Address> {
     }
     return new Address(
         Objects.requireNonNullElse(form.group(1), LOOPBACK), Integer.parseInt(form.group(2)));
+  }
+
+  /** The one line that says why a server could not start here. */
+  public StowageException cannotListen(IOException failure) {
+    String reason = Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
+    return new StowageException(
+        SqlState.IO_ERROR,
+        "cannot listen on %s (%s); free the port or choose another".formatted(this, reason),
+        failure);
   }
 
   public InetSocketAddress resolve() {

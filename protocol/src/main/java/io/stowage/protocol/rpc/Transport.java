@@ -19,13 +19,10 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -88,11 +85,7 @@ public final class Transport implements AutoCloseable {
       servers.add(server);
       return new Address(listen.host(), server.getPort());
     } catch (IOException e) {
-      String reason = Objects.requireNonNullElse(e.getCause(), e).getMessage();
-      throw new StowageException(
-          SqlState.IO_ERROR,
-          "cannot listen on %s (%s); free the port or choose another".formatted(listen, reason),
-          e);
+      throw listen.cannotListen(e);
     }
   }
 

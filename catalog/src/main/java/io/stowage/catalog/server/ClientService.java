@@ -19,6 +19,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
+import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.CatalogServiceGrpc;
 import java.io.IOException;
@@ -57,6 +58,22 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
   @Override
   public void describe(Empty request, StreamObserver<MemberStatus> reply) {
     reply.onNext(status());
+    reply.onCompleted();
+  }
+
+  @Override
+  public void listCoordinators(Empty request, StreamObserver<CoordinatorAddresses> reply) {
+    CoordinatorAddresses.Builder list = CoordinatorAddresses.newBuilder();
+    living
+        .get()
+        .flatMap(member -> member.replica().currentState())
+        .flatMap(state -> state.read(new Query.ReadTopology(0)))
+        .ifPresent(
+            topology ->
+                topology
+                    .coordinators()
+                    .forEach(each -> list.addAddresses(each.address().toString())));
+    reply.onNext(list.build());
     reply.onCompleted();
   }
 

@@ -33,6 +33,7 @@
     <module>coordinator</module>
 
     <!-- Ways in -->
+    <module>gateway</module>
 
     <!-- Measurement. Acceptance comes last: it inspects the classes of all the others. -->
     <module>bench</module>
@@ -197,6 +198,11 @@
         <version>1.8</version>
       </dependency>
       <dependency>
+        <groupId>com.ongres.scram</groupId>
+        <artifactId>scram-common</artifactId>
+        <version>3.4</version>
+      </dependency>
+      <dependency>
         <groupId>com.tngtech.archunit</groupId>
         <artifactId>archunit-junit6</artifactId>
         <version>1.5.1</version>
@@ -275,6 +281,11 @@
         <groupId>org.assertj</groupId>
         <artifactId>assertj-core</artifactId>
         <version>3.27.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.checkerframework</groupId>
+        <artifactId>checker-qual</artifactId>
+        <version>3.55.1</version>
       </dependency>
       <dependency>
         <groupId>org.duckdb</groupId>

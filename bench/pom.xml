@@ -60,7 +60,6 @@
       <!-- The compiler warns if it cannot see the annotations on the PostgreSQL driver's classes. -->
       <groupId>org.checkerframework</groupId>
       <artifactId>checker-qual</artifactId>
-      <version>3.55.1</version>
     </dependency>
   </dependencies>
 

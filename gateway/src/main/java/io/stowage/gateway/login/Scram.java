@@ -1,0 +1,79 @@
+package io.stowage.gateway.login;
+
+import static io.stowage.gateway.login.Accounts.MECHANISM;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.ongres.scram.common.ScramFunctions;
+import io.stowage.gateway.wire.Message;
+import io.stowage.gateway.wire.MessageReader;
+import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. */
+final class Scram {
+  private static final int NONCE_CHARS = 24;
+
+  /** The user named here is ignored, as PostgreSQL does: the startup message has named one. */
+  private static final Pattern FIRST =
+      Pattern.compile("(?<header>[ny],,)(?<bare>n=[^,]*,r=(?<nonce>[!-~&&[^,]]+)(?:,.*)?)");
+
+  /** A proof is 32 bytes. */
+  private static final Pattern FINAL =
+      Pattern.compile(
+          "(?<signed>c=(?<header>[^,]*),r=(?<nonce>[^,]*)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");
+
+  private Scram() {}
+
+  /** Returns only if the client knows the user's password. */
+  static void authenticate(String user, Accounts.Verifier verifier, MessageReader in, Outbox out)
+      throws IOException {
+    out.login(Outbox.Login.MECHANISMS, MECHANISM.getName() + "\0\0");
+    out.flush();
+    Message choice = in.credentials();
+    if (!choice.string().equals(MECHANISM.getName())) {
+      throw Message.violation("it chose a way to log in that was not offered");
+    }
+    Matcher first = match(FIRST, choice.value().map(Message::text).orElse(""));
+
+    String nonce = first.group("nonce") + ScramFunctions.nonce(NONCE_CHARS, Accounts.RANDOM);
+    String challenge =
+        "r=%s,s=%s,i=%s".formatted(nonce, base64(verifier.salt), Accounts.ITERATIONS);
+    out.login(Outbox.Login.CHALLENGE, challenge);
+    out.flush();
+    Matcher last = match(FINAL, Message.text(in.credentials().rest()));
+
+    String transcript = String.join(",", first.group("bare"), challenge, last.group("signed"));
+    if (!last.group("nonce").equals(nonce)
+        || !last.group("header").equals(base64(first.group("header").getBytes(UTF_8)))
+        || !ScramFunctions.verifyClientProof(
+            MECHANISM,
+            Base64.getDecoder().decode(last.group("proof")),
+            verifier.storedKey,
+            transcript)) {
+      throw new StowageException(
+          SqlState.INVALID_PASSWORD,
+          "password authentication failed for user \"%s\"".formatted(user));
+    }
+    out.login(
+        Outbox.Login.PROOF,
+        "v=" + base64(ScramFunctions.serverSignature(MECHANISM, verifier.serverKey, transcript)));
+    out.login(Outbox.Login.ACCEPTED, "");
+  }
+
+  private static Matcher match(Pattern form, String message) {
+    Matcher matcher = form.matcher(message);
+    if (!matcher.matches()) {
+      throw Message.violation("a SCRAM message is malformed");
+    }
+    return matcher;
+  }
+
+  private static String base64(byte[] bytes) {
+    return Base64.getEncoder().encodeToString(bytes);
+  }
+}

@@ -1,0 +1,58 @@
+package io.stowage.gateway.query;
+
+import io.stowage.coordinator.reply.CopyLines;
+import io.stowage.coordinator.reply.CopySink;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.reply.Tag;
+import io.stowage.gateway.wire.Inbox;
+import io.stowage.gateway.wire.Message;
+import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.engine.TextRows;
+import java.io.IOException;
+import java.util.Optional;
+
+/** The two directions of COPY. */
+final class Copy {
+  private Copy() {}
+
+  /** After an error, whatever more the client sends of its input is passed over as it arrives. */
+  static Tag in(int columns, CopySink sink, Inbox in, Outbox out) throws IOException {
+    out.beginCopyIn(columns);
+    while (true) {
+      Message message = in.take();
+      switch (message.type()) {
+        case Message.COPY_DATA -> sink.write(message.rest());
+        case Message.COPY_DONE -> {
+          return sink.finish();
+        }
+        case Message.COPY_FAIL ->
+            throw new StowageException(
+                SqlState.QUERY_CANCELED, "the client gave up its COPY: " + message.string());
+        case Message.FLUSH, Message.SYNC -> {
+          // Clients send these after every Execute, before they know that it starts a COPY.
+        }
+        default -> throw Message.violation("it sent another message in the middle of a COPY");
+      }
+    }
+  }
+
+  /** Returns the number of rows. */
+  static long out(RowStream rows, CopyLines lines, Outbox out) throws IOException {
+    out.beginCopyOut(rows.fields().size());
+    Optional<byte[]> header = lines.header();
+    if (header.isPresent()) {
+      out.copyData(header.get());
+    }
+    long count = 0;
+    for (Optional<TextRows> page = rows.next(); page.isPresent(); page = rows.next()) {
+      for (byte[] line : lines.of(page.get())) {
+        out.copyData(line);
+      }
+      count += page.get().rows();
+    }
+    out.signal(Outbox.Signal.COPY_DONE);
+    return count;
+  }
+}

@@ -1,0 +1,94 @@
+package io.stowage.gateway.query;
+
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.gateway.type.BinaryForm;
+import io.stowage.gateway.wire.Formats;
+import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.table.Field;
+import io.stowage.protocol.engine.TextRows;
+import java.io.ByteArrayOutputStream;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A result on its way to the client. It holds one page, and fetches the next when that has been
+ * sent.
+ */
+final class Cursor {
+  private static final int NULL_LENGTH = -1;
+
+  private final RowStream rows;
+  private final List<Field> fields;
+  private final Formats formats;
+  private ByteBuffer page = ByteBuffer.allocate(0);
+  private int rowsInPage;
+  private boolean exhausted;
+
+  Cursor(RowStream rows, Formats formats) {
+    this.rows = rows;
+    this.fields = rows.fields();
+    this.formats = formats;
+  }
+
+  /** Sends up to {@code limit} rows, and returns how many. */
+  long send(long limit, Outbox out) throws IOException {
+    formats.requireFor(fields.size());
+    boolean converted = formats.anyBinary();
+    long sent = 0;
+    for (; sent < limit && hasMore(); sent++, rowsInPage--) {
+      if (converted) {
+        sendConverted(out);
+      } else {
+        sendAsItIs(out);
+      }
+    }
+    return sent;
+  }
+
+  boolean hasMore() {
+    while (rowsInPage == 0 && !exhausted) {
+      Optional<TextRows> next = rows.next();
+      exhausted = next.isEmpty();
+      if (next.isPresent()) {
+        page = ByteBuffer.wrap(next.get().values().toArray());
+        rowsInPage = next.get().rows();
+      }
+    }
+    return rowsInPage > 0;
+  }
+
+  /**
+   * Workers have written the values as the protocol has them, so all that is left is to find each
+   * row's end.
+   */
+  private void sendAsItIs(Outbox out) throws IOException {
+    int start = page.position();
+    for (int column = 0; column < fields.size(); column++) {
+      int length = page.getInt();
+      page.position(page.position() + Math.max(length, 0));
+    }
+    out.row(fields.size(), page.array(), start, page.position() - start);
+  }
+
+  private void sendConverted(Outbox out) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    DataOutputStream row = new DataOutputStream(bytes);
+    for (int column = 0; column < fields.size(); column++) {
+      int length = page.getInt();
+      if (length == NULL_LENGTH) {
+        row.writeInt(NULL_LENGTH);
+      } else {
+        byte[] text = new byte[length];
+        page.get(text);
+        byte[] value =
+            formats.isBinary(column) ? BinaryForm.fromText(fields.get(column).type(), text) : text;
+        row.writeInt(value.length);
+        row.write(value);
+      }
+    }
+    out.row(fields.size(), bytes.toByteArray(), 0, bytes.size());
+  }
+}

@@ -1,0 +1,150 @@
+package io.stowage.gateway.query;
+
+import io.stowage.coordinator.session.Session;
+import io.stowage.gateway.type.BinaryForm;
+import io.stowage.gateway.type.PgType;
+import io.stowage.gateway.wire.Formats;
+import io.stowage.gateway.wire.Message;
+import io.stowage.gateway.wire.Outbox;
+import io.stowage.gateway.wire.ResultChangedException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.ValueText;
+import io.stowage.sql.bind.Description;
+import io.stowage.sql.bind.Parameter;
+import io.stowage.sql.statement.Statement;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. It is bound anew at every execution, to the tables as they are then. */
+final class Prepared {
+  private static final int MAX_NUMERIC_CHARS = 1100;
+
+  private final Statement statement;
+  private final List<Optional<PgType>> declared;
+
+  /** The types of the result as the client last heard of them. */
+  private Optional<List<PgType>> announced = Optional.empty();
+
+  Prepared(Statement statement, List<Optional<PgType>> declared) {
+    this.statement = statement;
+    Statement explained =
+        statement instanceof Statement.Explain explain ? explain.statement() : statement;
+    int used = explained instanceof Statement.Planned planned ? planned.parameters() : 0;
+    this.declared =
+        Stream.concat(declared.stream(), Stream.generate(Optional::<PgType>empty))
+            .limit(Math.max(used, declared.size()))
+            .toList();
+  }
+
+  Statement statement() {
+    return statement;
+  }
+
+  Description describe(Session session) {
+    return session.describe(
+        statement, declared.stream().map(type -> type.map(PgType::dataType)).toList());
+  }
+
+  /** The declared types, and for the rest those that were inferred. */
+  List<PgType> parameterTypes(Description description) {
+    return IntStream.range(0, declared.size())
+        .mapToObj(
+            i ->
+                declared
+                    .get(i)
+                    .orElseGet(
+                        () ->
+                            i < description.parameters().size()
+                                ? PgType.of(description.parameters().get(i))
+                                : PgType.TEXT))
+        .toList();
+  }
+
+  void announce(Optional<List<Field>> result, Formats formats, Outbox out) throws IOException {
+    announced = result.map(Prepared::typesOf);
+    if (result.isPresent()) {
+      out.fields(result.get(), formats);
+    } else {
+      out.signal(Outbox.Signal.NO_DATA);
+    }
+  }
+
+  void requireAsAnnounced(List<Field> result) {
+    if (announced.isPresent() && !announced.get().equals(typesOf(result))) {
+      throw new ResultChangedException();
+    }
+  }
+
+  List<Parameter> parameters(List<Optional<ByteBuffer>> values, Formats formats, Session session) {
+    if (values.size() != declared.size()) {
+      throw Message.violation(
+          "it gave %d parameters to a statement that has %d"
+              .formatted(values.size(), declared.size()));
+    }
+    formats.requireFor(values.size());
+    // Bytes mean nothing without a type, and a client that declared none goes by the inferred one.
+    boolean inferred =
+        IntStream.range(0, values.size())
+            .anyMatch(
+                i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
+    List<PgType> types =
+        parameterTypes(inferred ? describe(session) : new Description(List.of(), Optional.empty()));
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            i ->
+                parameter(
+                    declared.get(i),
+                    values
+                        .get(i)
+                        .map(
+                            bytes ->
+                                Message.text(
+                                    formats.isBinary(i)
+                                        ? BinaryForm.toText(types.get(i), bytes)
+                                        : bytes))))
+        .toList();
+  }
+
+  private static Parameter parameter(Optional<PgType> declared, Optional<String> text) {
+    if (declared.isEmpty()) {
+      return new Parameter.Untyped(text);
+    }
+    if (text.isEmpty()) {
+      return new Parameter.Typed(Literal.nullOf(declared.get().dataType()));
+    }
+    DataType type =
+        declared.get() == PgType.NUMERIC ? decimalFor(text.get()) : declared.get().dataType();
+    return new Parameter.Typed(new Literal(ValueText.parse(type, text.get()), type));
+  }
+
+  /** The narrowest type that holds the number, or else one that rounds or refuses it. */
+  private static DataType decimalFor(String text) {
+    BigDecimal number = text.length() > MAX_NUMERIC_CHARS ? null : decimalOrNull(text);
+    if (number == null) {
+      return DataType.decimal(DataType.MAX_PRECISION, 0);
+    }
+    int whole = Math.clamp((long) number.precision() - number.scale(), 0, DataType.MAX_PRECISION);
+    int scale = Math.clamp(number.scale(), 0, DataType.MAX_PRECISION - whole);
+    return DataType.decimal(Math.max(1, whole + scale), scale);
+  }
+
+  private static @Nullable BigDecimal decimalOrNull(String text) {
+    try {
+      return new BigDecimal(text.strip());
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+
+  private static List<PgType> typesOf(List<Field> fields) {
+    return fields.stream().map(field -> PgType.of(field.type())).toList();
+  }
+}

@@ -1,0 +1,146 @@
+package io.stowage.gateway.server;
+
+import io.stowage.coordinator.session.Session;
+import io.stowage.gateway.login.Accounts;
+import io.stowage.gateway.login.Handshake;
+import io.stowage.gateway.login.Visit;
+import io.stowage.gateway.query.Client;
+import io.stowage.gateway.query.Conversation;
+import io.stowage.gateway.wire.Inbox;
+import io.stowage.gateway.wire.MessageReader;
+import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Address;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/**
+ * Serves PostgreSQL's protocol, each connection on a virtual thread. Whatever goes wrong with one
+ * ends only that one.
+ */
+public final class Gateway implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(Gateway.class.getName());
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
+
+  private final ServerSocket port;
+  private final Accounts accounts;
+  private final Function<String, Session> sessionFor;
+  private final Lobby lobby;
+  private final Sessions sessions;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  private Gateway(
+      ServerSocket port, Accounts accounts, Function<String, Session> sessionFor, Limits limits) {
+    this.port = port;
+    this.accounts = accounts;
+    this.sessionFor = sessionFor;
+    lobby = new Lobby(limits);
+    sessions = new Sessions(limits.sessions());
+  }
+
+  /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
+  public static Gateway start(
+      Address address, Accounts accounts, Function<String, Session> sessionFor, Limits limits) {
+    try {
+      InetSocketAddress local = address.resolve();
+      ServerSocket port = new ServerSocket();
+      try {
+        port.bind(local, limits.handshakes());
+      } catch (IOException e) {
+        port.close();
+        throw e;
+      }
+      Gateway gateway = new Gateway(port, accounts, sessionFor, limits);
+      Thread.ofVirtual().name("gateway").start(gateway::acceptUntilClosed);
+      return gateway;
+    } catch (IOException e) {
+      throw address.cannotListen(e);
+    }
+  }
+
+  public int port() {
+    return port.getLocalPort();
+  }
+
+  /**
+   * Hangs up on every client, which for each means that the outcome of its statement is unknown.
+   */
+  @Override
+  public void close() {
+    hangUp(port);
+    sockets.forEach(Gateway::hangUp);
+  }
+
+  private void acceptUntilClosed() {
+    while (!port.isClosed()) {
+      try {
+        Socket socket = port.accept();
+        sockets.add(socket);
+        lobby.enter(socket, () -> hangUp(socket));
+        Thread.ofVirtual().name("client").start(() -> serve(socket));
+      } catch (IOException e) {
+        LOGGER.log(
+            port.isClosed() ? System.Logger.Level.DEBUG : System.Logger.Level.WARNING,
+            "cannot accept a client: " + e.getMessage());
+        LockSupport.parkNanos(PAUSE_AFTER_FAILURE.toNanos());
+      }
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket) {
+      socket.setTcpNoDelay(true);
+      socket.setKeepAlive(true);
+      MessageReader in = new MessageReader(socket.getInputStream());
+      Outbox out = new Outbox(socket.getOutputStream());
+      try {
+        Visit visit = Handshake.receive(in, out, accounts);
+        lobby.leave(socket);
+        switch (visit) {
+          case Visit.Cancel(long key) -> sessions.find(key).ifPresent(Session::cancel);
+          case Visit.Login login -> converse(login, in, out);
+        }
+      } catch (StowageException e) {
+        out.fatal(e);
+      }
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "a client has gone", e);
+    } finally {
+      lobby.leave(socket);
+      sockets.remove(socket);
+    }
+  }
+
+  private void converse(Visit.Login login, MessageReader in, Outbox out) throws IOException {
+    try (Session session = sessionFor.apply(login.user())) {
+      login.settings().forEach(session::set);
+      long key = sessions.add(session);
+      Inbox inbox = Inbox.of(in, session::close);
+      try (inbox) {
+        out.cancelKey(key);
+        new Conversation(new Client(session, inbox, out)).run();
+      } catch (EOFException e) {
+        throw inbox.violation().orElseThrow(() -> e);
+      } finally {
+        sessions.remove(key);
+      }
+    }
+  }
+
+  private static void hangUp(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "a socket did not close cleanly", e);
+    }
+  }
+}

@@ -1,0 +1,14 @@
+package io.stowage.gateway.server;
+
+import java.time.Duration;
+
+/**
+ * What clients may take of a gateway.
+ *
+ * @param sessions connections that have logged in
+ * @param handshakes those that have not; when there is one more, the oldest is closed, so that idle
+ *     strangers cannot keep a user or a cancellation out
+ */
+public record Limits(int sessions, int handshakes, Duration handshakeTime) {
+  public static final Limits DEFAULT = new Limits(2000, 1000, Duration.ofSeconds(30));
+}

@@ -1,0 +1,32 @@
+package io.stowage.gateway.wire;
+
+import java.util.List;
+
+/** Which values go in binary. No code means none, and a single code is for all. */
+public record Formats(List<Integer> codes) {
+  public static final Formats TEXT = new Formats(List.of());
+
+  public Formats {
+    if (codes.stream().anyMatch(code -> code > 1)) {
+      throw Message.violation("a format is neither text nor binary");
+    }
+  }
+
+  public static Formats read(Message message) {
+    return new Formats(message.list(message::int16));
+  }
+
+  public void requireFor(int values) {
+    if (codes.size() > 1 && codes.size() != values) {
+      throw Message.violation("it gave %d formats for %d values".formatted(codes.size(), values));
+    }
+  }
+
+  public boolean isBinary(int value) {
+    return !codes.isEmpty() && codes.get(codes.size() == 1 ? 0 : value) == 1;
+  }
+
+  public boolean anyBinary() {
+    return codes.contains(1);
+  }
+}

@@ -1,0 +1,105 @@
+package io.stowage.gateway.wire;
+
+import io.stowage.model.error.StowageException;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A client's messages, read ahead by a thread of their own. So a client that goes away is noticed
+ * at once, while the connection's thread is still waiting for its job.
+ */
+public final class Inbox implements AutoCloseable {
+  private static final int MAX_MESSAGES = 256;
+  private static final int MAX_BYTES = 256 << 10;
+
+  private final Queue<Message> messages = new ArrayDeque<>();
+  private int bytes;
+  private boolean ended;
+  private @Nullable StowageException violation;
+
+  private Inbox() {}
+
+  /** Starts reading. {@code onGone} is run once nothing more can come. */
+  public static Inbox of(MessageReader reader, Runnable onGone) {
+    Inbox inbox = new Inbox();
+    Thread.ofVirtual()
+        .name("client-reader")
+        .start(
+            () -> {
+              inbox.fill(reader);
+              onGone.run();
+            });
+    return inbox;
+  }
+
+  /**
+   * Waits for the next message.
+   *
+   * @throws IOException if the client has gone, or its stream makes no sense; {@link #violation}
+   *     tells which
+   */
+  public synchronized Message take() throws IOException {
+    await(() -> !messages.isEmpty());
+    Message message = messages.remove();
+    bytes -= message.size();
+    notifyAll();
+    return message;
+  }
+
+  /** Why reading ended, if it was the client's fault. */
+  public synchronized Optional<StowageException> violation() {
+    return Optional.ofNullable(violation);
+  }
+
+  @Override
+  public synchronized void close() {
+    ended = true;
+    notifyAll();
+  }
+
+  private void fill(MessageReader reader) {
+    try {
+      for (Message message = reader.next();
+          message.type() != Message.TERMINATE;
+          message = reader.next()) {
+        put(message);
+      }
+    } catch (StowageException e) {
+      synchronized (this) {
+        violation = e;
+      }
+    } catch (IOException _) {
+      // Leaving without a goodbye is no different from leaving with one.
+    } finally {
+      close();
+    }
+  }
+
+  /** Returns when there is room for another. */
+  private synchronized void put(Message message) throws IOException {
+    messages.add(message);
+    bytes += message.size();
+    notifyAll();
+    await(() -> messages.size() < MAX_MESSAGES && bytes < MAX_BYTES);
+  }
+
+  private synchronized void await(BooleanSupplier condition) throws IOException {
+    try {
+      while (!condition.getAsBoolean()) {
+        if (ended) {
+          throw new EOFException("the connection has ended");
+        }
+        wait();
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+}

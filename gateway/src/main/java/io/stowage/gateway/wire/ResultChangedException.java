@@ -1,0 +1,19 @@
+package io.stowage.gateway.wire;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/**
+ * A prepared statement's result no longer has the types that its client was told, and would be
+ * misread.
+ */
+public final class ResultChangedException extends StowageException {
+  /** The name by which pgJDBC knows this error, and prepares the statement again unasked. */
+  static final String ROUTINE = "RevalidateCachedQuery";
+
+  public ResultChangedException() {
+    super(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "the columns of a prepared statement's result have changed; prepare it again");
+  }
+}

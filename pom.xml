@@ -34,6 +34,7 @@
 
     <!-- Ways in -->
     <module>gateway</module>
+    <module>cli</module>
 
     <!-- Measurement. Acceptance comes last: it inspects the classes of all the others. -->
     <module>bench</module>
@@ -412,6 +413,41 @@
       <properties>
         <skipTests>true</skipTests>
       </properties>
+    </profile>
+
+    <!-- What ./stowage builds. It has folders of its own, lest `verify` take its unchecked classes for checked ones. -->
+    <profile>
+      <id>launcher</id>
+      <properties>
+        <maven.test.skip>true</maven.test.skip>
+      </properties>
+      <build>
+        <directory>${project.basedir}/target/launcher</directory>
+        <plugins>
+          <plugin>
+            <artifactId>maven-jar-plugin</artifactId>
+            <configuration>
+              <!-- Test jars are made all the same, empty, because other modules declare them. -->
+              <skip>false</skip>
+            </configuration>
+          </plugin>
+          <plugin>
+            <artifactId>maven-dependency-plugin</artifactId>
+            <executions>
+              <execution>
+                <phase>package</phase>
+                <goals>
+                  <goal>build-classpath</goal>
+                </goals>
+                <configuration>
+                  <includeScope>runtime</includeScope>
+                  <outputFile>${project.build.directory}/classpath</outputFile>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
+        </plugins>
+      </build>
     </profile>
 
     <profile>

@@ -1,0 +1,61 @@
+package io.stowage.cli.client;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** The ways into one cluster. Connections go to each in turn, passing over those that are down. */
+public final class Coordinators {
+  private static final int DEFAULT_PORT = 5432;
+
+  private final List<URI> urls;
+  private final AtomicInteger turn = new AtomicInteger();
+
+  public Coordinators(List<URI> urls) {
+    for (URI url : urls) {
+      if (url.getHost() == null
+          || !List.of("postgresql", "postgres").contains(String.valueOf(url.getScheme()))) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "write a cluster's URL as postgresql://admin:PASSWORD@HOST:PORT/stowage");
+      }
+    }
+    this.urls = List.copyOf(urls);
+  }
+
+  public Connection connect() throws SQLException {
+    int first = turn.getAndIncrement();
+    for (int tries = 1; ; tries++) {
+      try {
+        return connect(urls.get(Math.floorMod(first + tries - 1, urls.size())));
+      } catch (SQLException e) {
+        if (tries == urls.size() || !Errors.isWorthRetrying(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private static Connection connect(URI url) throws SQLException {
+    List<String> login =
+        List.of(Objects.requireNonNullElse(url.getUserInfo(), "admin").split(":", 2));
+    Properties settings = new Properties();
+    settings.setProperty("user", login.getFirst());
+    settings.setProperty(
+        "password",
+        login.size() > 1 ? login.getLast() : System.getenv().getOrDefault("PGPASSWORD", ""));
+    settings.setProperty("ApplicationName", "stowage");
+    settings.setProperty("loginTimeout", "15");
+    settings.setProperty("tcpKeepAlive", "true");
+    int port = url.getPort() < 0 ? DEFAULT_PORT : url.getPort();
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s:%d/stowage".formatted(url.getHost(), port), settings);
+  }
+}

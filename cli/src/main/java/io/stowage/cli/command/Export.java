@@ -1,0 +1,42 @@
+package io.stowage.cli.command;
+
+import io.stowage.cli.client.SqlText;
+import io.stowage.cli.transfer.Exporter;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code stowage export}. */
+@Command(
+    name = "export",
+    description = "Writes a table as standard Parquet, in its order if it has one.")
+public final class Export extends Subcommand {
+  @Mixin Target target;
+
+  @Parameters(paramLabel = "TABLE", description = "The table to write.")
+  String table;
+
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "Gets TABLE.parquet.")
+  Path folder;
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    Path file = folder.resolve(table.replaceAll("[^\\p{L}\\p{N}_-]", "_") + ".parquet");
+    try (Connection connection = target.coordinators().connect()) {
+      out()
+          .printf(
+              "Exported %d rows to %s.%n",
+              Exporter.export(connection, SqlText.table(table), file), file);
+    }
+    return OK;
+  }
+}

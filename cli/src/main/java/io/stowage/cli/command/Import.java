@@ -1,0 +1,68 @@
+package io.stowage.cli.command;
+
+import io.stowage.cli.client.SqlText;
+import io.stowage.cli.transfer.Importer;
+import io.stowage.storage.foreign.Dialect;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Set;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** {@code stowage import}. */
+@Command(name = "import", description = "Loads Parquet or CSV files into a new table, atomically.")
+public final class Import extends Subcommand {
+  @Mixin Target target;
+
+  @Parameters(index = "0", paramLabel = "TABLE", description = "The table to make.")
+  String table;
+
+  @Parameters(
+      index = "1..*",
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = "Files with the same columns.")
+  List<Path> files;
+
+  @Option(
+      names = "--layout",
+      paramLabel = "CLAUSES",
+      description = "As in SQL: 'PARTITIONED BY HASH (id) SORTED BY (id)'.")
+  String layout = "";
+
+  @Option(
+      names = "--no-header",
+      description = "The first line of a CSV file is a row, and not the columns' names.")
+  boolean noHeader;
+
+  @Option(
+      names = "--delimiter",
+      paramLabel = "CHAR",
+      description = "Between CSV fields. Default: a comma.")
+  char delimiter = ',';
+
+  @Option(
+      names = "--null",
+      paramLabel = "TEXT",
+      description = "Stands for NULL in CSV, unless quoted. Default: nothing.")
+  String nullText = "";
+
+  @Override
+  public Integer call() throws IOException, SQLException {
+    Importer importer =
+        Importer.of(
+            files, new Dialect.Csv(delimiter, '"', nullText, !noHeader, Set.of(), Set.of()));
+    try (Connection connection = target.coordinators().connect()) {
+      long rows =
+          importer.into(
+              connection, SqlText.table(table), layout, file -> out().println("Reading " + file));
+      out().printf("Imported %d rows into %s.%n", rows, table);
+    }
+    return OK;
+  }
+}

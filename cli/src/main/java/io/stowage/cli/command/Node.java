@@ -1,0 +1,144 @@
+package io.stowage.cli.command;
+
+import io.stowage.cli.node.Budget;
+import io.stowage.cli.node.Hardware;
+import io.stowage.cli.node.Jvm;
+import io.stowage.cli.node.NodeSpec;
+import io.stowage.cli.node.Role;
+import io.stowage.cli.node.Size;
+import io.stowage.protocol.rpc.Address;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/**
+ * {@code stowage node}. It hands the node's command line to the launcher, which becomes the node.
+ */
+@Command(name = "node", sortOptions = false, description = "Runs one node in the foreground.")
+public final class Node extends Subcommand {
+  private static final int SQL_PORT = 5432;
+
+  @Option(
+      names = "--role",
+      required = true,
+      paramLabel = "ROLE",
+      description = "catalog, coordinator or worker.")
+  Role role;
+
+  @Option(
+      names = "--listen",
+      required = true,
+      paramLabel = "[HOST:]PORT",
+      description = "For the other nodes. Without a host, on loopback.")
+  Address listen;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "HOST:PORT",
+      description = "Where they reach this node. Default: as --listen.")
+  @Nullable Address advertise;
+
+  @Option(
+      names = "--seeds",
+      required = true,
+      split = ",",
+      paramLabel = "HOST:PORT",
+      description = "All the members of the catalog.")
+  List<Address> seeds;
+
+  @Option(
+      names = "--data",
+      required = true,
+      paramLabel = "FOLDER",
+      description = "This node's own folder.")
+  Path data;
+
+  @Option(
+      names = "--secrets",
+      required = true,
+      paramLabel = "FILE",
+      description = "The file that init made.")
+  Path secrets;
+
+  @Option(
+      names = "--machine",
+      paramLabel = "NAME",
+      description = "Workers of one machine count as one copy. Default: the host's name.")
+  @Nullable String machine;
+
+  @Option(names = "--rack", paramLabel = "NAME", description = "Copies are spread over racks.")
+  String rack = "";
+
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "The same at every start. Default: the role and the advertised address.")
+  @Nullable String name;
+
+  @Option(
+      names = "--sql",
+      paramLabel = "[HOST:]PORT",
+      description =
+          "For a coordinator's clients. Default: the host of --listen, port " + SQL_PORT + ".")
+  @Nullable Address sql;
+
+  @Option(
+      names = "--http",
+      paramLabel = "[HOST:]PORT",
+      description = "For health checks. Default: none.")
+  @Nullable Address http;
+
+  @Option(names = "--cores", paramLabel = "N", description = "Default: all.")
+  @Nullable Integer cores;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      description = "For the whole process, as 2g. Default: half the machine's.")
+  @Nullable Size memory;
+
+  @Option(
+      names = "--max-queued",
+      paramLabel = "N",
+      description = "Jobs that may wait at a coordinator. Default: ${DEFAULT-VALUE}.")
+  int maxQueued = NodeSpec.DEFAULT_MAX_QUEUED;
+
+  @Override
+  public Integer call() throws IOException {
+    Address reachedAt = Objects.requireNonNullElse(advertise, listen);
+    require(
+        !Set.of("0.0.0.0", "::", "[::]").contains(reachedAt.host()) && reachedAt.port() != 0,
+        "Say with --advertise where the other nodes reach this one.");
+    require((cores == null || cores > 0) && maxQueued >= 0, "Counts must be positive.");
+    Hardware hardware = Hardware.here();
+    Address clients = Objects.requireNonNullElse(sql, new Address(listen.host(), SQL_PORT));
+    NodeSpec node =
+        new NodeSpec(
+            role,
+            Objects.requireNonNullElse(
+                name, "%s-%s-%d".formatted(role, reachedAt.host(), reachedAt.port())),
+            listen,
+            reachedAt,
+            seeds,
+            role == Role.COORDINATOR ? Optional.of(clients) : Optional.empty(),
+            Optional.ofNullable(http),
+            machine == null ? InetAddress.getLocalHost().getHostName() : machine,
+            rack,
+            Files.createDirectories(data).toRealPath(),
+            secrets.toAbsolutePath(),
+            Objects.requireNonNullElse(cores, hardware.cores()),
+            Objects.requireNonNullElse(
+                memory, hardware.share(0.5, 1, Budget.LEAST.megabytes(), Long.MAX_VALUE)),
+            maxQueued);
+    Files.write(Path.of(System.getProperty("stowage.handover")), Jvm.current().command(node));
+    return OK;
+  }
+}

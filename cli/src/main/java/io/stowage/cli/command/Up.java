@@ -1,0 +1,108 @@
+package io.stowage.cli.command;
+
+import io.stowage.cli.local.ClusterFolder;
+import io.stowage.cli.local.Startup;
+import io.stowage.cli.local.Wishes;
+import io.stowage.cli.node.Budget;
+import io.stowage.cli.node.NodeSpec;
+import io.stowage.cli.node.Size;
+import java.io.IOException;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code stowage up}. */
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Starts a local cluster, and returns when it takes jobs.",
+      "On an existing one it starts the nodes that are not running, and adds any that are asked for. Options left out stay as they were."
+    })
+public final class Up extends Subcommand {
+  @Mixin Folder folder;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Default: those of three machines.")
+  Optional<Integer> workers = Optional.empty();
+
+  @Option(names = "--coordinators", paramLabel = "N", description = "Default: 1.")
+  Optional<Integer> coordinators = Optional.empty();
+
+  @Option(names = "--catalogs", paramLabel = "N", description = "1, 3 or 5. Default: 3.")
+  Optional<Integer> catalogs = Optional.empty();
+
+  @Option(
+      names = "--workers-per-machine",
+      paramLabel = "N",
+      description = "Workers that count as one machine, and so as one copy. Default: 1.")
+  Optional<Integer> workersPerMachine = Optional.empty();
+
+  @Option(
+      names = "--worker-cores",
+      paramLabel = "N",
+      description = "Default: an equal share of this machine.")
+  Optional<Integer> workerCores = Optional.empty();
+
+  @Option(
+      names = "--worker-memory",
+      paramLabel = "SIZE",
+      description =
+          "For each worker's whole process, as 2g. Default: a share of half this machine.")
+  Optional<Size> workerMemory = Optional.empty();
+
+  @Option(
+      names = "--max-queued",
+      paramLabel = "N",
+      description =
+          "Jobs that may wait at each coordinator. Default: " + NodeSpec.DEFAULT_MAX_QUEUED + ".")
+  Optional<Integer> maxQueued = Optional.empty();
+
+  @Option(
+      names = "--port",
+      paramLabel = "PORT",
+      description =
+          "The first coordinator's SQL port; the others follow it. Default: 0, which picks free ones.")
+  int port;
+
+  @Option(
+      names = "--only",
+      split = ",",
+      paramLabel = "NAME",
+      description =
+          "Start just these nodes of an existing cluster, as they were, and do not wait for them.")
+  Set<String> only = new LinkedHashSet<>();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    if (!only.isEmpty()) {
+      out()
+          .printf("Started %d nodes.%n", Startup.only(ClusterFolder.existing(folder.path()), only));
+      return OK;
+    }
+    require(
+        Stream.of(workers, coordinators, workersPerMachine, workerCores)
+                .allMatch(count -> count.orElse(1) > 0)
+            && maxQueued.orElse(0) >= 0,
+        "Counts must be positive.");
+    require(0 <= port && port + coordinators.orElse(1) <= 1 << 16, "There is no such port.");
+    Wishes wishes =
+        new Wishes(
+            workers,
+            coordinators,
+            catalogs,
+            workersPerMachine,
+            workerCores,
+            workerMemory.map(size -> new Budget(size).process()),
+            maxQueued,
+            port);
+    ClusterFolder cluster = ClusterFolder.create(folder.path());
+    int started = Startup.run(cluster, wishes);
+    out().printf("Started %d nodes. The cluster in %s takes jobs at%n", started, folder.path());
+    cluster.urls().forEach(url -> out().println("  " + url));
+    return OK;
+  }
+}

@@ -1,0 +1,66 @@
+package io.stowage.cli.local;
+
+import io.stowage.cli.node.Jvm;
+import io.stowage.cli.node.NodeMain;
+import io.stowage.cli.node.NodeSpec;
+import java.io.File;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The processes of nodes. They are found by their command lines and not by recorded ids, which the
+ * system gives to other programs once a node has died.
+ */
+final class Processes {
+  /** In a session of its own, a node outlives the terminal and does not hear its Ctrl-C. */
+  private static final String DETACH =
+      Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup";
+
+  private Processes() {}
+
+  /** The processes of those nodes that run, in the order given. */
+  static Map<NodeSpec, ProcessHandle> of(List<NodeSpec> nodes) {
+    Map<String, ProcessHandle> byArgument = new HashMap<>();
+    ProcessHandle.allProcesses()
+        .forEach(
+            process -> {
+              List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
+              if (arguments.contains(NodeMain.class.getName())) {
+                arguments.forEach(argument -> byArgument.put(argument, process));
+              }
+            });
+    Map<NodeSpec, ProcessHandle> running = new LinkedHashMap<>();
+    for (NodeSpec node : nodes) {
+      ProcessHandle process = byArgument.get(node.mark());
+      if (process != null) {
+        running.put(node, process);
+      }
+    }
+    return running;
+  }
+
+  static ProcessHandle start(NodeSpec node, Path log) throws IOException {
+    Files.createDirectories(node.data());
+    List<String> command = new ArrayList<>(List.of(DETACH));
+    command.addAll(Jvm.current().command(node));
+    return new ProcessBuilder(command)
+        .directory(log.resolveSibling("").toFile())
+        .redirectInput(new File("/dev/null"))
+        .redirectOutput(Redirect.appendTo(log.toFile()))
+        .redirectErrorStream(true)
+        .start()
+        .toHandle();
+  }
+
+  /** False also for a process that has ended and waits for its parent to notice. */
+  static boolean runs(ProcessHandle process) {
+    return process.isAlive() && process.info().command().isPresent();
+  }
+}

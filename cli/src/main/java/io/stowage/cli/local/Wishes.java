@@ -1,0 +1,15 @@
+package io.stowage.cli.local;
+
+import io.stowage.cli.node.Size;
+import java.util.Optional;
+
+/** What {@code up} was asked for. What is left out stays as it was, or else gets a default. */
+public record Wishes(
+    Optional<Integer> workers,
+    Optional<Integer> coordinators,
+    Optional<Integer> catalogs,
+    Optional<Integer> workersPerMachine,
+    Optional<Integer> workerCores,
+    Optional<Size> workerMemory,
+    Optional<Integer> maxQueued,
+    int port) {}

@@ -1,0 +1,93 @@
+package io.stowage.cli.night;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.hash.Hashing;
+import io.stowage.cli.client.Errors;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/**
+ * Runs steps, each as soon as those that it waits for have ended.
+ *
+ * @param name what the job keys start with; a night run again under its name repeats no job
+ * @param progress is told of each job's end, a line at a time
+ */
+public record Night(String name, Submitter submitter, int concurrency, Consumer<String> progress) {
+  /** How a job ended. */
+  public enum Ending {
+    DONE,
+    FAILED,
+    /** Not sent, because a job that it needs is not done. */
+    SKIPPED
+  }
+
+  private record Result(Ending ending, String detail) {}
+
+  public List<Ending> run(List<Precedence.Step> steps) {
+    List<CompletableFuture<Ending>> endings = new ArrayList<>();
+    AtomicInteger ended = new AtomicInteger();
+    try (ExecutorService threads =
+        Executors.newFixedThreadPool(concurrency, Thread.ofVirtual().factory())) {
+      for (Precedence.Step step : steps) {
+        List<CompletableFuture<Ending>> needed = step.needs().stream().map(endings::get).toList();
+        CompletableFuture<?>[] awaited =
+            Stream.concat(needed.stream(), step.follows().stream().map(endings::get))
+                .toArray(CompletableFuture<?>[]::new);
+        endings.add(
+            CompletableFuture.allOf(awaited)
+                .thenApplyAsync(
+                    _ ->
+                        needed.stream().allMatch(need -> need.join() == Ending.DONE)
+                            ? submit(step.job())
+                            : new Result(Ending.SKIPPED, "a job that it needs is not done"),
+                    threads)
+                .thenApply(
+                    result -> {
+                      progress.accept(
+                          "[%d/%d] %s %s: %s"
+                              .formatted(
+                                  ended.incrementAndGet(),
+                                  steps.size(),
+                                  result.ending().name().toLowerCase(Locale.ROOT),
+                                  step.job().title(),
+                                  result.detail()));
+                      return result.ending();
+                    }));
+      }
+      return endings.stream().map(CompletableFuture::join).toList();
+    }
+  }
+
+  private Result submit(Job job) {
+    long start = System.nanoTime();
+    try {
+      long rows = submitter.submit(job, job.key().orElseGet(() -> keyOf(job)));
+      return new Result(
+          Ending.DONE,
+          String.format(Locale.ROOT, "%,d rows, %.2f s", rows, (System.nanoTime() - start) / 1e9));
+    } catch (SQLException e) {
+      return new Result(Ending.FAILED, Errors.describe(e));
+    } catch (IOException e) {
+      return new Result(Ending.FAILED, e.toString());
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return new Result(Ending.FAILED, "interrupted");
+    }
+  }
+
+  private String keyOf(Job job) {
+    return name
+        + "/"
+        + Hashing.murmur3_128().hashString(job.origin() + "\n" + job.statement().text(), UTF_8);
+  }
+}

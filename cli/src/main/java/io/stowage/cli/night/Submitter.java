@@ -1,0 +1,104 @@
+package io.stowage.cli.night;
+
+import io.stowage.cli.client.Coordinators;
+import io.stowage.cli.client.Errors;
+import io.stowage.cli.client.SqlText;
+import io.stowage.sql.statement.Statement.Select;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadLocalRandom;
+import org.postgresql.PGConnection;
+
+/** Sends jobs under their keys, again and through other coordinators, until each has an outcome. */
+public final class Submitter implements AutoCloseable {
+  /** How long the cluster may be out of reach, or full, before a job is given up. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  private static final long LONGEST_PAUSE_MILLIS = 5000;
+
+  private final Coordinators coordinators;
+
+  /** No more than there have been jobs at a time. */
+  private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
+
+  /** Fails at once if the cluster is out of reach from the start. */
+  public Submitter(Coordinators coordinators) throws SQLException {
+    this.coordinators = coordinators;
+    idle.add(coordinators.connect());
+  }
+
+  /** The names of the tables that exist. Ask before submitting anything. */
+  public Set<String> tables() throws SQLException {
+    Set<String> names = new HashSet<>();
+    try (Statement statement = idle.element().createStatement();
+        ResultSet tables = statement.executeQuery("SELECT name FROM system.tables")) {
+      while (tables.next()) {
+        names.add(tables.getString(1));
+      }
+    }
+    return names;
+  }
+
+  /** Returns the number of rows that the job wrote or returned. */
+  long submit(Job job, String key) throws SQLException, IOException, InterruptedException {
+    long waited = 0;
+    for (long pause = 100; ; pause = Math.min(2 * pause, LONGEST_PAUSE_MILLIS)) {
+      try {
+        return send(job, key);
+      } catch (SQLException e) {
+        if (!Errors.isWorthRetrying(e) || waited > PATIENCE.toMillis()) {
+          throw e;
+        }
+      }
+      waited += pause;
+      Thread.sleep(ThreadLocalRandom.current().nextLong(pause / 2, pause * 3 / 2));
+    }
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : idle) {
+      connection.close();
+    }
+  }
+
+  private long send(Job job, String key) throws SQLException, IOException {
+    Connection spare = idle.poll();
+    Connection connection = spare == null ? coordinators.connect() : spare;
+    long rows;
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+
+      statement.execute("RESET ALL");
+      for (String setting : job.settings()) {
+        statement.execute(setting);
+      }
+      statement.execute("SET job_key = " + SqlText.literal(key));
+      if (job.statement() instanceof Select query) {
+        // Nobody reads a query's rows here, and as a result set the driver would hold them all.
+        rows =
+            connection
+                .unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
+      } else {
+        statement.execute(job.statement().text());
+        rows = Math.max(0, statement.getLargeUpdateCount());
+      }
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+    idle.add(connection);
+    return rows;
+  }
+}

@@ -1,0 +1,31 @@
+package io.stowage.cli.node;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/**
+ * How a process's memory is divided. Beside the heap it needs code, classes, stacks and buffers.
+ */
+public record Budget(Size process) {
+  /** The least in which a node runs. */
+  public static final Size LEAST = new Size(160);
+
+  private static final long FIXED_MEGABYTES = 80;
+
+  public Budget {
+    if (process.megabytes() < LEAST.megabytes()) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a node cannot run in %s of memory; give it at least %s".formatted(process, LEAST));
+    }
+  }
+
+  Size heap() {
+    return new Size((process.megabytes() - FIXED_MEGABYTES) * 85 / 100);
+  }
+
+  /** Half the heap, so that all of it fits the old generation, which is two thirds. */
+  Size operators() {
+    return new Size(heap().megabytes() / 2);
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.stowage.protocol.rpc.Address;
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.concurrent.Executors;
+
+/**
+ * A node's word on its own state, over HTTP. It needs no other node, so it holds without a quorum.
+ */
+public final class Health {
+  private static final int PATIENCE_MILLIS = 2000;
+
+  private Health() {}
+
+  /** Answers 200 while the node is up, and 503 while it is not. */
+  static void serve(Address address, Service node) {
+    System.setProperty("jdk.httpserver.maxConnections", "256");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    try {
+      HttpServer server = HttpServer.create(address.resolve(), 0);
+      server.createContext("/", exchange -> answer(exchange, node.isUp()));
+      server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
+      server.start();
+    } catch (IOException e) {
+      throw address.cannotListen(e);
+    }
+  }
+
+  /**
+   * The state of a node whose process exists: starting if it does not listen, paused if it is mute.
+   */
+  public static State ask(Address address) {
+    try {
+      HttpURLConnection request =
+          (HttpURLConnection)
+              URI.create("http://" + address + "/health").toURL().openConnection(Proxy.NO_PROXY);
+      request.setConnectTimeout(PATIENCE_MILLIS);
+      request.setReadTimeout(PATIENCE_MILLIS);
+      try {
+        return request.getResponseCode() == HttpURLConnection.HTTP_OK ? State.UP : State.JOINING;
+      } finally {
+        request.disconnect();
+      }
+    } catch (ConnectException _) {
+      return State.JOINING;
+    } catch (IOException _) {
+      return State.DOWN;
+    }
+  }
+
+  private static void answer(HttpExchange exchange, boolean up) throws IOException {
+    try (exchange) {
+      byte[] body = ((up ? State.UP : State.JOINING) + "\n").getBytes(UTF_8);
+      exchange.sendResponseHeaders(
+          up ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+}

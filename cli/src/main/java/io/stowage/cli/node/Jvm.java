@@ -1,0 +1,99 @@
+package io.stowage.cli.node;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The command lines that start nodes.
+ *
+ * @param build the folder that holds the jars, and a list of them for each module
+ */
+public record Jvm(Path java, Path build) {
+  /** With less than this a process is one of many, and is tuned to be small. */
+  private static final Size ROOMY = new Size(512);
+
+  /** The JVM and the build that this process runs on. */
+  public static Jvm current() {
+    String build =
+        Objects.requireNonNull(System.getProperty("stowage.build"), "run this through ./stowage");
+    return new Jvm(Path.of(System.getProperty("java.home"), "bin", "java"), Path.of(build));
+  }
+
+  /** The class path goes by the environment, so that {@code ps} shows what the node is. */
+  public List<String> command(NodeSpec node) throws IOException {
+    List<String> command = new ArrayList<>(List.of("env", "CLASSPATH=" + classPath(node.role())));
+    command.add("MALLOC_ARENA_MAX=" + (isSmall(node) ? 1 : 2 * node.cores()));
+    command.add(java.toString());
+    command.addAll(flags(node));
+    String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
+    Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
+    command.add(NodeMain.class.getName());
+    command.addAll(node.toArguments());
+    return command;
+  }
+
+  private static List<String> flags(NodeSpec node) {
+    Size heap = new Budget(node.memory()).heap();
+    List<String> flags =
+        new ArrayList<>(
+            List.of(
+                "--enable-native-access=ALL-UNNAMED",
+                "--sun-misc-unsafe-memory-access=allow",
+                "-XX:+UseCompactObjectHeaders",
+                "-XX:+ExitOnOutOfMemoryError",
+                // Its counters are a mapped file, and a busy disk would stall every safepoint.
+                "-XX:+PerfDisableSharedMem",
+                "-XX:ActiveProcessorCount=" + node.cores(),
+                "-Xmx" + heap));
+    flags.addAll(
+        switch (node.role()) {
+          case WORKER -> workerFlags(node, heap);
+          // A long pause would cost an election, or look like a death.
+          case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
+        });
+    return flags;
+  }
+
+  private static List<String> workerFlags(NodeSpec node, Size heap) {
+    if (isSmall(node)) {
+      return List.of("-XX:+UseSerialGC", "-Xms16m", "-Xss512k", "-XX:ReservedCodeCacheSize=48m");
+    }
+    // Batches die young, and no one waits on a pause: only throughput counts.
+    return List.of(
+        node.cores() > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        "-Xms" + new Size(heap.megabytes() / 2));
+  }
+
+  private static boolean isSmall(NodeSpec node) {
+    return node.memory().megabytes() < ROOMY.megabytes();
+  }
+
+  /** The role's own module with its libraries, and from this one only the entry and the logging. */
+  private String classPath(Role role) throws IOException {
+    String module =
+        switch (role) {
+          case CATALOG -> "catalog";
+          case COORDINATOR -> "gateway";
+          case WORKER -> "worker";
+        };
+    return Stream.concat(
+            jars(module).stream(),
+            jars("cli").stream()
+                .filter(jar -> jar.startsWith("stowage-cli") || jar.startsWith("slf4j")))
+        .distinct()
+        .map(jar -> build.resolve(jar).toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private List<String> jars(String module) throws IOException {
+    return Files.readAllLines(build.resolve(module + ".jars"));
+  }
+}

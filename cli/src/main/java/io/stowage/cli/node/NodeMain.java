@@ -1,0 +1,50 @@
+package io.stowage.cli.node;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Secrets;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.List;
+import java.util.logging.LogManager;
+
+/** A node's process. Each role starts from a class of its own, since only its jars are at hand. */
+public final class NodeMain {
+  private static final String LOGGING =
+      """
+      handlers = java.util.logging.ConsoleHandler
+      java.util.logging.SimpleFormatter.format = %1$tF %1$tT.%1$tL %4$s %5$s%6$s%n
+      org.apache.ratis.level = SEVERE
+      io.grpc.level = SEVERE
+      """;
+
+  private NodeMain() {}
+
+  public static void main(String[] args) throws IOException, InterruptedException {
+    LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
+    NodeSpec node = NodeSpec.fromArguments(List.of(args));
+    try {
+      Service service = start(node, Secrets.read(node.secrets()));
+      node.http().ifPresent(address -> Health.serve(address, service));
+      Runtime.getRuntime().addShutdownHook(new Thread(service::close));
+    } catch (StowageException e) {
+      System.err.println("stowage node: " + e.getMessage());
+      System.exit(1);
+    }
+    System.getLogger(NodeMain.class.getName())
+        .log(
+            System.Logger.Level.INFO,
+            "%s %s listens on %s".formatted(node.role(), node.name(), node.listen()));
+    Thread.currentThread().join();
+  }
+
+  private static Service start(NodeSpec node, Secrets secrets)
+      throws IOException, InterruptedException {
+    return switch (node.role()) {
+      case CATALOG -> CatalogRole.start(node, secrets);
+      case COORDINATOR -> CoordinatorRole.start(node, secrets);
+      case WORKER -> WorkerRole.start(node, secrets);
+    };
+  }
+}

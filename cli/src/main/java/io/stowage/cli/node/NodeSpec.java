@@ -1,0 +1,91 @@
+package io.stowage.cli.node;
+
+import io.stowage.protocol.rpc.Address;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * All that a node's process is told.
+ *
+ * @param seeds the members of the catalog
+ * @param sql where a coordinator takes clients
+ * @param http where the node tells its state
+ * @param memory what the whole process may use
+ */
+public record NodeSpec(
+    Role role,
+    String name,
+    Address listen,
+    Address advertise,
+    List<Address> seeds,
+    Optional<Address> sql,
+    Optional<Address> http,
+    String machine,
+    String rack,
+    Path data,
+    Path secrets,
+    int cores,
+    Size memory,
+    int maxQueued) {
+  public static final int DEFAULT_MAX_QUEUED = 10_000;
+
+  public NodeSpec {
+    seeds = List.copyOf(seeds);
+  }
+
+  /** The argument that tells this node's process from every other on the machine. */
+  public String mark() {
+    return "data=" + data;
+  }
+
+  List<String> toArguments() {
+    return List.of(
+        "role=" + role.name(),
+        "name=" + name,
+        mark(),
+        "listen=" + listen,
+        "advertise=" + advertise,
+        "seeds=" + seeds.stream().map(Address::toString).collect(Collectors.joining(",")),
+        "sql=" + sql.map(Address::toString).orElse(""),
+        "http=" + http.map(Address::toString).orElse(""),
+        "machine=" + machine,
+        "rack=" + rack,
+        "secrets=" + secrets,
+        "cores=" + cores,
+        "memory=" + memory,
+        "maxQueued=" + maxQueued);
+  }
+
+  static NodeSpec fromArguments(List<String> arguments) {
+    Map<String, String> values =
+        arguments.stream()
+            .map(argument -> argument.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    UnaryOperator<String> value = key -> Objects.requireNonNull(values.get(key), key);
+    return new NodeSpec(
+        Role.valueOf(value.apply("role")),
+        value.apply("name"),
+        Address.parse(value.apply("listen")),
+        Address.parse(value.apply("advertise")),
+        Stream.of(value.apply("seeds").split(",")).map(Address::parse).toList(),
+        optionalAddress(value.apply("sql")),
+        optionalAddress(value.apply("http")),
+        value.apply("machine"),
+        value.apply("rack"),
+        Path.of(value.apply("data")),
+        Path.of(value.apply("secrets")),
+        Integer.parseInt(value.apply("cores")),
+        Size.parse(value.apply("memory")),
+        Integer.parseInt(value.apply("maxQueued")));
+  }
+
+  private static Optional<Address> optionalAddress(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(Address.parse(text));
+  }
+}

@@ -1,0 +1,82 @@
+package io.stowage.cli.transfer;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.foreign.Dialect;
+import io.stowage.storage.foreign.ParquetExport;
+import io.stowage.storage.foreign.TextRows;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.List;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.PGCopyInputStream;
+
+/**
+ * Writes a table as one Parquet file, in the table's order. The file appears whole or not at all.
+ */
+public final class Exporter {
+  private Exporter() {}
+
+  /** Returns the number of rows. */
+  public static long export(Connection connection, String table, Path file)
+      throws SQLException, IOException {
+    String query = "SELECT * FROM " + table;
+    List<Field> fields = fieldsOf(connection, query);
+    Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+    InputStream csv =
+        new PGCopyInputStream(
+            connection.unwrap(PGConnection.class), "COPY (" + query + ") TO STDOUT (FORMAT csv)");
+    long count = 0;
+    try (TextRows rows = TextRows.of(table, csv, Dialect.Csv.standard(false), fields);
+        ParquetExport parquet = new ParquetExport(file, fields)) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        parquet.write(batch);
+        count += batch.rows();
+      }
+      if (!fieldsOf(connection, query).equals(fields)) {
+        throw new StowageException(
+            SqlState.SERIALIZATION_FAILURE,
+            "the columns of %s changed during the export; run it again".formatted(table));
+      }
+      parquet.finish();
+    }
+    return count;
+  }
+
+  private static List<Field> fieldsOf(Connection connection, String query) throws SQLException {
+    try (PreparedStatement statement = connection.prepareStatement(query)) {
+      ResultSetMetaData columns = statement.getMetaData();
+      List<Field> fields = new ArrayList<>();
+      for (int column = 1; column <= columns.getColumnCount(); column++) {
+        fields.add(new Field(columns.getColumnLabel(column), typeOf(columns, column)));
+      }
+      return fields;
+    }
+  }
+
+  private static DataType typeOf(ResultSetMetaData columns, int column) throws SQLException {
+    return switch (columns.getColumnType(column)) {
+      case Types.BIT, Types.BOOLEAN -> DataType.BOOLEAN;
+      case Types.SMALLINT -> DataType.SMALLINT;
+      case Types.INTEGER -> DataType.INTEGER;
+      case Types.BIGINT -> DataType.BIGINT;
+      case Types.DOUBLE -> DataType.DOUBLE;
+      case Types.NUMERIC ->
+          DataType.decimal(columns.getPrecision(column), columns.getScale(column));
+      case Types.DATE -> DataType.DATE;
+      case Types.TIMESTAMP -> DataType.TIMESTAMP;
+      default -> DataType.TEXT;
+    };
+  }
+}

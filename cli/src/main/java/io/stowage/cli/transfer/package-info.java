@@ -1,0 +1,5 @@
+/** Tables to and from files on the client's machine. */
+@NullMarked
+package io.stowage.cli.transfer;
+
+import org.jspecify.annotations.NullMarked;

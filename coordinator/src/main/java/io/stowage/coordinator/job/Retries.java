@@ -69,6 +69,11 @@ final class Retries {
             SqlState.STATEMENT_TOO_COMPLEX,
             "the statement is nested too deeply to plan; break it into several jobs",
             e);
+      } catch (OutOfMemoryError e) {
+        throw new StowageException(
+            SqlState.OUT_OF_MEMORY,
+            "the coordinator ran out of memory; try again, or give it a larger heap",
+            e);
       } catch (RuntimeException | AssertionError e) {
         fallBack(
             new StowageException(

@@ -24,12 +24,12 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A session, with text in and text out. */
-record Client(Session session) {
+public record Client(Session session) {
   /**
    * Runs statements, and gives the last one's tag, or its rows a line each with values between
    * bars.
    */
-  String run(String sql, Parameter... parameters) {
+  public String run(String sql, Parameter... parameters) {
     String last = "";
     for (Statement statement : session.parse(sql)) {
       last =

@@ -187,7 +187,7 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  static void eventually(BooleanSupplier condition) {
+  public static void eventually(BooleanSupplier condition) {
     long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
     while (!condition.getAsBoolean()) {
       assertThat(end - System.nanoTime()).as("time left to wait").isPositive();

@@ -1,0 +1,81 @@
+package io.stowage.coordinator.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.server.CatalogConfig;
+import io.stowage.catalog.server.CatalogServer;
+import io.stowage.coordinator.job.Client;
+import io.stowage.coordinator.job.TestCluster;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
+import io.stowage.worker.node.WorkerConfig;
+import io.stowage.worker.node.WorkerNode;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The real catalog, workers and coordinators, over sockets. */
+class CoordinatorNodeTest {
+  private static final Address ANY = Address.loopback(0);
+
+  private final Secrets secrets = Secrets.generate();
+
+  @TempDir Path folder;
+
+  @Test
+  void aCoordinatorWaitsForTheCatalogAndItsSuccessorKnowsItsKeys() throws IOException {
+    Address seed = freeAddress();
+    String job =
+        "SET job_key = 'k'; CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 100) g(i)";
+    try (CoordinatorNode first = coordinator("c0", seed)) {
+      assertThatThrownBy(() -> first.session("ann")).hasMessageContaining("try again shortly");
+      try (var _ =
+              CatalogServer.start(
+                  new CatalogConfig(
+                      seed, seed, List.of(seed), folder.resolve("catalog"), secrets, true));
+          WorkerNode w0 = worker("w0", first);
+          WorkerNode w1 = worker("w1", first)) {
+        TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
+        assertThat(new Client(first.session("ann")).run(job)).isEqualTo("SELECT 100");
+        try (CoordinatorNode second = coordinator("c1", seed)) {
+          TestCluster.eventually(second::isUp);
+          Client client = new Client(second.session("ann"));
+          assertThat(client.run(job)).isEqualTo("SELECT 100");
+          assertThat(client.run("SELECT sum(k), max(j.coordinator) FROM t, system.jobs j"))
+              .isEqualTo("5050|c0");
+        }
+      }
+    }
+  }
+
+  private CoordinatorNode coordinator(String name, Address seed) {
+    return CoordinatorNode.start(
+        new CoordinatorConfig(
+            name, ANY, ANY, List.of(seed), name, folder.resolve(name), secrets, 10));
+  }
+
+  private WorkerNode worker(String name, CoordinatorNode coordinator) {
+    return WorkerNode.start(
+        new WorkerConfig(
+            name,
+            ANY,
+            ANY,
+            List.of(coordinator.address()),
+            name,
+            "",
+            1,
+            64 << 20,
+            folder.resolve(name),
+            secrets));
+  }
+
+  private static Address freeAddress() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0)) {
+      return Address.loopback(socket.getLocalPort());
+    }
+  }
+}

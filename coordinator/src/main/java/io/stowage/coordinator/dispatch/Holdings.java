@@ -81,6 +81,15 @@ public final class Holdings implements Whereabouts {
     return Set.copyOf(damaged);
   }
 
+  /** What the tasks that have reported so far received through exchanges. */
+  public long shuffledBytes() {
+    return stages.values().stream()
+        .flatMap(stage -> stage.runs().stream())
+        .filter(SlotRun::isReported)
+        .mapToLong(run -> run.report().counters().shuffledBytes())
+        .sum();
+  }
+
   void add(StageRun stage) {
     stages.put(stage.id(), stage);
   }

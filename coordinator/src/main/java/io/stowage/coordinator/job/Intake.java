@@ -54,25 +54,30 @@ final class Intake implements CopySink {
     giveUp(incomplete());
   }
 
-  private synchronized void collect(Runnable step) {
-    if (over) {
-      throw incomplete();
-    }
+  private void collect(Runnable step) {
     try {
       cancellation.check();
-      step.run();
+      synchronized (this) {
+        if (over) {
+          throw incomplete();
+        }
+        step.run();
+      }
     } catch (StowageException e) {
       giveUp(e);
       throw e;
     }
   }
 
-  private synchronized void giveUp(StowageException reason) {
-    if (!over) {
+  private void giveUp(StowageException reason) {
+    synchronized (this) {
+      if (over) {
+        return;
+      }
       over = true;
-      spool.close();
-      onFailure.accept(reason);
     }
+    spool.close();
+    onFailure.accept(reason);
   }
 
   private static StowageException incomplete() {

@@ -64,7 +64,7 @@ public final class Jobs implements Backend, AutoCloseable {
     Spool.sweep(spools);
   }
 
-  /** Follows the topology: to be called a few times a second. */
+  /** Follows the topology: to be called a few times a second, by one thread. */
   public void tend() {
     gate.resize(Capacity.of(office.standing().topology()));
     recovery.adoptOrphans();

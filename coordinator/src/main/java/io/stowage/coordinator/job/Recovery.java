@@ -53,7 +53,7 @@ final class Recovery implements AutoCloseable {
   }
 
   /** Writes to the log only after a coordinator has come or gone, and until its jobs are done. */
-  synchronized void adoptOrphans() {
+  void adoptOrphans() {
     List<Coordinator> coordinators = office.standing().topology().coordinators();
     int room = MOST_ADOPTED - adopted.size();
     CoordinatorId self = office.standing().self();

@@ -8,7 +8,9 @@ package io.stowage.coordinator.run;
  * @param workerMemory what one job may count on at one worker
  */
 public record Limits(long hotKeyRows, long replicatedBytes, long workerMemory) {
+  public static final long REPLICATED_BYTES = 256 << 20;
+
   public static Limits of(long workerMemory) {
-    return new Limits(1 << 19, 256 << 20, workerMemory);
+    return new Limits(1 << 19, REPLICATED_BYTES, workerMemory);
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.Pages;
 import io.stowage.coordinator.run.JobRunner;
 import io.stowage.coordinator.run.Product;
 import io.stowage.coordinator.run.Run;
+import io.stowage.coordinator.tiling.Unavailable;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.type.DataType;
@@ -122,6 +123,9 @@ public final class Site implements AutoCloseable {
                   number, on, holdings, plan.settings(), plan.limits(), Pacer.REAL, firstTask));
       tally.ran(run.figures());
       return run;
+    } catch (Unavailable e) {
+      tally.wasted(holdings.shuffledBytes());
+      throw e;
     } finally {
       damaged.addAll(holdings.damaged());
     }

@@ -48,6 +48,11 @@ public final class Tally {
     runs.add(run);
   }
 
+  /** Bytes that a run had moved when a fault stopped it. */
+  void wasted(long bytes) {
+    retryBytes += bytes;
+  }
+
   /** The plan was out of date. */
   public void replanned() {
     replans++;

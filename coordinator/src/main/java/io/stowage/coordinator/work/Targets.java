@@ -134,12 +134,12 @@ record Targets(Catalog catalog, Snapshot snapshot) {
     long bytes =
         table.statistics().bytes()
             + written.statistics().stream().mapToLong(FieldStatistics::bytes).sum();
-    long most = Limits.of(0).replicatedBytes();
-    if (table.layout().spread() instanceof Spread.Replicated && bytes > most) {
+
+    if (table.layout().spread() instanceof Spread.Replicated && bytes > Limits.REPLICATED_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "table \"%s\" would outgrow the %,d bytes that may be replicated; partition it first"
-              .formatted(table.name(), most));
+              .formatted(table.name(), Limits.REPLICATED_BYTES));
     }
     return new Change.Append(
         table.layoutVersion(),

@@ -13,6 +13,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
 import io.stowage.sql.bind.Parameter;
 import java.util.Collections;
 import java.util.IdentityHashMap;
@@ -84,6 +85,24 @@ class FaultsTest extends OnCluster {
                 .topology()
                 .liveMachines(cluster.manifest("t").files().getFirst().holders()))
         .hasSizeGreaterThanOrEqualTo(2);
+  }
+
+  @Test
+  void aJobOutlastsAMomentWithoutWorkers() {
+    makeT("PARTITIONED BY HASH (k)");
+    List<WorkerId> workers = cluster.engine().workers();
+    cluster
+        .first()
+        .before(
+            JobCommand.Submit.class,
+            () -> {
+              workers.forEach(cluster.engine()::kill);
+              cluster
+                  .first()
+                  .before(JobCommand.Begin.class, () -> workers.forEach(cluster.engine()::restart));
+            });
+    assertThat(client.run(INSERT)).isEqualTo("INSERT 0 1000");
+    assertThat(client.lastJob("retries")).isEqualTo("1");
   }
 
   @Test

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.reply.Publication;
 import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.Query;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -33,14 +34,20 @@ class RacesTest extends OnCluster {
   void aJobThatKeepsGoingStaleStopsRelyingOnContents() {
     client.run("CREATE TABLE t AS SELECT DISTINCT i % 100 AS k FROM generate_series(1, 1000) g(i)");
     Client other = elsewhere();
+    // Each plan sees a unique key, which is gone by the time that it begins.
     cluster.first().tap =
         (request, call) -> {
-          if (request instanceof JobCommand.Submit || request instanceof JobCommand.Begin) {
+          if (request instanceof Query.ReadTables) {
+            other.run("CREATE OR REPLACE TABLE t AS SELECT DISTINCT k FROM t");
+          } else if (request instanceof JobCommand.Submit || request instanceof JobCommand.Begin) {
             other.run("INSERT INTO t VALUES (1)");
           }
           return call.get();
         };
-    assertThat(client.run("SELECT count(*) FROM (SELECT DISTINCT k FROM t) d")).isEqualTo("100");
+    assertThat(client.run("SET job_key = 'd'; SELECT count(*) FROM (SELECT DISTINCT k FROM t) d"))
+        .isEqualTo("100");
+    assertThat(other.run("SELECT replans >= 2, retries FROM system.jobs WHERE job_key = 'd'"))
+        .isEqualTo("t|0");
   }
 
   @Test

@@ -79,11 +79,14 @@ public final class CoordinatorNode implements AutoCloseable {
     return running.state() == Future.State.SUCCESS;
   }
 
-  /** A session for one connection. Until it {@link #isUp()}, this throws 53000. */
+  /**
+   * A session for one connection. Until it {@link #isUp()}, this throws 57P03 and not a refusal,
+   * which would tell a client that is resending a job that the job published nothing.
+   */
   public Session session(String user) {
     if (!isUp()) {
       throw new StowageException(
-          SqlState.INSUFFICIENT_RESOURCES,
+          SqlState.CANNOT_CONNECT_NOW,
           "the coordinator is starting, or waiting for the catalog; try again shortly");
     }
     return new Session(user, running.resultNow().jobs());

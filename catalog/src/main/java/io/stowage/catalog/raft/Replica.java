@@ -16,6 +16,7 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -25,6 +26,7 @@ import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -69,6 +71,9 @@ public final class Replica implements AutoCloseable {
           IllegalStateException.class,
           InvalidProtocolBufferException.class,
           NumberFormatException.class);
+
+  private static final Pattern PARSERS =
+      Pattern.compile("RaftStorageMetadataFile|SegmentedRaftLog(Reader|InputStream)|MD5FileUtil");
 
   private final Group group;
 
@@ -319,12 +324,20 @@ public final class Replica implements AutoCloseable {
     return folder.resolve(group.cluster().toString());
   }
 
+  /** These throw plain IOExceptions. One that comes from the disk starts in the JDK instead. */
+  private static boolean isComplaintOfAParser(Throwable root) {
+    return root instanceof IOException
+        && Arrays.stream(root.getStackTrace())
+            .limit(1)
+            .anyMatch(frame -> PARSERS.matcher(frame.getClassName()).find());
+  }
+
   private static StowageException explain(Exception failure, Path folder) {
     Throwable root = Throwables.getRootCause(failure);
     boolean damaged =
         root instanceof StowageException ours
             ? ours.state() == SqlState.DATA_CORRUPTED
-            : SIGNS_OF_DAMAGE.contains(root.getClass());
+            : SIGNS_OF_DAMAGE.contains(root.getClass()) || isComplaintOfAParser(root);
     return new StowageException(
         damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR,
         "cannot load the catalog in %s: %s".formatted(folder, root),

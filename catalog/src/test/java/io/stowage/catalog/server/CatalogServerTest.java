@@ -18,6 +18,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -163,6 +164,23 @@ class CatalogServerTest {
       assertThat(names(group)).containsExactly("t");
       assertThat(group.catalog.allJobs()).hasSize(61);
       assertThat(group.folder(1).resolve("damaged")).exists();
+    }
+  }
+
+  @Test
+  void aMemberWhoseVoteCannotBeReadCatchesUpFromNothing() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      new Scenario(group.catalog, 2).write("t", w(0), w(1));
+      group.stop(0);
+      Path vote = group.files(0, "raft-meta").getFirst();
+      Files.writeString(vote, Files.readString(vote).replace("votedFor", "wotedFor"));
+
+      group.start(0);
+      group.awaitUp();
+      group.stop(1);
+
+      assertThat(names(group)).containsExactly("t");
+      assertThat(group.folder(0).resolve("damaged")).exists();
     }
   }
 

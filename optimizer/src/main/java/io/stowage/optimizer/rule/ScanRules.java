@@ -117,7 +117,8 @@ final class ScanRules {
               routing
                   .filter(
                       offer ->
-                          fits(offer, routed, group) && (nullsTogether || !routed.nullsTogether()))
+                          fits(offer, routed, group)
+                              && (nullsTogether || toleratesStrayNulls(offer, routed)))
                   .map(_ -> new Wanted.Routed(routed.scheme(), routed.keys(), nullsTogether));
         };
     double merge = goal.order().isEmpty() ? 0 : Work.merge(group.estimate(), runs);
@@ -166,6 +167,11 @@ final class ScanRules {
   private static boolean fits(Offer offer, Wanted.Routed routed, Group group) {
     return group.facts().same(offer.keys(), routed.keys())
         && routed.scheme().refines(offer.scheme());
+  }
+
+  /** Finer partitions are cut out by key, which would lose the NULLs that lie elsewhere. */
+  private static boolean toleratesStrayNulls(Offer offer, Wanted.Routed routed) {
+    return !routed.nullsTogether() && routed.scheme().equals(offer.scheme());
   }
 
   private static boolean isSortedAsAsked(Goal goal) {

@@ -68,7 +68,7 @@ public final class FileStore {
       createDurably(absolute);
       try (DirectoryStream<Path> drafts = Files.newDirectoryStream(absolute, "*" + Draft.SUFFIX)) {
         for (Path draft : drafts) {
-          Files.delete(draft);
+          Files.deleteIfExists(draft);
         }
       }
     } catch (IOException e) {

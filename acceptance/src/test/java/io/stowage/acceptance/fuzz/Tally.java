@@ -15,6 +15,8 @@ final class Tally {
   static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
   static final String NEW_ATTEMPTS = "runs that needed a new attempt";
 
+  private static final int JOBS_PER_REPORT = 2500;
+
   private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
 
   static String nameOf(Adaptation adaptation, boolean belowSkippedExchange) {
@@ -22,7 +24,10 @@ final class Tally {
   }
 
   void countJob() {
-    add(JOBS, true);
+    long jobs = counts.merge(JOBS, 1L, Long::sum);
+    if (jobs % JOBS_PER_REPORT == 0) {
+      System.out.printf("%,d jobs have passed%n", jobs);
+    }
   }
 
   void count(Outcome outcome) {

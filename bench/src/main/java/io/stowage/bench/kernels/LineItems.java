@@ -36,7 +36,7 @@ final class LineItems {
       List.of(ORDER, PART, QUANTITY, PRICE, DISCOUNT, TAX, SHIPPED, MODE, COMMENT);
   static final List<DataType> TYPES = COLUMNS.stream().map(Column::type).toList();
 
-  private static final int BATCHES = 16;
+  static final int BATCHES = 16;
   private static final List<String> MODES =
       List.of("AIR", "FOB", "MAIL", "RAIL", "REG AIR", "SHIP", "TRUCK");
 

@@ -23,8 +23,6 @@ public final class TaskContext implements Resource {
   private long scannedRows;
   private long sortedRows;
   private long spilledBytes;
-  private long shuffledBytes;
-  private long wireBytes;
 
   public TaskContext(MemoryPool pool, Path spillFolder, Cancellation cancellation) {
     this.pool = pool;
@@ -79,15 +77,11 @@ public final class TaskContext implements Resource {
     spilledBytes += bytes;
   }
 
-  /** Counts a delivery through an exchange: in the fixed measure, and as it was encoded. */
-  public void countReceived(long shuffled, long wire) {
-    shuffledBytes += shuffled;
-    wireBytes += wire;
-  }
-
-  /** The work done so far. Copies of output files are counted by whoever sends them. */
+  /**
+   * The work done so far. Deliveries and copies of output files are counted by whoever makes them.
+   */
   public Counters counters() {
-    return new Counters(scannedRows, sortedRows, spilledBytes, shuffledBytes, wireBytes, 0);
+    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0);
   }
 
   @Override

@@ -12,9 +12,8 @@ import java.util.List;
  * so the holder picks the scan's positions, and keeps the order of its piece.
  *
  * <p>A stream should hold nothing until it is first read, since a merge opens only some at a time.
- * It reports what was shuffled to {@link TaskContext#countReceived}. Every stream is closed. For a
- * build side that tasks share, the context is not the task's: a stream that waits must watch the
- * task's own {@link Cancellation}.
+ * Every stream is closed. For a build side that tasks share, the context is not the task's: a
+ * stream that waits must watch the task's own {@link Cancellation}.
  */
 public interface HeldInputs {
   /**

@@ -1,7 +1,6 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Deferred;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.TaskContext;
@@ -33,7 +32,7 @@ record FixedInputs(List<Batch> batches, AtomicInteger opened) implements HeldInp
         scan.columns(),
         () -> {
           opened.incrementAndGet();
-          context.countReceived(batch.measure(Columns.types(scan.columns())).bytes(), 0);
+          context.countScanned(batch.rows());
           return Operator.of(scan.columns(), List.of(batch));
         });
   }

@@ -238,8 +238,8 @@ class StageRunnerTest {
     assertThat(runs)
         .extracting(run -> run.report().nodes().get(2))
         .containsOnly(new Measure(3, 27));
-    assertThat(runs.stream().mapToLong(run -> run.report().counters().shuffledBytes()).sum())
-        .isEqualTo(27);
+    assertThat(runs.stream().mapToLong(run -> run.report().counters().scannedRows()).sum())
+        .isEqualTo(3);
   }
 
   @Test

@@ -63,6 +63,10 @@ public final class Worker implements WorkerLink, AutoCloseable {
   private final InstantSource clock;
   private final FileStore store;
   private final Slots arrangers;
+
+  /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
+  private final Slots verifier;
+
   private final Courier courier;
   private final Arrivals arrivals;
   private final Workshop shop;
@@ -80,6 +84,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
     this.clock = clock;
     store = FileStore.in(equipment.folder().resolve("files"));
     arrangers = new Slots(self + "-arrange", equipment.cores());
+    verifier = new Slots(self + "-verify", 1);
     courier = new Courier(store, peers);
     arrivals = new Arrivals(store, clock);
     attempts =
@@ -178,8 +183,9 @@ public final class Worker implements WorkerLink, AutoCloseable {
   public CompletableFuture<List<FileId>> verify(List<DataFile> files) {
     return answer(
         () ->
-            CompletableFuture.completedFuture(
-                files.stream().filter(this::isDamaged).map(DataFile::id).toList()));
+            CompletableFuture.supplyAsync(
+                () -> files.stream().filter(this::isDamaged).map(DataFile::id).toList(),
+                verifier.of(0)));
   }
 
   private boolean isDamaged(DataFile file) {
@@ -231,6 +237,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
     attempts.expire(Instant.MAX);
     shop.slots().close();
     arrangers.close();
+    verifier.close();
     arrivals.close();
   }
 

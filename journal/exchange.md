@@ -1,0 +1,63 @@
+# Held outputs and the exchange
+
+## The problem
+The job runner chooses how rows move only after it has measured them, so a task cannot route its output while it runs. Most
+exchanges are small, and then messages are their cost: sixteen tasks to sixteen make 256 lanes. A few are larger than memory.
+
+**How far to trust the figures.** The machine had 32 cores and a load of 130 to 180. Costs per row are thread CPU time, the best of
+25 runs of `ExchangeBenchmark`'s methods on TPC-H line items; the same code differed by up to 25% between processes. The other
+figures come from one run of four worker processes, the two options side by side. Differences of a tenth mean nothing here.
+
+## Holding: batches, not blocks
+| ns per row | Hold | Hold and route to 16 | Hold and read as text |
+|---|---|---|---|
+| Keep the batches (chosen) | 9 | 213-234 | 243-273 |
+| Encode at once | 85 | 348 | 354 |
+
+Blocks are smaller, but routing must decode them again. So a piece keeps batches while it may, and encodes only the overflow. Held
+rows cannot give way to an operator, so all of them together get a third of the pool, and one piece a twelfth.
+
+## Routing: in rounds
+A builder for each partition would need memory in proportion to the partitions; that was reasoned, not measured. The simplest way
+without them makes a block of each batch's share. The chosen one splits up to 16 MB of batches, and empties them partition by
+partition.
+
+| | 16 partitions: ns, bytes per row | 600 partitions |
+|---|---|---|
+| A block for each batch | 213, 25.2 | 536, 50.3 |
+| Rounds (chosen) | 216-234, 22.8 | 360-427, 27.7 |
+
+At 16 partitions rounds save a tenth of the bytes and no time. At 600, blocks of seven rows nearly double the bytes. Pieces are
+routed on threads of their own: in task slots, two workers whose slots are full of readers would wait for each other for ever.
+
+## Moving: readers pull, and the first answer carries the data
+There is no stream. A worker *opens* all its lanes on a holder in one call, and gets the sizes of all their blocks and as many blocks
+as it has memory for. Tasks take a slot only once that has come. They fetch what is left half a megabyte at a time, a few calls
+ahead. One protocol so serves small and large, ordered and unordered exchanges, and a holder keeps nothing for a reader.
+
+| 16,000 rows, 16 tasks to 16 | Calls between workers | Median of the receiving stage | Less that of the stage before |
+|---|---|---|---|
+| Sizes first, then a call for each lane | 204 | 43 ms | 32 ms |
+| Blocks with the sizes (chosen) | 12 | 34 ms | 16 ms |
+
+The calls are counted from the protocol, and a test holds the second to one for each pair. The times are mostly waiting for a core.
+
+**A guess that did not hold up:** that reading ahead would matter. 3M rows, 99 MB on the wire, with 64 MB a worker, took 1.59 s with
+four calls ahead and 1.48 s with one. On loopback and without idle cores there is no waiting to hide. The four stay for real
+networks, where they have not been measured.
+
+## Counting
+- A task is charged the whole of its lanes, even if a LIMIT or a join stops reading early. What has crossed by then depends on
+  timing. The whole does not, it is never less, and it is what the naive plan is defined to move.
+- Deliveries to self skip the socket but not the codec, so their wire bytes are exact. Skipping it would need an estimate that never
+  falls short, and the only one at hand is the fixed measure, which would swell the figure. Encoding and decoding cost about 110 ns
+  a row, for a quarter of the rows on four workers and for none to speak of on 600. Held scans and aligned pieces that are here
+  already count nothing, and are not encoded.
+
+## Results as text
+Writing integers, decimals, dates and timestamps straight from vectors takes 243-273 ns a row, against 383 through boxed values
+and strings. Doubles still go the slow way.
+
+## Known costs, by calculation
+A stage names every sender's piece and address, and every opening carries the cuts. At 600 workers that is about 40 KB and 5 KB a
+message. A broadcast, or a replicated table's file, leaves its holder once for each receiver: there is no relay.

@@ -95,7 +95,7 @@ final class Life {
   private Step attempt(Settings settings) {
     Work work;
     try {
-      work = tally.planning(() -> office.prepare(order, input, now, settings));
+      work = office.prepare(order, input, now, settings, tally);
     } catch (Unavailable e) {
       // Before it waits, the job must be on record, where its key may have an outcome already.
       return new Step.Settled(docket.submit().orElseThrow(() -> e));

@@ -34,7 +34,7 @@ record Lookup(Office office, Order order, Cancellation cancellation, Instant now
   }
 
   private Step attempt(Settings settings) {
-    Work work = office.prepare(order, Optional.empty(), now, settings);
+    Work work = office.prepare(order, Optional.empty(), now, settings, tally);
     Map<String, Manifest> inputs = new HashMap<>();
     for (Assumption assumption : work.intent().assumptions()) {
       Optional<Manifest> input =

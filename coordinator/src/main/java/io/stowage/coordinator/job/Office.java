@@ -31,8 +31,10 @@ record Office(
     return Snapshot.read(statement, now, catalog, standing::topology);
   }
 
-  Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings) {
-    return new Preparation(catalog, snapshot(order.statement(), now), settings).of(order, input);
+  Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings, Tally tally) {
+    Preparation preparation =
+        new Preparation(tally.offTheClock(catalog), snapshot(order.statement(), now), settings);
+    return tally.planning(() -> preparation.of(order, input));
   }
 
   Site site(String engine, long attempt, Map<String, Manifest> inputs, Tally tally) {

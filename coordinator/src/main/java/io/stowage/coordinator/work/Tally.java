@@ -1,6 +1,8 @@
 package io.stowage.coordinator.work;
 
+import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.request.Request;
 import io.stowage.model.stage.Counters;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,6 +17,7 @@ public final class Tally {
   private final long arrivedAt;
   private OptionalLong admittedAt = OptionalLong.empty();
   private long planningNanos;
+  private long catalogNanos;
   private long retryBytes;
   private int replans;
   private int retries;
@@ -33,11 +36,30 @@ public final class Tally {
 
   public <T> T planning(Supplier<T> planning) {
     long start = nanoClock.getAsLong();
+    long waitedBefore = catalogNanos;
     try {
       return planning.get();
     } finally {
-      planningNanos += nanoClock.getAsLong() - start;
+      planningNanos += nanoClock.getAsLong() - start - (catalogNanos - waitedBefore);
     }
+  }
+
+  /**
+   * The catalog for use while planning. To wait for its answer, as through an election, is not to
+   * plan.
+   */
+  public Catalog offTheClock(Catalog catalog) {
+    return new Catalog() {
+      @Override
+      public <R> R call(Request<R> request) {
+        long start = nanoClock.getAsLong();
+        try {
+          return catalog.call(request);
+        } finally {
+          catalogNanos += nanoClock.getAsLong() - start;
+        }
+      }
+    };
   }
 
   void ran(Figures run) {

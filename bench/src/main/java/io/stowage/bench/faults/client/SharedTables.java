@@ -130,6 +130,7 @@ final class SharedTables {
   }
 
   private static String series(long rows) {
-    return "(SELECT CAST(i AS BIGINT) AS i FROM generate_series(0, %d) AS g(i)) AS series".formatted(rows - 1);
+    return "(SELECT CAST(i AS BIGINT) AS i FROM generate_series(0, %d) AS g(i)) AS series"
+        .formatted(rows - 1);
   }
 }

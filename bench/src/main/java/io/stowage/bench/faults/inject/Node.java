@@ -35,6 +35,7 @@ public final class Node {
     if (Sandbox.inside()) {
       command.addAll(0, List.of("setpriv", "--regid", Integer.toString(group), "--clear-groups"));
     }
+    command.addFirst("setsid");
     launch =
         new ProcessBuilder(command)
             .directory(proc("cwd").toRealPath().toFile())

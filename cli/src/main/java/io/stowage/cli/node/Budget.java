@@ -8,9 +8,10 @@ import io.stowage.model.error.StowageException;
  */
 public record Budget(Size process) {
   /** The least in which a node runs. */
-  public static final Size LEAST = new Size(160);
+  public static final Size LEAST = new Size(170);
 
-  private static final long FIXED_MEGABYTES = 80;
+  /** What a busy worker was measured to need beside its heap. */
+  private static final long FIXED_MEGABYTES = 120;
 
   public Budget {
     if (process.megabytes() < LEAST.megabytes()) {
@@ -21,7 +22,7 @@ public record Budget(Size process) {
   }
 
   Size heap() {
-    return new Size((process.megabytes() - FIXED_MEGABYTES) * 85 / 100);
+    return new Size((process.megabytes() - FIXED_MEGABYTES) * 9 / 10);
   }
 
   /** Half the heap, so that all of it fits the old generation, which is two thirds. */

@@ -64,7 +64,12 @@ public record Jvm(Path java, Path build) {
 
   private static List<String> workerFlags(NodeSpec node, Size heap) {
     if (isSmall(node)) {
-      return List.of("-XX:+UseSerialGC", "-Xms16m", "-Xss512k", "-XX:ReservedCodeCacheSize=48m");
+      return List.of(
+          "-XX:+UseSerialGC",
+          "-Xms16m",
+          "-Xss512k",
+          "-XX:ReservedCodeCacheSize=48m",
+          "-XX:TrimNativeHeapInterval=5000");
     }
     // Batches die young, and no one waits on a pause: only throughput counts.
     return List.of(

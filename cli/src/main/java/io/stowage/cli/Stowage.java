@@ -3,6 +3,7 @@ package io.stowage.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.cli.client.Errors;
+import io.stowage.cli.command.Catalog;
 import io.stowage.cli.command.Down;
 import io.stowage.cli.command.Export;
 import io.stowage.cli.command.Import;
@@ -39,11 +40,12 @@ import picocli.CommandLine.ScopeType;
       Import.class,
       Export.class,
       Init.class,
-      Node.class
+      Node.class,
+      Catalog.class
     },
     footer = {
-      "  demo    Runs a night of jobs on a temporary cluster, and shows what was saved.",
-      "  bench   Times a workload, and checks every answer against DuckDB."
+      "  demo     Runs a night of jobs on a temporary cluster, and shows what was saved.",
+      "  bench    Times a workload, and checks every answer against DuckDB."
     })
 public final class Stowage {
   @Option(

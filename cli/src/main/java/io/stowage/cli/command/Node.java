@@ -6,6 +6,7 @@ import io.stowage.cli.node.Jvm;
 import io.stowage.cli.node.NodeSpec;
 import io.stowage.cli.node.Role;
 import io.stowage.cli.node.Size;
+import io.stowage.coordinator.job.JobOptions;
 import io.stowage.protocol.rpc.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -109,7 +110,7 @@ public final class Node extends Subcommand {
       names = "--max-queued",
       paramLabel = "N",
       description = "Jobs that may wait at a coordinator. Default: ${DEFAULT-VALUE}.")
-  int maxQueued = NodeSpec.DEFAULT_MAX_QUEUED;
+  int maxQueued = JobOptions.DEFAULT_MAX_QUEUED;
 
   @Override
   public Integer call() throws IOException {

@@ -4,8 +4,8 @@ import io.stowage.cli.local.ClusterFolder;
 import io.stowage.cli.local.Startup;
 import io.stowage.cli.local.Wishes;
 import io.stowage.cli.node.Budget;
-import io.stowage.cli.node.NodeSpec;
 import io.stowage.cli.node.Size;
+import io.stowage.coordinator.job.JobOptions;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -58,7 +58,7 @@ public final class Up extends Subcommand {
       names = "--max-queued",
       paramLabel = "N",
       description =
-          "Jobs that may wait at each coordinator. Default: " + NodeSpec.DEFAULT_MAX_QUEUED + ".")
+          "Jobs that may wait at each coordinator. Default: " + JobOptions.DEFAULT_MAX_QUEUED + ".")
   Optional<Integer> maxQueued = Optional.empty();
 
   @Option(

@@ -2,9 +2,9 @@ package io.stowage.cli.local;
 
 import io.stowage.cli.node.Budget;
 import io.stowage.cli.node.Hardware;
-import io.stowage.cli.node.NodeSpec;
 import io.stowage.cli.node.Role;
 import io.stowage.cli.node.Size;
+import io.stowage.coordinator.job.JobOptions;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.ArrayList;
@@ -28,7 +28,7 @@ record Blueprint(
     @Nullable Size workerMemory,
     int maxQueued) {
   static final Blueprint EMPTY =
-      new Blueprint(List.of(), 1, null, null, NodeSpec.DEFAULT_MAX_QUEUED);
+      new Blueprint(List.of(), 1, null, null, JobOptions.DEFAULT_MAX_QUEUED);
 
   private static final int DEFAULT_WORKERS = 3;
   private static final int DEFAULT_CATALOGS = 3;

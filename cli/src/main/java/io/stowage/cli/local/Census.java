@@ -18,7 +18,7 @@ public record Census(List<Entry> nodes) {
   public record Entry(NodeSpec node, Optional<Long> pid, State state) {}
 
   public static Census of(ClusterFolder folder) throws IOException {
-    List<NodeSpec> nodes = folder.nodes(folder.blueprint());
+    List<NodeSpec> nodes = folder.nodes();
     Map<NodeSpec, ProcessHandle> running = Processes.of(nodes);
     Map<NodeSpec, State> states = ask(running.keySet());
     return new Census(

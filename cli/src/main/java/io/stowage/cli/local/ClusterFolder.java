@@ -95,6 +95,11 @@ public final class ClusterFolder {
     Files.move(draft, blueprintFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
+  /** The catalog's members first, then the coordinators, then the workers. */
+  public List<NodeSpec> nodes() throws IOException {
+    return nodes(blueprint());
+  }
+
   List<NodeSpec> nodes(Blueprint blueprint) {
     Hardware machine = Hardware.here();
     List<Address> seeds =

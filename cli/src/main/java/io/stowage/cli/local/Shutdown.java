@@ -25,7 +25,7 @@ public final class Shutdown {
   /** Returns how many nodes it stopped. */
   public static int run(ClusterFolder folder) throws IOException, InterruptedException {
     try (FileChannel _ = folder.lock()) {
-      Map<NodeSpec, ProcessHandle> running = Processes.of(folder.nodes(folder.blueprint()));
+      Map<NodeSpec, ProcessHandle> running = Processes.of(folder.nodes());
       // Coordinators first, so that they do not declare the others dead and set about repairs.
       for (boolean coordinators : List.of(true, false)) {
         stop(

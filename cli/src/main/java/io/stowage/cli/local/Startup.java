@@ -73,9 +73,7 @@ public final class Startup {
       throws IOException, InterruptedException {
     try (FileChannel _ = folder.lock()) {
       List<NodeSpec> nodes =
-          folder.nodes(folder.blueprint()).stream()
-              .filter(node -> names.contains(node.name()))
-              .toList();
+          folder.nodes().stream().filter(node -> names.contains(node.name())).toList();
       if (nodes.size() < names.size()) {
         throw new StowageException(
             SqlState.UNDEFINED_OBJECT,

@@ -9,7 +9,6 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Objects;
 import java.util.Properties;
 
 /**
@@ -24,7 +23,11 @@ public record Founding(Path secrets) {
   /** Writes the secrets of a new cluster. */
   public void grant(Instant now) throws IOException {
     Secrets.generate().write(secrets);
-    Files.deleteIfExists(note());
+    renew(now);
+  }
+
+  /** Grants the right again, for a catalog that is being restored. The last such line counts. */
+  public void renew(Instant now) throws IOException {
     Files.writeString(
         secrets,
         DEADLINE + "=" + now.plus(LASTS) + "\n",
@@ -33,23 +36,27 @@ public record Founding(Path secrets) {
   }
 
   boolean isOpen(Instant now) throws IOException {
-    Properties values = new Properties();
-    try (Reader reader = Files.newBufferedReader(secrets)) {
-      values.load(reader);
-    }
-    String deadline = values.getProperty(DEADLINE);
-    return deadline != null && now.isBefore(Instant.parse(deadline)) && !Files.exists(note());
+    Instant deadline = deadline();
+    return now.isBefore(deadline) && !Files.exists(note(deadline));
   }
 
   void spend() throws IOException {
-    Files.writeString(note(), "The cluster with these secrets has been founded. Keep this file.\n");
-    try (FileChannel folder =
-        FileChannel.open(Objects.requireNonNull(secrets.toAbsolutePath().getParent()))) {
+    Path note = note(deadline()).toAbsolutePath();
+    Files.writeString(note, "The cluster with these secrets has been founded. Keep this file.\n");
+    try (FileChannel folder = FileChannel.open(note.resolveSibling(""))) {
       folder.force(true);
     }
   }
 
-  private Path note() {
-    return secrets.resolveSibling(secrets.getFileName() + ".founded");
+  private Instant deadline() throws IOException {
+    Properties values = new Properties();
+    try (Reader reader = Files.newBufferedReader(secrets)) {
+      values.load(reader);
+    }
+    return Instant.parse(values.getProperty(DEADLINE, Instant.EPOCH.toString()));
+  }
+
+  private Path note(Instant deadline) {
+    return secrets.resolveSibling(secrets.getFileName() + ".founded-" + deadline.toEpochMilli());
   }
 }

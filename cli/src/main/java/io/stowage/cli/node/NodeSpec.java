@@ -33,7 +33,6 @@ public record NodeSpec(
     int cores,
     Size memory,
     int maxQueued) {
-  public static final int DEFAULT_MAX_QUEUED = 10_000;
 
   public NodeSpec {
     seeds = List.copyOf(seeds);

@@ -1,0 +1,95 @@
+package io.stowage.bench.demo;
+
+import io.stowage.bench.freight.Freight;
+import io.stowage.bench.night.Answers;
+import io.stowage.bench.night.Night;
+import io.stowage.bench.night.Outcome;
+import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.systems.LocalCluster;
+import io.stowage.bench.systems.StowageOverJdbc;
+import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.Slate;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** {@code ./stowage demo}. It exits with 0 only if every job published the right answer. */
+@Command(
+    name = "stowage demo",
+    showDefaultValues = true,
+    description = "Runs a night of jobs on a temporary cluster, and shows what layout reuse saved.")
+public final class Demo implements Callable<Integer> {
+  private static final long SEED = 1;
+  private static final int JOBS = 40;
+  private static final int CONCURRENCY = 4;
+
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      description = "Show this help.")
+  boolean help;
+
+  @Option(
+      names = "--scale",
+      paramLabel = "X",
+      description = "Size of the tables; 1 is about 20 million rows.")
+  double scale = 0.05;
+
+  private final PrintStream out = System.out;
+  private final long startNanos = System.nanoTime();
+
+  public static void main(String[] args) {
+    System.exit(new CommandLine(new Demo()).execute(args));
+  }
+
+  @Override
+  public Integer call() throws InterruptedException {
+    Freight freight = new Freight(scale, SEED);
+    try (Scratch scratch = Scratch.in(Path.of(System.getProperty("java.io.tmpdir")));
+        LocalCluster cluster =
+            new LocalCluster(
+                Path.of(System.getProperty("stowage.launcher")),
+                scratch.folder().resolve("cluster"));
+        Answers answers = new Answers(freight.tables(), scratch.folder())) {
+      say("Starting a cluster: a catalog, a coordinator and three workers");
+      cluster.start(List.of("--catalogs", "1", "--workers", "3"));
+      Savings savings = compare(freight, cluster.urls(), answers);
+      say("Stopping the cluster and removing its files");
+      savings.lines().forEach(out::println);
+      return savings.allRight() ? CommandLine.ExitCode.OK : CommandLine.ExitCode.SOFTWARE;
+    } catch (SQLException | IOException e) {
+      System.err.println("The demo could not go on: " + e.getMessage());
+      return CommandLine.ExitCode.SOFTWARE;
+    }
+  }
+
+  /** Blind goes second, so that whatever warming up is left to do works in its favour. */
+  private Savings compare(Freight freight, List<URI> urls, Answers answers)
+      throws SQLException, IOException, InterruptedException {
+    try (SystemUnderTest aware = new Narrated(new StowageOverJdbc(urls, "aware"), this::say);
+        SystemUnderTest blind = new Narrated(new StowageOverJdbc(urls, "blind"), this::say)) {
+      Night first = new Night(aware, answers, CONCURRENCY, this::say);
+      first.load(freight.tables());
+      first.warmUp(Slate.of(freight, _ -> true, "warm", JOBS, ~SEED));
+      Slate slate = Slate.of(freight, _ -> true, "night", JOBS, SEED);
+      say("The night, with the planner aware of how the tables are stored");
+      List<Outcome> withReuse = first.run(slate, Night.Timekeeper.NONE);
+      say("The same night, with the planner blind to that");
+      return new Savings(
+          withReuse,
+          new Night(blind, answers, CONCURRENCY, this::say).run(slate, Night.Timekeeper.NONE));
+    }
+  }
+
+  private void say(String line) {
+    out.printf(Locale.ROOT, "%5.1f s  %s%n", (System.nanoTime() - startNanos) / 1e9, line);
+  }
+}

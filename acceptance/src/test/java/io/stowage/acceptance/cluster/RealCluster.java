@@ -1,0 +1,112 @@
+package io.stowage.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.systems.LocalCluster;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * A cluster started by {@code ./stowage up} in a temporary folder, which closing stops and removes.
+ */
+public final class RealCluster implements AutoCloseable {
+  private static final List<String> MODEST =
+      List.of("--worker-cores", "2", "--worker-memory", "512m");
+
+  private final Scratch scratch = Scratch.in(Path.of(System.getProperty("java.io.tmpdir")));
+  private final LocalCluster local = new LocalCluster(Program.STOWAGE, folder());
+  private final List<URI> urls;
+
+  /** With these options of {@code up}. Workers are small, unless an option is about them. */
+  public RealCluster(String... options) {
+    boolean sized = Stream.of(options).anyMatch(option -> option.startsWith("--worker-"));
+    try {
+      local.start(
+          Stream.concat(Stream.of(options), sized ? Stream.empty() : MODEST.stream()).toList());
+      urls = local.urls();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public Path folder() {
+    return scratch.folder().resolve("cluster");
+  }
+
+  /** One for each coordinator. */
+  public List<URI> urls() {
+    return urls;
+  }
+
+  /** By name, as they are now. */
+  public Map<String, LocalCluster.Node> nodes() throws IOException {
+    return local.nodes().stream().collect(Collectors.toMap(LocalCluster.Node::name, node -> node));
+  }
+
+  /** Runs a command of {@code ./stowage} on this cluster. */
+  public Program stowage(Object... words) {
+    return Program.run(Program.STOWAGE, List.of(words), "--dir", folder());
+  }
+
+  /** Sends a signal, such as KILL, STOP or CONT. */
+  public void signal(String signal, LocalCluster.Node node) {
+    assertThat(node.pid()).isPositive();
+    Program.run("bash", "-c", "kill -" + signal + " " + node.pid()).succeeded();
+  }
+
+  public Connection connect() throws SQLException {
+    return connect(urls.getFirst());
+  }
+
+  public static Connection connect(URI url) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://%s:%d/stowage".formatted(url.getHost(), url.getPort()),
+        "admin",
+        url.getUserInfo().substring("admin:".length()));
+  }
+
+  public void execute(String sql) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement()) {
+      statement.execute(sql);
+    }
+  }
+
+  /** Each row as its values' text, with bars between. */
+  public List<String> rows(String query) throws SQLException {
+    try (Connection connection = connect();
+        Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(query)) {
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
+          row.add(result.getString(column));
+        }
+        rows.add(row.toString());
+      }
+      return rows;
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    try (scratch) {
+      local.close();
+    }
+  }
+}

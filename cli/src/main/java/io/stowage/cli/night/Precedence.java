@@ -49,8 +49,9 @@ public final class Precedence {
       return;
     }
     for (String table : new TreeSet<>(job.statement().reads())) {
-      if (!existing.contains(table) && !lastWriter.containsKey(table)) {
-        makersOf(table).forEach(this::place);
+      List<Job> makers = lastWriter.containsKey(table) ? List.of() : makersOf(table);
+      if (!makers.isEmpty() && (!existing.contains(table) || createsAnew(makers.getFirst()))) {
+        makers.forEach(this::place);
       }
     }
     Set<Integer> needs = new HashSet<>();
@@ -68,6 +69,16 @@ public final class Precedence {
               follows.remove(steps.size());
             });
     steps.add(new Step(job, needs, follows));
+  }
+
+  /**
+   * If such a job's table exists, it is from an earlier try at this night, and may be incomplete.
+   */
+  private static boolean createsAnew(Job job) {
+    return (job.statement() instanceof Statement.CreateTable create
+            && create.ifExists() == Statement.IfExists.FAIL)
+        || (job.statement() instanceof Statement.CreateTableAs as
+            && as.ifExists() == Statement.IfExists.FAIL);
   }
 
   /** The table's writers, short of those that drop it in the end. */

@@ -82,15 +82,17 @@ public final class Submitter implements AutoCloseable {
       for (String setting : job.settings()) {
         statement.execute(setting);
       }
-      statement.execute("SET job_key = " + SqlText.literal(key));
+
       if (job.statement() instanceof Select query) {
-        // Nobody reads a query's rows here, and as a result set the driver would hold them all.
+        // Nobody reads a query's rows here, and as a result set the driver would hold them all. It
+        // needs no key, being safe to repeat.
         rows =
             connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
                 .copyOut("COPY (" + query.text() + ") TO STDOUT", OutputStream.nullOutputStream());
       } else {
+        statement.execute("SET job_key = " + SqlText.literal(key));
         statement.execute(job.statement().text());
         rows = Math.max(0, statement.getLargeUpdateCount());
       }

@@ -33,6 +33,14 @@ final class PrecedenceTest {
   }
 
   @Test
+  void aResumedNightKeepsItsOrderThoughSomeOfItsTablesExist() {
+    assertThat(
+            order(
+                "CREATE TABLE a AS TABLE base; CREATE TABLE base (n INTEGER); INSERT INTO base VALUES (1)"))
+        .containsExactly("base [] []", "base [0] []", "a [1] []");
+  }
+
+  @Test
   void jobsThatNeedEachOtherDoNotWaitForEver() {
     assertThat(order("CREATE TABLE a AS TABLE b; CREATE TABLE b AS TABLE a"))
         .containsExactly("b [] []", "a [0] [0]");

@@ -1,0 +1,45 @@
+package io.stowage.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * The freight night and TPC-H on real processes, through pgJDBC, with every answer checked against
+ * DuckDB.
+ */
+final class WorkloadsTest {
+  private static final List<String> PLANNERS = List.of("aware", "blind", "naive");
+
+  @ParameterizedTest
+  @ValueSource(strings = {"night --jobs 40 --scale 0.03", "tpch --jobs 22 --scale 0.03"})
+  void everyPlannerAgreesWithDuckDb(String workload) throws IOException, SQLException {
+    try (RealCluster cluster = new RealCluster("--workers", "4")) {
+      for (String planner : PLANNERS) {
+        String load = planner.equals(PLANNERS.getFirst()) ? "" : " --no-load";
+        Object[] words =
+            "bench %s --warmup 0 --planner %s%s".formatted(workload, planner, load).split(" ", -1);
+        assertThat(cluster.stowage(words).succeeded()).contains(" wrong=0 failed=0 ");
+      }
+
+      assertThat(
+              cluster.rows(
+                  "SELECT target FROM system.jobs WHERE retries > 0 OR shuffled_bytes > naive_bytes"))
+          .isEmpty();
+      assertThat(
+              cluster.rows(
+                  """
+                  SELECT a.shuffled_bytes <= a.naive_bytes AND a.naive_bytes <= n.shuffled_bytes
+                  FROM system.jobs a JOIN system.jobs n ON n.sql_text = a.sql_text
+                  WHERE a.planner = 'aware' AND n.planner = 'naive' AND a.sql_text LIKE 'CREATE%' AND a.inputs NOT LIKE '%night%'
+                  """))
+          .as("jobs within the bytes that the naive plan really moved")
+          .hasSizeGreaterThanOrEqualTo(20)
+          .containsOnly("t");
+    }
+  }
+}

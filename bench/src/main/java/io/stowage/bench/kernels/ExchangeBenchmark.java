@@ -79,7 +79,7 @@ public class ExchangeBenchmark {
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // A block is the whole of its array.
-private long deliver(Arrangement arrangement, ToLongFunction<byte[]> reader) {
+  private long deliver(Arrangement arrangement, ToLongFunction<byte[]> reader) {
     try (HeldPiece piece = held()) {
       ArrangedPiece arranged = piece.arranged(arrangement, Runnable::run).join();
       return IntStream.range(0, arrangement.partitions())

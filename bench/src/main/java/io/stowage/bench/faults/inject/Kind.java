@@ -15,7 +15,10 @@ public enum Kind {
   PAUSE,
   /** No call to or from it gets through. */
   CUT_OFF,
-  /** Its calls are lost, while calls to it are answered. */
+  /**
+   * Its calls are lost, while calls to it get through. A catalog member, which as a follower makes
+   * none, loses its answers too.
+   */
   UNHEARD,
   /** Calls to it are lost, while its own are answered. */
   UNREACHABLE,

@@ -17,10 +17,16 @@ import java.util.stream.Stream;
 final class Network {
   private static final Pattern LISTENER = Pattern.compile(":(\\d+)\\s.*pid=(\\d+),");
   private static final Pattern DROPPED = Pattern.compile("packets (\\d+)");
-  private static final Duration FOR_A_FIRST_PACKET = Duration.ofSeconds(30);
+  private static final Duration FOR_A_FIRST_PACKET = Duration.ofSeconds(15);
+
+  /** Packets that can be lost. */
+  sealed interface Loss {}
 
   /** The calls that one of {@code callers} makes to one of {@code called}. */
-  record Calls(List<Node> callers, List<Node> called) {}
+  record Calls(List<Node> callers, List<Node> called) implements Loss {}
+
+  /** What a node sends back on the connections that others opened. */
+  record Answers(Node node) implements Loss {}
 
   private final Map<Node, List<String>> ports;
 
@@ -42,24 +48,18 @@ final class Network {
   }
 
   /**
-   * Loses those calls for a while, and longer if none was made. Returns what the filter counted.
+   * Loses those packets for a while, and a little longer if none was sent. Returns what the filter
+   * counted.
    */
-  String cut(Node victim, List<Calls> lost, Duration length)
+  String cut(Node victim, List<Loss> lost, Duration length)
       throws IOException, InterruptedException {
     String table = "inet cut" + victim.group();
     StringBuilder rules =
         new StringBuilder(
             "add table %1$s; add chain %1$s out { type filter hook output priority 0; }"
                 .formatted(table));
-    for (Calls calls : lost) {
-      rules.append(
-          "; add rule %s out meta skgid { %s } tcp dport { %s } counter drop"
-              .formatted(
-                  table,
-                  list(calls.callers().stream().map(node -> Integer.toString(node.group()))),
-                  list(
-                      calls.called().stream()
-                          .flatMap(node -> ports.getOrDefault(node, List.of()).stream()))));
+    for (Loss loss : lost) {
+      rules.append("; add rule %s out %s counter drop".formatted(table, match(loss)));
     }
     Commands.run("nft", rules.toString());
     try {
@@ -80,7 +80,23 @@ final class Network {
         .sum();
   }
 
-  private static String list(Stream<String> items) {
-    return items.collect(Collectors.joining(", "));
+  private String match(Loss loss) {
+    return switch (loss) {
+      case Calls(List<Node> callers, List<Node> called) ->
+          "meta skgid %s tcp dport %s".formatted(groups(callers), ports(called));
+      case Answers(Node node) -> "tcp sport " + ports(List.of(node));
+    };
+  }
+
+  private static String groups(List<Node> nodes) {
+    return set(nodes.stream().map(node -> Integer.toString(node.group())));
+  }
+
+  private String ports(List<Node> nodes) {
+    return set(nodes.stream().flatMap(node -> ports.getOrDefault(node, List.of()).stream()));
+  }
+
+  private static String set(Stream<String> items) {
+    return items.collect(Collectors.joining(", ", "{ ", " }"));
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.bench.faults.inject;
 
+import com.google.common.collect.Lists;
 import io.stowage.bench.faults.inject.Network.Calls;
 import io.stowage.bench.systems.Commands;
 import java.io.IOException;
@@ -46,15 +47,18 @@ final class Strikes {
     List<Node> others = new ArrayList<>(rig.nodes());
     others.remove(victim);
     Collections.shuffle(others, random);
-    List<Node> half = others.subList(0, others.size() / 2);
+
     return switch (blow.kind()) {
       case KILL -> startAfter(length, it, victim.kill());
       case RESTART -> startAfter(Duration.ZERO, it, victim.terminate());
       case PAUSE -> pause(victim, length);
       case CUT_OFF -> cut(victim, length, new Calls(it, others), new Calls(others, it));
-      case UNHEARD -> cut(victim, length, new Calls(it, others));
+      case UNHEARD ->
+          victim.role() == Role.CATALOG
+              ? cut(victim, length, new Calls(it, others), new Network.Answers(victim))
+              : cut(victim, length, new Calls(it, others));
       case UNREACHABLE -> cut(victim, length, new Calls(others, it));
-      case HALF_CUT -> cut(victim, length, new Calls(it, half), new Calls(half, it));
+      case HALF_CUT -> cutFromHalf(victim, others, length);
       case EMPTY_DISK -> startAfter(length, it, both(victim.kill(), empty(victim)));
       case OLD_DISK -> rollBack(victim, length);
       case FLIPPED_BYTES ->
@@ -86,9 +90,22 @@ final class Strikes {
     return paused ? "the kernel had it stopped" : "";
   }
 
-  private String cut(Node victim, Duration length, Calls... lost)
+  private String cut(Node victim, Duration length, Network.Loss... lost)
       throws IOException, InterruptedException {
     return network.orElseThrow().cut(victim, List.of(lost), length);
+  }
+
+  /** A follower talks to its leader alone, who may be in the other half. */
+  private String cutFromHalf(Node victim, List<Node> others, Duration length)
+      throws IOException, InterruptedException {
+    List<Node> it = List.of(victim);
+    for (List<Node> half : Lists.partition(others, Math.ceilDiv(others.size(), 2))) {
+      String observed = cut(victim, length, new Calls(it, half), new Calls(half, it));
+      if (!observed.isEmpty()) {
+        return observed;
+      }
+    }
+    return "";
   }
 
   private static String empty(Node victim) throws IOException {

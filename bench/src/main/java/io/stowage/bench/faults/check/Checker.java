@@ -4,18 +4,22 @@ import io.stowage.bench.faults.history.History;
 import io.stowage.bench.reference.DuckDb;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /** Judges a record. */
 public final class Checker {
-  private static final int REFERENCE_THREADS = 2;
 
   private Checker() {}
 
   /** The reference keeps its files under {@code scratch}. */
   public static Verdict check(History history, Path scratch) throws SQLException {
     Verdict verdict = new Verdict();
-    try (DuckDb reference = new DuckDb(scratch, REFERENCE_THREADS)) {
-      new Answers(history, verdict, reference).check();
+    // The tables are small: it is quicker to run many queries than to share each one out.
+    try (DuckDb reference = new DuckDb(scratch, 1);
+        ExecutorService threads =
+            Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {
+      new Answers(history, verdict, reference, threads).check();
     }
     new Visibility(history, verdict).check();
     new Outcomes(history, verdict).check();

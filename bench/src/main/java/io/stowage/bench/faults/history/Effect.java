@@ -5,7 +5,7 @@ import com.fasterxml.jackson.annotation.JsonTypeInfo;
 /** What a write does to its table if it is published. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "effect")
 public sealed interface Effect {
-  /** Makes the table. No run gives one name to the results of two different queries. */
+  /** Makes the table. A run uses a name for one query, and never again once it is dropped. */
   record Create(String query, boolean ordered) implements Effect {}
 
   /** Does the work of the job with this key again, under the naive planner. */

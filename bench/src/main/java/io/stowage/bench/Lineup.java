@@ -59,10 +59,10 @@ final class Lineup implements AutoCloseable {
   private SystemUnderTest start(Contestant contestant) throws SQLException, IOException {
     return switch (contestant) {
       case AWARE, BLIND, NAIVE -> new StowageOverJdbc(coordinators(), contestant.planner());
-      case SPARK -> new SparkOnLoopback(machines.spark(run.scale), scratch);
+      case SPARK -> new SparkOnLoopback(machines.spark(run.scale, run.concurrency), scratch);
       case DUCKDB ->
           new DuckDbOnParquet(
-              scratch, machines.workers * machines.cores(), machines.duckDbSettings);
+              scratch, machines.duckDbThreads(run.concurrency), machines.duckDbSettings);
     };
   }
 

@@ -104,13 +104,25 @@ final class Machines {
     }
   }
 
-  SparkSetup spark(double scale) {
+  /** A thread that submits a job works on it too, and DuckDB counts only one of those. */
+  int duckDbThreads(int concurrency) {
+    int all = workers * cores();
+    return Math.max(Math.ceilDiv(all, 2), all - concurrency + 1);
+  }
+
+  /**
+   * Each of Spark's tasks has a high fixed cost, so it does best with few buckets: enough for the
+   * jobs at a time to have two tasks a core, and more as the tables grow.
+   */
+  SparkSetup spark(double scale, int concurrency) {
+    int buckets =
+        Math.ceilDiv(2 * workers * cores(), concurrency) * (int) Math.ceil(Math.sqrt(scale));
     return new SparkSetup(
         launcher.toAbsolutePath().resolveSibling("").normalize(),
         workers,
         cores(),
         Objects.requireNonNullElse(workerMemory, SPARK_MEMORY),
-        Objects.requireNonNullElse(sparkBuckets, workers * cores()),
+        Objects.requireNonNullElse(sparkBuckets, buckets),
         sparkSettings);
   }
 

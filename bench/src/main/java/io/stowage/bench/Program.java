@@ -9,6 +9,9 @@ import java.util.Objects;
 
 /** The jobs that a run's options ask for. */
 record Program(String name, Workload workload, int jobs, Run run) implements Contest.Program {
+  /** Spark goes on getting faster for about 300 jobs. */
+  private static final int SPARK_WARM_UP_JOBS = 400;
+
   @Override
   public Slate slate(String prefix, long seed) {
     return Slate.of(workload, run::wants, prefix, jobs, seed);
@@ -22,7 +25,8 @@ record Program(String name, Workload workload, int jobs, Run run) implements Con
 
   /** Never the jobs of a timed slate. */
   Slate warmUp(Contestant contestant) {
-    int count = Objects.requireNonNullElse(run.warmup, jobs);
+    int enough = contestant == Contestant.SPARK ? Math.max(jobs, SPARK_WARM_UP_JOBS) : jobs;
+    int count = Objects.requireNonNullElse(run.warmup, enough);
     return Slate.of(workload, run::wants, "warm", count, ~run.seed);
   }
 }

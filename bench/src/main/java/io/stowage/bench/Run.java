@@ -59,7 +59,8 @@ final class Run {
   @Option(
       names = "--warmup",
       paramLabel = "N",
-      description = "Untimed jobs first, from another seed. Default: as many as are timed.")
+      description =
+          "Untimed jobs first, from another seed. Default: as many as are timed; for Spark, at least 400.")
   @Nullable Integer warmup;
 
   @Option(names = "--system", paramLabel = "NAME", description = "stowage, spark or duckdb.")

@@ -66,7 +66,8 @@ public final class DuckDbOnParquet implements SystemUnderTest {
 
   private void write(String table, String query) throws SQLException {
     database.execute(
-        "COPY (%s) TO %s (FORMAT parquet)".formatted(query, DuckDb.literal(file(table))));
+        "COPY (%s) TO %s (FORMAT parquet, COMPRESSION lz4)"
+            .formatted(query, DuckDb.literal(file(table))));
   }
 
   private void publish(String table) throws SQLException {

@@ -1,0 +1,55 @@
+# Spark and DuckDB as contestants
+
+Stowage's targets are ratios to Spark and DuckDB, so a slow peer would be a false gain. This is how they are run, and what was
+tried to make them faster. **All timings are from a 32-core machine with a load average of 35 to 130 from other work**, with the
+peer pinned to 16 cores. Jobs an hour swung by a factor of two with that load, so the choices follow processor seconds, and a gap
+under 15% is a tie. They should be looked at again on a quiet machine: `--spark-buckets`, `--spark-set` and `--duckdb-set` do that.
+
+## Taking turns
+Two runs of DuckDB with nothing changed once differed by a third. So `--contestants` loads each system once and has them run the
+same new jobs in each round, with another going first each time, and only figures of one round are divided. A turn starts when
+all the contestants' processes together use under 0.3 cores, or after 20 s. The report has the processor time of the running
+system and of the idle ones: an idle Spark took 0.2 s during DuckDB's turn.
+
+## Spark
+A master, four workers with a loopback address each, four executors and a driver. The driver is a Maven project outside the main
+build, fetched and built when Spark first competes. It does not inherit our POM, which would swap its Netty and Jackson for ours.
+It takes SQL on its standard input, so it needs no port and ends with the benchmark.
+
+Hash tables are bucketed and sorted, one file to a bucket; range tables are sorted files; all are analysed. Job outputs are plain
+Parquet unless the job declares a layout, since Spark cannot record the one that a plan happened to deliver. Its bytes are the
+compressed shuffle as written, plus each broadcast once for each executor that fetched it.
+
+Freight at scale 1, 8 jobs at a time, one session, one run for each line. Each run had the same 80 jobs with their dates moved by
+a day, so that the weight stayed the same but generated code was not simply found in the cache.
+
+| Warm-up: jobs run before | 0 | 80 | 160 | 240 | 320 | 400 |
+|---|---|---|---|---|---|---|
+| Processor seconds | 569 | 342 | 338 | 284 | 281 | 277 |
+| Jobs an hour | 6,600 | 12,100 | 10,000 | 13,000 | 12,600 | 10,200 |
+
+So Spark warms up on at least 400 jobs. The usual default, as many as are timed, could have cost it a fifth.
+
+| Buckets | Shuffle partitions | Broadcast up to | Also | Processor s | Jobs an hour | Wire MB (broadcast) | Load |
+|---|---|---|---|---|---|---|---|
+| 16 | 16 | 10 MB | | 277, 277 | 10,200, 9,500 | 1,131 (377) | 40, 55 |
+| 16 | 8 | 10 MB | | 288 | 9,600 | 1,092 (349) | 45 |
+| 16 | 64 | 10 MB | | 293 | 9,700 | 1,152 (361) | 49 |
+| 16 | 16 | 1 MB | | 282 | 9,600 | 863 (45) | 55 |
+| 16 | 16 | 64 MB | | 371 | 7,000 | 2,611 (2,014) | 54 |
+| 8 | 8 | 10 MB | | 248 | 12,400 | 1,094 (375) | 53 |
+| 4 | 4 | 10 MB | | 200 | 14,600 | 1,005 (321) | 52 |
+| **4** | **4** | **1 MB** | | 220 | 10,800 | 791 (43) | 57 |
+| 4 | 4 | 1 MB | hash joins preferred | 242 | 9,000 | 783 (34) | 71 |
+| 4 | 4 | 1 MB | that, and LZ4 for Snappy | 201 | 12,400 | 788 (39) | 77 |
+| 4 | 4 | 1 MB | those, and no join reordering | 205 | 11,600 | 759 (37) | 72 |
+| 2 | 2 | 1 MB | hash joins, LZ4 | 181 | 10,500 | 741 (30) | 74 |
+| 4 | 4 | 10 MB | hash joins, LZ4 | 221 | 7,600 | 983 (300) | 89 |
+
+- **Wrong guess: a bucket for each core.** Four buckets took a quarter less processor time than sixteen. Two took less still, but
+  would leave cores idle whenever a job is being planned or waits for an input (reasoned: the load hid it). The default is two
+  tasks a core over the jobs at a time, times the square root of the scale. That growth is a guess; only scale 1 was tuned.
+- **A broadcast limit of 1 MB** ties with Spark's 10 MB in time and moves a fifth fewer bytes. It is kept because it is the harder
+  rival for our target on bytes.
+- The other settings tied, and stay at Spark's defaults.
+

@@ -37,6 +37,14 @@ of the real tables and outputs at scale 1. These are the optimizer's estimates o
 Reading was wrong once. `spoiled_cargo` goes from vehicles to shipments and was filed under "some", but the side that has to
 move is 438 rows, which are broadcast. It is now under "all".
 
+A round on a real cluster, at scale 0.2, bore the classes out. Measured `shuffled_bytes`, in MB:
+
+| Class | `aware` | `blind` | `naive` | `aware` over `blind`, by template |
+|---|---|---|---|---|
+| all | 0.01 | 82.9 | 217.1 | 0 bytes in all but `spoiled_cargo` |
+| some | 25.6 | 62.3 | 95.6 | 0.20-0.97 |
+| none | 70.2 | 70.2 | 126.6 | 1.00 in all ten |
+
 - A night is dealt in rounds of all 40, so the mix does not depend on the seed. Most jobs look back over a period with a Pareto
   distribution, from four weeks to the year. A template's periods step through that distribution by the golden ratio, so that
   two seeds should give nights of like weight. All periods end in the year's last fortnight, so a job's inputs overlap.
@@ -63,7 +71,7 @@ To stay portable, jobs never divide integers (Spark gives a fraction), subtract 
 ## Checking answers
 The answer is fetched as CSV and paired with the reference's rows inside DuckDB, which can spill: rows that agree on the exact
 columns are paired in the order of their DOUBLEs. Rounding can swap two such rows, so the leftovers, 10,000 at most, get a
-second look in memory. That takes 0.6 s for 400,000 rows of 11 columns, on 8 threads. A checksum would be cheaper, but cannot
+second look in memory. That takes 0.6 s for 400,000 rows of 11 columns, on 8 threads. A checksum is tried first, but cannot
 allow a tolerance or show the wrong row.
 
 Traps:
@@ -74,5 +82,5 @@ Traps:
 ## A wrong guess
 DuckDB was expected to spread `generate_series` over its threads. It does not: making the tables one after another took 24 s
 with 8 threads, 6.7 s of it for `scans`, and a night on DuckDB makes them twice. With six tables at a time, the whole command
-went from 100 s to 29 s, though some of that gain is a quieter machine. At hundreds of millions of rows the reference's tables
-will have to be made in slices.
+went from 100 s to 29 s, though some of that gain is a quieter machine. The tables are now made in slices: see
+[peers.md](peers.md).

@@ -1,7 +1,7 @@
 # Spark and DuckDB as contestants
 
 Stowage's targets are ratios to Spark and DuckDB, so a slow peer would be a false gain. This is how they are run, and what was
-tried to make them faster. **All timings are from a 32-core machine with a load average of 35 to 130 from other work**, with the
+tried to make them faster. **All timings are from a 32-core machine with a load average of 35 to 155 from other work**, with the
 peer pinned to 16 cores. Jobs an hour swung by a factor of two with that load, so the choices follow processor seconds, and a gap
 under 15% is a tie. They should be looked at again on a quiet machine: `--spark-buckets`, `--spark-set` and `--duckdb-set` do that.
 
@@ -53,3 +53,38 @@ So Spark warms up on at least 400 jobs. The usual default, as many as are timed,
   rival for our target on bytes.
 - The other settings tied, and stay at Spark's defaults.
 
+## DuckDB
+One process on Parquet. It sorts its inputs as the layouts say, but is excused from sorting the one output that declares a layout.
+Freight at scale 1, three rounds of 120 jobs, all variants in turn in each round, load 115-135:
+
+| Change from 16 threads, 8 jobs at a time, sorted Snappy files | Processor seconds | Thousand jobs an hour |
+|---|---|---|
+| none | 50, 55, 60 | 38, 35, 39 |
+| inputs in random order | 68, 74, 74 | 34, 21, 32 |
+| **LZ4** | 50, 46, 52 | 51, 30, 44 |
+| no compression | 45, 48, 51 | 60, 29, 49 |
+| `preserve_insertion_order` off | 50, 53, 52 | 58, 46, 41 |
+| **8 threads** | 43, 45, 48 | 56, 56, 51 |
+| 32 threads | 64, 60, 58 | 33, 42, 42 |
+| 4 jobs at a time | 55, 52, 54 | 25, 49, 35 |
+| 16 jobs at a time | 52, 51, 57 | 30, 55, 36 |
+| inputs in DuckDB's own tables, in memory | 49, 47, 43 | 32, 52, 51 |
+
+Sorted inputs save it a quarter. LZ4 took no more processor time in any round, and is what Stowage writes. **Wrong guess: as many threads as
+cores.** The eight submitting threads work too, so 16 meant 23 on 16 cores. It now gets 9, which makes 16. That gain may be the
+load's doing, so a quiet run should also try `--duckdb-set threads=16` and quote the better.
+
+## Checking three systems' answers
+Values are compared for all of them. Spark agreed with the reference on all 40 templates and TPC-H's 22 queries, at scale 0.05.
+
+- The reference's tables are made once, and a round's answers once for all contestants.
+- A table's series is cut into slices of 524,288 that are inserted side by side. Scale 1 took 7.7 s, for 58 processor seconds.
+- An answer with no DOUBLE column is accepted if its row count and sum of row hashes agree. Only otherwise are the rows paired,
+  which also shows the wrong ones. The gain from this alone was not measured.
+- At scale 10, making the reference's tables and checking 40 answers took 3 min 43 s, at a load of 120-155. The whole run on
+  DuckDB, which makes the tables a second time, took 1,450 processor seconds.
+
+## Under faults
+Every job has a key, and is sent again through any coordinator while its outcome is unknown, 200 times at most. A frozen
+coordinator closes no socket, so 60 s of silence counts as unknown too (not tried). With one of two coordinators killed three
+seconds into a night of 120 jobs, all were right, each had one row in `system.jobs`, and the slowest took 8.7 s.

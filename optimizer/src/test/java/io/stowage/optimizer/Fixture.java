@@ -11,7 +11,7 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.Tables;
 import io.stowage.model.type.Value;
 import io.stowage.sql.bind.Binder;
-import io.stowage.sql.bind.CaseFile;
+import io.stowage.sql.cases.CaseFile;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;

@@ -2,7 +2,7 @@ package io.stowage.optimizer;
 
 import io.stowage.model.notation.Notation;
 import io.stowage.optimizer.explain.Explanation;
-import io.stowage.sql.bind.CaseFile;
+import io.stowage.sql.cases.CaseFile;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
 import java.io.IOException;

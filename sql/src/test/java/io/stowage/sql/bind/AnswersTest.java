@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.model.plan.Query;
 import io.stowage.model.plan.Result;
 import io.stowage.model.type.Value;
+import io.stowage.sql.cases.CaseFile;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
 import java.math.BigDecimal;
@@ -33,7 +34,7 @@ class AnswersTest {
 
   @TestFactory
   Stream<DynamicTest> writtenQueries() {
-    return StatementParser.parse(CaseFile.resource("answers.sql")).stream()
+    return StatementParser.parse(CaseFile.resource(AnswersTest.class, "answers.sql")).stream()
         .map(query -> DynamicTest.dynamicTest(query.text(), () -> agree(query.text())));
   }
 

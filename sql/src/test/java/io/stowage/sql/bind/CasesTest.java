@@ -8,6 +8,7 @@ import io.stowage.model.plan.Write;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import io.stowage.sql.cases.CaseFile;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
@@ -35,17 +36,17 @@ class CasesTest {
 
   @TestFactory
   Stream<DynamicTest> meanings() throws IOException {
-    return CaseFile.tests("meanings.txt", orError(this::rows));
+    return CaseFile.tests(CasesTest.class, "meanings.txt", orError(this::rows));
   }
 
   @TestFactory
   Stream<DynamicTest> errors() throws IOException {
-    return CaseFile.tests("errors.txt", orError(this::plan));
+    return CaseFile.tests(CasesTest.class, "errors.txt", orError(this::plan));
   }
 
   @TestFactory
   Stream<DynamicTest> plans() throws IOException {
-    return CaseFile.tests("plans.txt", this::plan);
+    return CaseFile.tests(CasesTest.class, "plans.txt", this::plan);
   }
 
   private String plan(String sql) {

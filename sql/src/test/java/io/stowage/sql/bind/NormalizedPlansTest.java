@@ -1,6 +1,7 @@
 package io.stowage.sql.bind;
 
 import io.stowage.model.notation.Notation;
+import io.stowage.sql.cases.CaseFile;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.stream.Stream;
@@ -27,7 +28,8 @@ class NormalizedPlansTest {
   private static Stream<DynamicTest> plans(String file) throws IOException, SQLException {
     try (Sample sample = new Sample()) {
       Binder binder = sample.binder();
-      return CaseFile.tests(file, sql -> Notation.tree(binder.bind(Sample.parse(sql))));
+      return CaseFile.tests(
+          NormalizedPlansTest.class, file, sql -> Notation.tree(binder.bind(Sample.parse(sql))));
     }
   }
 }

@@ -12,6 +12,7 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.Tables;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import io.stowage.sql.cases.CaseFile;
 import io.stowage.sql.reference.Interpreter;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
@@ -38,7 +39,8 @@ final class Sample implements AutoCloseable {
     try (var jdbc = duck.createStatement()) {
       jdbc.execute(
           "SET integer_division = true; SET threads = 1; SET default_null_order = 'NULLS_LAST_ON_ASC_FIRST_ON_DESC'");
-      for (Statement statement : StatementParser.parse(CaseFile.resource("sample.sql"))) {
+      for (Statement statement :
+          StatementParser.parse(CaseFile.resource(Sample.class, "sample.sql"))) {
         jdbc.execute(statement.text());
         if (statement instanceof Statement.CreateTable create) {
           tables.add(

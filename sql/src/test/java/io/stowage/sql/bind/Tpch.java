@@ -6,6 +6,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.Tables;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.cases.CaseFile;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchTable;
 import java.util.List;
@@ -22,7 +23,7 @@ final class Tpch {
 
   /** The view of query 15 becomes a WITH query. */
   static String query(int number) {
-    return CaseFile.resource("/io/trino/tpch/queries/q" + number + ".sql")
+    return CaseFile.resource(Tpch.class, "/io/trino/tpch/queries/q" + number + ".sql")
         .replaceFirst("(?s)CREATE OR REPLACE VIEW revenue AS(.*?);", "WITH revenue AS ($1)");
   }
 

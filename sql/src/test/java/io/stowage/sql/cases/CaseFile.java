@@ -1,4 +1,4 @@
-package io.stowage.sql.bind;
+package io.stowage.sql.cases;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -26,10 +26,6 @@ public final class CaseFile {
 
   private CaseFile() {}
 
-  static String resource(String name) {
-    return resource(CaseFile.class, name);
-  }
-
   /** A file in the package of a class. */
   public static String resource(Class<?> beside, String name) {
     try (InputStream in = Objects.requireNonNull(beside.getResourceAsStream(name), name)) {
@@ -39,10 +35,7 @@ public final class CaseFile {
     }
   }
 
-  static Stream<DynamicTest> tests(String name, UnaryOperator<String> actual) throws IOException {
-    return tests(CaseFile.class, name, actual);
-  }
-
+  /** A test for each case of a file in the package of a class. */
   public static Stream<DynamicTest> tests(
       Class<?> beside, String name, UnaryOperator<String> actual) throws IOException {
     List<String> cases = List.of(resource(beside, name).strip().split("\n\n", -1));

@@ -78,7 +78,8 @@ registers with a cheaper hash and hand it the image; its own update was not time
 dictionary 7 to 8, almost all of it for the distinct count. Sampling rows would be cheaper, but such sketches do not merge.
 
 ## Foreign data
-FastCSV tells its caller whether a cell was quoted, which is all that PostgreSQL's rule for NULL needs. It is given the bytes
-as Latin-1, so that bad UTF-8 is blamed on its own line and not on a buffer. Unlike PostgreSQL, it takes a quote in the middle
-of an unquoted cell literally, and it has no escape character but the doubled quote. A row of 131 bytes took 2,640 ns to read;
+FastCSV was used first: it tells its caller whether a cell was quoted, which is all that PostgreSQL's rule for NULL needs. But it
+takes a quote in the middle of an unquoted cell literally, where COPY opens a quoted stretch, and it has no ESCAPE. So cells are
+now split by hand, in no more code than the adapter took. They stay bytes until they are parsed, so that bad UTF-8 is blamed on its
+own line and not on a buffer. The next figures are from before that change. A row of 131 bytes took 2,640 ns to read;
 parsing the usual form of a timestamp by hand, and not by a regular expression, brought that to 800.

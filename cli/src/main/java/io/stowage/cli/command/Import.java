@@ -56,7 +56,7 @@ public final class Import extends Subcommand {
   public Integer call() throws IOException, SQLException {
     Importer importer =
         Importer.of(
-            files, new Dialect.Csv(delimiter, '"', nullText, !noHeader, Set.of(), Set.of()));
+            files, new Dialect.Csv(delimiter, '"', '"', nullText, !noHeader, Set.of(), Set.of()));
     try (Connection connection = target.coordinators().connect()) {
       long rows =
           importer.into(

@@ -16,12 +16,14 @@ final class RecordCutter {
   record Stretch(long offset, int length, long firstLine) {}
 
   private final boolean quoted;
-  private final byte special;
+  private final byte quote;
+  private final byte escape;
   private final int stretchBytes;
   private final List<Stretch> stretches = new ArrayList<>();
 
   private boolean inHeader;
-  private boolean shielded;
+  private boolean inQuotes;
+  private boolean escaped;
   private boolean ended;
   private int lastBytes;
   private long offset;
@@ -33,7 +35,8 @@ final class RecordCutter {
 
   RecordCutter(CopyOptions options, int stretchBytes) {
     this.quoted = options.format() == CopyOptions.Format.CSV;
-    this.special = (byte) (quoted ? options.quote() : '\\');
+    this.quote = (byte) options.quote();
+    this.escape = (byte) (quoted ? options.escape() : '\\');
     this.inHeader = options.header();
     this.stretchBytes = stretchBytes;
   }
@@ -45,12 +48,14 @@ final class RecordCutter {
       offset++;
       if (b == '\n') {
         line++;
-        if (!shielded) {
+        if (!inQuotes && !escaped) {
           endRecord();
         }
       }
-      // A quote shields everything up to the next one, and a backslash just one byte.
-      shielded = quoted ? shielded != (b == special) : !shielded && b == special;
+      // A quote shields everything up to the next one, and an escape just one byte. CSV has
+      // escapes only within quotes, and a doubled quote needs no rule of its own.
+      inQuotes ^= quoted && b == quote && !escaped;
+      escaped = !escaped && b == escape && (!quoted || (inQuotes && escape != quote));
       lastBytes = lastBytes << 8 | (b & 0xFF);
     }
     if (offset - recordStart > MOST_RECORD_BYTES) {

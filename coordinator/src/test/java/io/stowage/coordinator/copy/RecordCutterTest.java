@@ -30,6 +30,12 @@ class RecordCutterTest {
   }
 
   @Test
+  void anEscapedQuoteClosesNothing() {
+    assertThat(cut("(FORMAT csv, ESCAPE '\\')", "\"a\\\"\n\\\\\"\nb\\\nc"))
+        .containsExactly("1:\"a\\\"\n\\\\\"\n", "3:b\\\n", "4:c");
+  }
+
+  @Test
   void textIsNeverCutAfterABackslashAndStopsAtItsEndMark() {
     assertThat(cut("", "a\\\nb\n\"\\\\\n\\.\nc\n"))
         .containsExactly("1:a\\\nb\n", "3:\"\\\\\n", "4:\\.\n");

@@ -1,129 +1,91 @@
 package io.stowage.storage.foreign;
 
-import de.siegmar.fastcsv.reader.CsvCallbackHandler;
-import de.siegmar.fastcsv.reader.CsvParseException;
-import de.siegmar.fastcsv.reader.CsvReader;
-import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
-import de.siegmar.fastcsv.reader.RecordType;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** FastCSV finds the cells; this adds PostgreSQL's rules for which of them are NULL. */
+/**
+ * Splits CSV as COPY does, which no library does: a quote opens or closes a quoted stretch anywhere
+ * in a cell, and whether a cell had one decides if it can be NULL.
+ */
 final class CsvSplitter implements LineSplitter {
   private static final int MAX_CELLS = 1 << 14;
 
-  private final Cells cells;
-  private final Iterator<Line> lines;
+  private final RowBytes bytes;
+  private final Dialect.Csv dialect;
+  private final String nullText;
+  private final BitSet forceNotNull = new BitSet();
+  private final BitSet forceNull = new BitSet();
+  private final StringBuilder cell = new StringBuilder();
+  private boolean quoted;
 
   CsvSplitter(InputStream input, Dialect.Csv dialect, List<String> names) {
-    cells = new Cells(dialect, names);
-    lines =
-        CsvReader.builder()
-            .fieldSeparator(dialect.delimiter())
-            .quoteCharacter(dialect.quote())
-            .skipEmptyLines(false)
-            .allowUnclosedQuote(false)
-            .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
-            .maxBufferSize(Line.MAX_BYTES)
-            .build(cells, input, StandardCharsets.ISO_8859_1)
-            .iterator();
+    this.bytes = new RowBytes(input);
+    this.dialect = dialect;
+    this.nullText = Line.toCell(dialect.nullText());
+    for (int position = 0; position < names.size(); position++) {
+      forceNotNull.set(position, dialect.forceNotNull().contains(names.get(position)));
+      forceNull.set(position, dialect.forceNull().contains(names.get(position)));
+    }
   }
 
   @Override
   public @Nullable Line next() throws IOException {
-    try {
-      return lines.hasNext() && !cells.endsData() ? lines.next() : null;
-    } catch (UncheckedIOException e) {
-      throw e.getCause();
-    } catch (CsvParseException e) {
-      Throwable reason = Objects.requireNonNullElse(e.getCause(), e);
-      throw reason instanceof StowageException ours
-          ? ours
-          : new StowageException(
-              SqlState.BAD_COPY_FILE_FORMAT, "malformed CSV: " + reason.getMessage(), e);
+    if (!bytes.startRow()) {
+      return null;
     }
+    List<@Nullable String> cells = new ArrayList<>();
+    for (boolean more = true; more; ) {
+      if (cells.size() == MAX_CELLS) {
+        throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row has too many cells");
+      }
+      more = readCell();
+      boolean mayBeNull = quoted ? forceNull.get(cells.size()) : !forceNotNull.get(cells.size());
+      cells.add(mayBeNull && nullText.contentEquals(cell) ? null : cell.toString());
+    }
+    boolean endsData = cells.size() == 1 && !quoted && Line.END_OF_DATA.contentEquals(cell);
+    return endsData ? null : new Line(bytes.rowLine(), cells);
   }
 
   @Override
   public long lineNumber() {
-    return cells.number;
+    return bytes.rowLine();
   }
 
-  private static final class Cells extends CsvCallbackHandler<Line> {
-    private final String nullText;
-    private final BitSet forceNotNull = new BitSet();
-    private final BitSet forceNull = new BitSet();
-    private List<@Nullable String> row = new ArrayList<>();
-    private long number = 1;
-    private long bytes;
-    private boolean lastQuoted;
-
-    Cells(Dialect.Csv dialect, List<String> names) {
-      nullText = Line.toCell(dialect.nullText());
-      for (int cell = 0; cell < names.size(); cell++) {
-        forceNotNull.set(cell, dialect.forceNotNull().contains(names.get(cell)));
-        forceNull.set(cell, dialect.forceNull().contains(names.get(cell)));
+  /** Returns whether the row has another. */
+  private boolean readCell() throws IOException {
+    cell.setLength(0);
+    quoted = false;
+    for (int next = bytes.take(); next != dialect.delimiter(); next = bytes.take()) {
+      if (next == dialect.quote()) {
+        quoted = true;
+        readQuoted();
+      } else if (bytes.endsRow(next)) {
+        return false;
+      } else {
+        cell.append((char) next);
       }
     }
+    return true;
+  }
 
-    boolean endsData() {
-      return row.size() == 1 && !lastQuoted && Line.END_OF_DATA.equals(row.getFirst());
-    }
-
-    @Override
-    protected void beginRecord(long startingLine) {
-      number = startingLine;
-      bytes = 0;
-      row = new ArrayList<>(row.size());
-    }
-
-    @Override
-    protected void addField(char[] buffer, int offset, int length, boolean quoted) {
-      bytes += length;
-      if (bytes > Line.MAX_BYTES || row.size() == MAX_CELLS) {
-        throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row is too long");
+  private void readQuoted() throws IOException {
+    while (true) {
+      int next = bytes.take();
+      if (next == RowBytes.END) {
+        throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "a quote is never closed");
       }
-      String cell = new String(buffer, offset, length);
-      boolean mayBeNull = quoted ? forceNull.get(row.size()) : !forceNotNull.get(row.size());
-      row.add(mayBeNull && cell.equals(nullText) ? null : cell);
-      lastQuoted = quoted;
-    }
-
-    /** An empty line is a row of one empty cell. */
-    @Override
-    protected void setEmpty() {
-      addField(new char[0], 0, 0, false);
-    }
-
-    @Override
-    protected void setComment(char[] buffer, int offset, int length) {
-      throw new IllegalStateException("comments are turned off");
-    }
-
-    @Override
-    protected RecordType getRecordType() {
-      return RecordType.DATA;
-    }
-
-    @Override
-    protected int getFieldCount() {
-      return row.size();
-    }
-
-    @Override
-    protected Line buildRecord() {
-      return new Line(number, row);
+      if (next == dialect.escape() && (bytes.peek() == dialect.quote() || bytes.peek() == next)) {
+        next = bytes.take();
+      } else if (next == dialect.quote()) {
+        return;
+      }
+      cell.append((char) next);
     }
   }
 }

@@ -8,14 +8,16 @@ public sealed interface Dialect {
   boolean header();
 
   /**
-   * Fields may be quoted, with quotes doubled. Only an unquoted {@code nullText} is NULL.
+   * Fields may be quoted. Only an unquoted {@code nullText} is NULL.
    *
-   * @param forceNotNull the fields, by name, in which that is not NULL either
+   * @param escape within quotes, what stands before a quote or before itself
+   * @param forceNotNull the fields, by name, in which {@code nullText} is not NULL either
    * @param forceNull the fields in which a quoted one is NULL too
    */
   record Csv(
       char delimiter,
       char quote,
+      char escape,
       String nullText,
       boolean header,
       Set<String> forceNotNull,
@@ -27,7 +29,7 @@ public sealed interface Dialect {
     }
 
     public static Csv standard(boolean header) {
-      return new Csv(',', '"', "", header, Set.of(), Set.of());
+      return new Csv(',', '"', '"', "", header, Set.of(), Set.of());
     }
   }
 

@@ -1,7 +1,5 @@
 package io.stowage.storage.foreign;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -13,66 +11,59 @@ import org.jspecify.annotations.Nullable;
 
 /** Splits COPY's text format, which no CSV library reads. */
 final class EscapedSplitter implements LineSplitter {
-  private static final int END = -1;
+
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(.))", Pattern.DOTALL);
 
-  private final InputStream input;
+  private final RowBytes bytes;
   private final char delimiter;
   private final String nullText;
-  private final byte[] buffer = new byte[1 << 16];
-  private int position;
-  private int limit;
-  private long number;
-  private int lineBytes;
 
   EscapedSplitter(InputStream input, Dialect.Escaped dialect) {
-    this.input = input;
+    this.bytes = new RowBytes(input);
     this.delimiter = dialect.delimiter();
     this.nullText = Line.toCell(dialect.nullText());
   }
 
   @Override
   public @Nullable Line next() throws IOException {
-    if (peek() == END) {
+    if (!bytes.startRow()) {
       return null;
     }
-    number++;
-    lineBytes = 0;
     List<String> raw = new ArrayList<>();
-    int stop;
-    do {
+    for (boolean more = true; more; ) {
       StringBuilder cell = new StringBuilder();
-      stop = readCell(cell);
+      more = readCell(cell);
       raw.add(cell.toString());
-    } while (stop == delimiter);
-    if (stop == '\r' && peek() == '\n') {
-      take();
     }
     if (raw.size() == 1 && raw.getFirst().equals(Line.END_OF_DATA)) {
       return null;
     }
     List<@Nullable String> cells = new ArrayList<>(raw.size());
     raw.forEach(cell -> cells.add(cell.equals(nullText) ? null : unescape(cell)));
-    return new Line(number, cells);
+    return new Line(bytes.rowLine(), cells);
   }
 
   @Override
   public long lineNumber() {
-    return number;
+    return bytes.rowLine();
   }
 
-  /** Keeps the backslashes, since the text of NULL is matched with them. Returns what ended it. */
-  private int readCell(StringBuilder cell) throws IOException {
-    for (int next = take(); ; next = take()) {
-      if (next == delimiter || next == '\n' || next == '\r' || next == END) {
-        return next;
+  /**
+   * Keeps the backslashes, since the text of NULL is matched with them. Returns whether the row has
+   * another cell.
+   */
+  private boolean readCell(StringBuilder cell) throws IOException {
+    for (int next = bytes.take(); next != delimiter; next = bytes.take()) {
+      if (bytes.endsRow(next)) {
+        return false;
       }
       cell.append((char) next);
-      if (next == '\\' && peek() != END) {
-        cell.append((char) take());
+      if (next == '\\' && bytes.peek() != RowBytes.END) {
+        cell.append((char) bytes.take());
       }
     }
+    return true;
   }
 
   private static String unescape(String cell) {
@@ -90,22 +81,5 @@ final class EscapedSplitter implements LineSplitter {
     }
     int control = "bfnrtv".indexOf(escape.group(3));
     return control < 0 ? escape.group(3) : "\b\f\n\r\t\013".substring(control, control + 1);
-  }
-
-  private int take() throws IOException {
-    if (++lineBytes > Line.MAX_BYTES) {
-      throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row is too long");
-    }
-    int next = peek();
-    position += next == END ? 0 : 1;
-    return next;
-  }
-
-  private int peek() throws IOException {
-    if (position == limit) {
-      position = 0;
-      limit = Math.max(input.read(buffer), 0);
-    }
-    return position == limit ? END : buffer[position] & 0xFF;
   }
 }

@@ -40,8 +40,21 @@ class TextRowsTest {
   }
 
   @Test
+  void aQuoteCountsAnywhereInACell() {
+    assertThat(read(CSV, TYPES, "1,a\"b,c\"d\n2,\"a\" b\n3, \"\"\n"))
+        .containsExactly("1|ab,cd", "2|a b", "3| ");
+  }
+
+  @Test
+  void anEscapeCountsOnlyWithinQuotesAndBeforeAQuoteOrItself() {
+    Dialect dialect = new Dialect.Csv(',', '"', '\\', "", false, Set.of(), Set.of());
+    assertThat(read(dialect, TYPES, "1,\"a\\\"b\\\\\"\n2,a\\\\b\n3,\"\\n\"\"\"\n"))
+        .containsExactly("1|a\"b\\", "2|a\\\\b", "3|\\n");
+  }
+
+  @Test
   void followsCopysOptions() {
-    Dialect dialect = new Dialect.Csv(';', '\'', "none", true, Set.of("f1"), Set.of("f0"));
+    Dialect dialect = new Dialect.Csv(';', '\'', '\'', "none", true, Set.of("f1"), Set.of("f0"));
     assertThat(read(dialect, TYPES, "n;name\n'none';none\n2;'a;b'\n"))
         .containsExactly("NULL|none", "2|a;b");
   }

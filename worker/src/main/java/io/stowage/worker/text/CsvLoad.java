@@ -1,8 +1,6 @@
 package io.stowage.worker.text;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
@@ -52,15 +50,16 @@ public final class CsvLoad {
   }
 
   private static TextRows rowsOf(CsvChunk chunk, List<Field> fields) {
-    if (chunk.quoted() && chunk.escape() != chunk.quote()) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "COPY takes no ESCAPE other than its QUOTE; double the quotes instead");
-    }
     Dialect dialect =
         chunk.quoted()
             ? new Dialect.Csv(
-                chunk.delimiter(), chunk.quote(), chunk.nullText(), false, Set.of(), Set.of())
+                chunk.delimiter(),
+                chunk.quote(),
+                chunk.escape(),
+                chunk.nullText(),
+                false,
+                Set.of(),
+                Set.of())
             : new Dialect.Escaped(chunk.delimiter(), chunk.nullText(), false);
     return TextRows.of("COPY", new ByteArrayInputStream(chunk.utf8().toArray()), dialect, fields)
         .startingAt(chunk.firstLine());

@@ -5,6 +5,7 @@ import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -14,6 +15,9 @@ import java.util.Optional;
  */
 public final class Regex {
   private static final Pattern LAZY_QUANTIFIER = Pattern.compile("[^\\\\][*+?}]\\?");
+
+  /** What RE2 calls PostgreSQL's escapes y, Y, Z, b (a backspace) and B (a backslash). */
+  private static final List<String> ESCAPES = List.of("b", "B", "z", "x08", "\\");
 
   private final Pattern pattern;
   private final boolean global;
@@ -98,8 +102,8 @@ public final class Regex {
     boolean escaped = false;
     for (int i = 0; i < expression.length(); i++) {
       char character = expression.charAt(i);
-      int known = escaped ? "yYZ".indexOf(character) : -1;
-      result.append(known < 0 ? character : "bBz".charAt(known));
+      int known = escaped ? "yYZbB".indexOf(character) : -1;
+      result.append(known < 0 ? String.valueOf(character) : ESCAPES.get(known));
       escaped = !escaped && character == '\\';
     }
     return result.toString();

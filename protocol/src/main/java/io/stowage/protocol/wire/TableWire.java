@@ -4,27 +4,39 @@ import static io.stowage.protocol.wire.ValueWire.each;
 
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldRules;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.OptionalInt;
 
 /** Tables, their statistics and their files, to and from messages. */
 public final class TableWire {
   private TableWire() {}
 
   public static ModelProto.Field encode(Field field) {
-    return ModelProto.Field.newBuilder()
-        .setName(field.name())
-        .setType(ValueWire.encode(field.type()))
-        .build();
+    var message =
+        ModelProto.Field.newBuilder()
+            .setName(field.name())
+            .setType(ValueWire.encode(field.type()))
+            .setRequired(field.rules().required())
+            .setFallback(ValueWire.encode(field.rules().fallback()));
+    field.rules().length().ifPresent(message::setLength);
+    return message.build();
   }
 
   public static Field decode(ModelProto.Field message) {
-    return new Field(message.getName(), ValueWire.decode(message.getType()));
+    var rules =
+        new FieldRules(
+            message.getRequired(),
+            message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
+            message.hasFallback() ? ValueWire.decode(message.getFallback()) : Value.NULL);
+    return new Field(message.getName(), ValueWire.decode(message.getType()), rules);
   }
 
   public static ModelProto.FieldStatistics encode(FieldStatistics statistics) {

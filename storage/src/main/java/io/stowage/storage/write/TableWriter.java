@@ -71,6 +71,7 @@ public final class TableWriter implements AutoCloseable {
   /** Takes rows with one column for each field. */
   public void write(Batch batch) {
     if (batch.rows() > 0) {
+      guarded(() -> RuleCheck.check(batch, shape.fields()));
       guarded(() -> dealer.deal(batch, this::append));
     }
   }

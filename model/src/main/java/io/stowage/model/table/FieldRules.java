@@ -1,0 +1,15 @@
+package io.stowage.model.table;
+
+import io.stowage.model.type.Value;
+import java.util.OptionalInt;
+
+/**
+ * What CREATE TABLE said of a column beyond its type. Writers check the first two for every row.
+ *
+ * @param required NOT NULL
+ * @param length the most characters of a VARCHAR(n)
+ * @param fallback its DEFAULT
+ */
+public record FieldRules(boolean required, OptionalInt length, Value fallback) {
+  public static final FieldRules NONE = new FieldRules(false, OptionalInt.empty(), Value.NULL);
+}

@@ -14,6 +14,10 @@
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
+      <artifactId>stowage-columns</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.stowage</groupId>
       <artifactId>stowage-model</artifactId>
     </dependency>
     <dependency>

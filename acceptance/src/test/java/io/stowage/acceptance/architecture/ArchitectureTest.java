@@ -32,7 +32,7 @@ final class ArchitectureTest {
   private static final Map<String, List<String>> MAY_USE =
       Map.ofEntries(
           entry("model", List.of()),
-          entry("sql", List.of("model")),
+          entry("sql", List.of("columns")),
           entry("optimizer", List.of("model")),
           entry("columns", List.of("model")),
           entry("storage", List.of("columns")),

@@ -10,10 +10,8 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueText;
+import io.stowage.sql.statement.Constant;
 import io.stowage.sql.statement.LayoutClauses;
-import io.stowage.sql.statement.LayoutClauses.Constant;
 import io.stowage.sql.statement.LayoutClauses.Ordered;
 import io.stowage.sql.text.Token;
 import java.util.ArrayList;
@@ -90,15 +88,7 @@ record LayoutBinder(List<Field> fields, Cluster cluster) {
       throw invalid(written.get(types.size()), "a bound has more values than there are keys");
     }
     return new Point(
-        IntStream.range(0, written.size())
-            .mapToObj(i -> value(written.get(i), types.get(i)))
-            .toList());
-  }
-
-  private static Value value(Constant constant, DataType type) {
-    return constant
-        .token()
-        .blame(() -> constant.text().map(text -> ValueText.parse(type, text)).orElse(Value.NULL));
+        IntStream.range(0, written.size()).mapToObj(i -> written.get(i).as(types.get(i))).toList());
   }
 
   private List<DataType> types(List<Integer> keys) {

@@ -3,6 +3,7 @@ package io.stowage.sql.bind;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.Cluster;
 import io.stowage.model.layout.Layout;
@@ -15,6 +16,7 @@ import io.stowage.model.plan.Result;
 import io.stowage.model.plan.Write;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
+import io.stowage.model.type.DataType;
 import io.stowage.sql.lower.Lowering;
 import io.stowage.sql.lower.Lowering.Lowered;
 import io.stowage.sql.statement.LayoutClauses;
@@ -27,13 +29,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Says where a query's rows go: to the client, or into a table with its layout. */
 record Roots(Cluster cluster) {
+  /** No type holds an INTERVAL, so a client gets its text. */
   Query result(Lowered query) {
-    List<Column> columns = columns(query);
+    List<Column> columns =
+        columns(
+            query,
+            field -> field instanceof Term.Span ? Casts.to(field, DataType.TEXT) : field.value());
     return query.rootedIn(new Result(fields(query.names(), columns), columns, query.order()));
   }
 
@@ -82,7 +89,8 @@ record Roots(Cluster cluster) {
     List<Column> columns = new ArrayList<>();
     for (Field field : table.fields()) {
       int source = positions.indexOf(columns.size());
-      Term value = source < 0 || source >= given ? Term.Untyped.NULL : query.fields().get(source);
+      Term value =
+          source < 0 || source >= given ? Term.defaultOf(field) : query.fields().get(source);
       columns.add(query.plan().column(Casts.assign(value, field), field.name()));
     }
     return write(table, table.layout(), columns, query);
@@ -127,8 +135,13 @@ record Roots(Cluster cluster) {
   }
 
   private static List<Column> columns(Lowered query) {
+    return columns(query, Term::value);
+  }
+
+  private static List<Column> columns(Lowered query, Function<Term, Expr> value) {
     return IntStream.range(0, query.fields().size())
-        .mapToObj(i -> query.plan().column(query.fields().get(i).value(), query.names().get(i)))
+        .mapToObj(
+            i -> query.plan().column(value.apply(query.fields().get(i)), query.names().get(i)))
         .toList();
   }
 

@@ -20,10 +20,12 @@ import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /** Relations that a query writes out: VALUES and generate_series. */
 public record Constructors(ColumnIds ids) {
+  private static final String BOUND = "a bound of generate_series";
   private static final int MAX_MONTHS = 1_000_000;
 
   public Relation values(List<List<Term>> rows) {
@@ -51,22 +53,18 @@ public record Constructors(ColumnIds ids) {
     if (arguments.size() == 3 && arguments.stream().anyMatch(Constructors::isTime)) {
       return times(name, arguments);
     }
-    boolean whole =
-        arguments.stream()
-            .allMatch(
-                a ->
-                    a instanceof Term.Untyped
-                        || (a instanceof Term.Typed t && t.expr().type().isInteger()));
-    if (!whole || arguments.size() < 2 || arguments.size() > 3) {
+    if (arguments.size() < 2
+        || arguments.size() > 3
+        || !arguments.stream().allMatch(Constructors::isExact)) {
       throw new StowageException(
           SqlState.UNDEFINED_FUNCTION,
-          "generate_series takes two or three integers, or two TIMESTAMPs and an INTERVAL");
+          "generate_series takes two or three integers or DECIMALs, or two TIMESTAMPs and an INTERVAL");
     }
-    List<OptionalLong> bounds =
-        arguments.stream().map(a -> Literals.whole(a, "a bound of generate_series")).toList();
-    boolean narrow =
-        arguments.stream()
-            .allMatch(a -> a.is(DataType.Kind.INTEGER) || a.is(DataType.Kind.SMALLINT));
+    if (arguments.stream().anyMatch(a -> a.is(DataType.Kind.DECIMAL))) {
+      return decimals(name, arguments);
+    }
+    List<OptionalLong> bounds = arguments.stream().map(a -> Literals.whole(a, BOUND)).toList();
+    boolean narrow = arguments.stream().allMatch(a -> !a.is(DataType.Kind.BIGINT));
     Column column = ids.fresh(name, narrow ? DataType.INTEGER : DataType.BIGINT);
     OptionalLong step = bounds.size() == 3 ? bounds.getLast() : OptionalLong.of(1);
     long count = count(bounds.getFirst(), bounds.get(1), step);
@@ -75,7 +73,7 @@ public record Constructors(ColumnIds ids) {
   }
 
   private Relation times(String name, List<Term> arguments) {
-    Field bound = new Field("a bound of generate_series", DataType.TIMESTAMP);
+    Field bound = new Field(BOUND, DataType.TIMESTAMP);
     Term first = Term.of(Casts.assign(arguments.getFirst(), bound));
     Term last = Term.of(Casts.assign(arguments.get(1), bound));
     Term.Span step = Spans.require(arguments.getLast());
@@ -86,11 +84,25 @@ public record Constructors(ColumnIds ids) {
     if (step.hasMonths() && count > 0) {
       return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
     }
+    return steps(name, first, step, count);
+  }
+
+  private Relation decimals(String name, List<Term> arguments) {
+    List<Term> terms = Casts.unify(arguments).stream().map(Term::of).toList();
+    Term step = terms.size() == 3 ? terms.getLast() : Term.whole(1);
+    Term unit = Term.of(Literals.number("1e" + terms.getFirst().value().type().scale()));
+    Function<Term, OptionalLong> inUnits =
+        term -> Literals.whole(Functions.call("*", term, unit), BOUND);
+    long count =
+        count(inUnits.apply(terms.getFirst()), inUnits.apply(terms.get(1)), inUnits.apply(step));
+    return steps(name, terms.getFirst(), step, count);
+  }
+
+  private Relation steps(String name, Term first, Term step, long count) {
     Column index = ids.fresh("index", DataType.BIGINT);
     PlanBuilder plan = new PlanBuilder(ids, LogicalPlan.of(new Series(index, 0, 1, count)));
-    Term time =
-        Functions.apply("+", List.of(first, Functions.apply("*", List.of(Term.of(index), step))));
-    return plan.select(List.of(Term.of(plan.column(time.value(), name))));
+    Term value = Functions.call("+", first, Functions.call("*", Term.of(index), step));
+    return plan.select(List.of(Term.of(plan.column(value.value(), name))));
   }
 
   /** Months differ in length, and each step starts from the last, so these are listed here. */
@@ -107,6 +119,12 @@ public record Constructors(ColumnIds ids) {
     }
     return Relation.of(
         LogicalPlan.of(new Values(List.of(ids.fresh(name, DataType.TIMESTAMP)), rows)));
+  }
+
+  private static boolean isExact(Term term) {
+    return term instanceof Term.Untyped
+        || term.is(DataType.Kind.DECIMAL)
+        || (term instanceof Term.Typed(Expr expr) && expr.type().isInteger());
   }
 
   private static boolean isTime(Term term) {

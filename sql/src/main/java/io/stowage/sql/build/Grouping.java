@@ -1,5 +1,7 @@
 package io.stowage.sql.build;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -108,6 +110,20 @@ public final class Grouping {
       }
       return output;
     };
+  }
+
+  PlanBuilder input() {
+    return input;
+  }
+
+  /** The input's columns by which every row has exactly one group. */
+  List<Column> onlySet() {
+    if (sets.size() > 1) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "a percentile or mode cannot be computed for grouping sets; unite separate queries");
+    }
+    return keys;
   }
 
   /** Adds the grouping to the builder that it was given. */

@@ -52,7 +52,8 @@ public final class Windowing {
         requireArguments(function, arguments, 1, 1);
         yield add(
             new WindowCall.Tile(
-                output(function, DataType.BIGINT), positive(function, arguments.getFirst())));
+                output(function, DataType.INTEGER),
+                positive(function, arguments.getFirst(), SqlState.INVALID_ARGUMENT_FOR_NTILE)));
       }
       case "lag", "lead" -> shift(function, arguments);
       case "first_value", "last_value", "nth_value" -> nth(function, arguments, frame.get());
@@ -83,7 +84,7 @@ public final class Windowing {
     if (!Functions.holds(">=", offset, Term.of(Literal.bigint(0)))
         || !Functions.holds("=", offset, amount)) {
       throw new StowageException(
-          SqlState.INVALID_PARAMETER_VALUE,
+          SqlState.INVALID_FRAME_OFFSET,
           "a frame's offset must be zero or more, and no finer than what it counts");
     }
     return Literals.require(
@@ -131,7 +132,7 @@ public final class Windowing {
     requireArguments(function, arguments, count, count);
     long position =
         count == 2
-            ? positive(function, arguments.getLast())
+            ? positive(function, arguments.getLast(), SqlState.INVALID_ARGUMENT_FOR_NTH_VALUE)
             : function.equals("first_value") ? 1 : -1;
     return input
         .columns(arguments.subList(0, 1))
@@ -161,11 +162,10 @@ public final class Windowing {
     return Term.of(call.output());
   }
 
-  private static long positive(String function, Term term) {
+  private static long positive(String function, Term term, SqlState otherwise) {
     long number = Literals.whole(term, "this argument of " + function).orElse(0);
     if (number < 1) {
-      throw new StowageException(
-          SqlState.INVALID_PARAMETER_VALUE, function + " needs a number greater than zero");
+      throw new StowageException(otherwise, function + " needs a number greater than zero");
     }
     return number;
   }

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Literal;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.typing.Aggregates;
+import io.stowage.sql.typing.Functions;
 import io.stowage.sql.typing.Term;
 import java.util.List;
 import java.util.Objects;
@@ -29,9 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 record AggregateMask(Masks masks, UnaryOperator<SqlNode> values, List<SqlNode> windows) {
   private static final Set<String> WINDOW_FUNCTIONS =
-      Set.of(
-          "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value"
-              .split(" "));
+      Token.words(
+          "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value");
 
   static boolean handles(String function) {
     return Aggregates.exists(function) || WINDOW_FUNCTIONS.contains(function);
@@ -51,7 +51,12 @@ record AggregateMask(Masks masks, UnaryOperator<SqlNode> values, List<SqlNode> w
     if (!isWindowFunction && !Aggregates.exists(name.value())) {
       throw handles(name.value())
           ? name.error(SqlState.SYNTAX_ERROR, name.value() + " needs OVER, and takes no FILTER")
-          : name.error(SqlState.UNDEFINED_FUNCTION, "there is no aggregate " + name.value());
+          : Functions.exists(name.value())
+              ? name.error(SqlState.UNDEFINED_FUNCTION, "there is no aggregate " + name.value())
+              : Functions.missing(name);
+    }
+    if (over && Aggregates.isOrdered(name.value())) {
+      throw name.unsupported(name.value() + " over a window");
     }
     SqlParserPos at = written.getParserPosition();
     if (over) {
@@ -147,6 +152,14 @@ record AggregateMask(Masks masks, UnaryOperator<SqlNode> values, List<SqlNode> w
       }
       window.setPartitionList(base.getPartitionList());
       base.getOrderList().forEach(window.getOrderList()::add);
+    }
+    if (!window.isRows()
+        && window.getOrderList().isEmpty()
+        && !(window.getLowerBound() instanceof SqlCall
+            || window.getUpperBound() instanceof SqlCall)) {
+      // Without an order all rows are peers; Calcite refuses to have that spelled out.
+      window.setLowerBound(null);
+      window.setUpperBound(null);
     }
     return window;
   }

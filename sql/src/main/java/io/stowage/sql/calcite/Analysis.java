@@ -2,6 +2,7 @@ package io.stowage.sql.calcite;
 
 import io.stowage.model.table.Field;
 import io.stowage.sql.syntax.QuerySyntax;
+import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Set;
 import org.apache.calcite.config.CalciteConnectionConfig;
@@ -9,6 +10,7 @@ import org.apache.calcite.config.CalciteConnectionProperty;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.RelRoot;
+import org.apache.calcite.rel.core.SetOp;
 import org.apache.calcite.rel.type.RelDataTypeSystem;
 import org.apache.calcite.runtime.CalciteContextException;
 import org.apache.calcite.sql.SqlNode;
@@ -19,7 +21,7 @@ import org.apache.calcite.sql.type.SqlTypeFactoryImpl;
  *
  * @param rel its first fields are the query's columns; any others are there to be sorted by
  */
-public record Analysis(RelNode rel, List<String> names) {
+public record Analysis(RelNode rel, List<String> names, QuerySyntax syntax) {
   private static final CalciteConnectionConfig CASE_SENSITIVE =
       CalciteConnectionConfig.DEFAULT.set(CalciteConnectionProperty.CASE_SENSITIVE, "true");
 
@@ -40,9 +42,18 @@ public record Analysis(RelNode rel, List<String> names) {
           new Converter(validator, catalog).convertQuery(validator.validate(masked), false, true);
       List<String> names =
           root.validatedRowType.getFieldNames().stream().map(OutputNames::visible).toList();
-      return new Analysis(Subqueries.toJoins(root.rel), names);
+      return new Analysis(Subqueries.toJoins(root.rel), names, syntax);
     } catch (CalciteContextException e) {
       throw Validator.explain(e, syntax);
     }
+  }
+
+  /** Where the second input of a set operation begins; if Calcite lost that, the whole query. */
+  public Token placeOf(SetOp operation) {
+    return syntax.tokenOnLine(
+        operation.getHints().stream()
+            .mapToInt(hint -> Integer.parseInt(hint.listOptions.getFirst()))
+            .findFirst()
+            .orElse(1));
   }
 }

@@ -13,6 +13,9 @@ import org.apache.calcite.plan.hep.HepProgram;
 import org.apache.calcite.prepare.CalciteCatalogReader;
 import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.AggregateCall;
+import org.apache.calcite.rel.core.SetOp;
+import org.apache.calcite.rel.hint.HintStrategyTable;
+import org.apache.calcite.rel.hint.RelHint;
 import org.apache.calcite.rel.metadata.RelMetadataQuery;
 import org.apache.calcite.rel.type.RelDataTypeFactory;
 import org.apache.calcite.rex.RexBuilder;
@@ -43,9 +46,14 @@ final class Converter extends SqlToRelConverter {
               .withAggregateUnique(true)
               .withPruneInputOfAggregate(false);
 
+  /** The hint in which a set operation keeps its place in the text, since copies keep hints. */
+  private static final String LINE = "line";
+
   private static final SqlToRelConverter.Config CONFIG =
       SqlToRelConverter.config()
           .withExpand(false)
+          .withHintStrategyTable(
+              HintStrategyTable.builder().hintStrategy(LINE, (_, _) -> false).build())
           .withAddJsonTypeOperatorEnabled(false)
           .withRelBuilderConfigTransform(LITERAL_MINDED);
 
@@ -82,6 +90,16 @@ final class Converter extends SqlToRelConverter {
     } else {
       super.convertFrom(bb, from, fieldNames);
     }
+  }
+
+  @Override
+  protected RelNode convertSetOp(SqlCall call) {
+    int line = call.<SqlNode>operand(1).getParserPosition().getLineNum();
+    RelNode rel = super.convertSetOp(call);
+    return rel instanceof SetOp operation
+        ? operation.withHints(
+            List.of(RelHint.builder(LINE).hintOption(Integer.toString(line)).build()))
+        : rel;
   }
 
   @Override

@@ -9,9 +9,11 @@ import io.stowage.sql.typing.Functions;
 import io.stowage.sql.typing.Literals;
 import io.stowage.sql.typing.Term;
 import java.util.ArrayList;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
@@ -29,6 +31,7 @@ final class ExpressionMask {
   private final UnaryOperator<SqlNode> queries;
   private final AggregateMask aggregates;
   private final PredicateMask predicates;
+  private final IdentityHashMap<SqlCall, SqlNode> movedToFrom = new IdentityHashMap<>();
 
   /** {@code windows} are the definitions in the WINDOW clause that is in scope. */
   ExpressionMask(Masks masks, UnaryOperator<SqlNode> queries, List<SqlNode> windows) {
@@ -52,6 +55,11 @@ final class ExpressionMask {
 
   List<SqlNode> mask(List<SqlNode> nodes) {
     return nodes.stream().map(this::mask).toList();
+  }
+
+  /** From now on this call stands for that column. */
+  void readFrom(SqlCall series, SqlIdentifier column) {
+    movedToFrom.put(series, column);
   }
 
   SqlNode condition(SqlNode node) {
@@ -97,11 +105,12 @@ final class ExpressionMask {
       case "grouping" ->
           SqlStdOperatorTable.GROUPING.createCall(
               call.getParserPosition(), mask(call.getOperandList()));
-      case "generate_series" -> throw name.unsupported("generate_series outside FROM");
+      case SourceMask.SERIES ->
+          Optional.ofNullable(movedToFrom.get(call))
+              .orElseThrow(() -> name.unsupported("generate_series here", "put it in FROM"));
       default -> {
         if (!Functions.exists(name.value())) {
-          throw name.error(
-              SqlState.UNDEFINED_FUNCTION, "function %s does not exist".formatted(name.value()));
+          throw Functions.missing(name);
         }
         yield masks.call(name.value(), call, mask(call.getOperandList()));
       }

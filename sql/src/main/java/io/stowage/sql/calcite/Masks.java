@@ -28,12 +28,14 @@ final class Masks {
   private static final int MAX_NODES = 500_000;
 
   private final QuerySyntax syntax;
+  private final Environment environment;
   private final ConstantMask constants;
   private int depth;
   private int nodes;
 
   Masks(QuerySyntax syntax, Environment environment) {
     this.syntax = syntax;
+    this.environment = environment;
     this.constants = new ConstantMask(syntax, environment);
   }
 
@@ -43,6 +45,11 @@ final class Masks {
 
   ConstantMask constants() {
     return constants;
+  }
+
+  /** For an expression that was parsed on its own. */
+  Masks with(QuerySyntax other) {
+    return new Masks(other, environment);
   }
 
   SqlNode nested(SqlNode node, Supplier<SqlNode> mask) {

@@ -13,6 +13,7 @@ import org.apache.calcite.sql.SqlIdentifier;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlNode;
 import org.apache.calcite.sql.SqlSelect;
+import org.apache.calcite.sql.fun.SqlCase;
 
 /** The names of a select list's columns, which PostgreSQL lets repeat and Calcite does not. */
 final class OutputNames {
@@ -52,11 +53,15 @@ final class OutputNames {
       case SELECT -> Optional.of(of(((SqlSelect) call).getSelectList().getFirst(), syntax));
       case OVER, FILTER, ORDER_BY -> given(call.operand(0), syntax);
       case EXISTS -> Optional.of("exists");
+      case CASE ->
+          Optional.ofNullable(((SqlCase) call).getElseOperand())
+              .flatMap(otherwise -> given(otherwise, syntax));
       case OTHER_FUNCTION ->
           isCast(call, syntax)
               ? given(call.operand(0), syntax)
-              : Optional.of(function.value())
-                  .filter(_ -> !function.toString().matches("[|&#<>~*!^]+"));
+              : Optional.of(
+                      function.value().equals("trim") ? trimName(call, syntax) : function.value())
+                  .filter(_ -> !function.toString().matches("[|&#<>~*!^@]+"));
       default -> Optional.empty();
     };
   }
@@ -66,6 +71,14 @@ final class OutputNames {
     return typed instanceof SqlDynamicParam
         ? syntax.piece(typed).type().map(name -> internalName(name.type()))
         : Optional.of("case").filter(_ -> item.getKind() == SqlKind.CASE);
+  }
+
+  private static String trimName(SqlCall call, QuerySyntax syntax) {
+    return switch (syntax.name(call.operand(0))) {
+      case "leading" -> "ltrim";
+      case "trailing" -> "rtrim";
+      default -> "btrim";
+    };
   }
 
   private static boolean isCast(SqlCall call, QuerySyntax syntax) {

@@ -155,9 +155,18 @@ record PredicateMask(Masks masks, UnaryOperator<SqlNode> values, UnaryOperator<S
     return all ? not(call, some) : some;
   }
 
-  private SqlNode subquery(SqlOperator operator, SqlCall written, List<SqlNode> left) {
+  private SqlNode subquery(SqlOperator operator, SqlCall written, List<SqlNode> tested) {
     SqlParserPos at = written.getParserPosition();
     SqlNode query = queries.apply(written.getOperandList().getLast());
+    // Calcite writes the comparison itself, so its operands carry the place to blame.
+    List<SqlNode> left =
+        tested.stream()
+            .<SqlNode>map(
+                value ->
+                    Opaque.value(
+                            Opaque.IDENTITY, masks.syntax().operatorToken(written), List::getFirst)
+                        .createCall(at, value))
+            .toList();
     SqlNode test =
         switch (left.size()) {
           case 0 -> operator.createCall(at, query);

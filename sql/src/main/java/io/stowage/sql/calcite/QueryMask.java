@@ -4,19 +4,15 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.table.Field;
 import io.stowage.sql.syntax.QuerySyntax;
 import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Literals;
-import io.stowage.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.OptionalLong;
 import java.util.Set;
 import org.apache.calcite.sql.SqlCall;
 import org.apache.calcite.sql.SqlDynamicParam;
 import org.apache.calcite.sql.SqlIdentifier;
-import org.apache.calcite.sql.SqlJoin;
 import org.apache.calcite.sql.SqlKind;
 import org.apache.calcite.sql.SqlLiteral;
 import org.apache.calcite.sql.SqlNode;
@@ -28,7 +24,6 @@ import org.apache.calcite.sql.SqlUtil;
 import org.apache.calcite.sql.SqlWith;
 import org.apache.calcite.sql.SqlWithItem;
 import org.apache.calcite.sql.parser.SqlParserPos;
-import org.jspecify.annotations.Nullable;
 
 /** Rewrites a query for Calcite's validator: real names, masked expressions, leaves for sources. */
 final class QueryMask {
@@ -84,6 +79,7 @@ final class QueryMask {
     SqlSelect select =
         SourceMask.select(
             List.of(), written.getFrom() == null ? null : from(written.getFrom()), written);
+    SelectedSeries.in(written, syntax).ifPresent(series -> moveToFrom(series, select, expressions));
     if (written.isDistinct()) {
       select.setOperand(
           0, Masks.list(List.of(SqlSelectKeyword.DISTINCT.symbol(SqlParserPos.ZERO))));
@@ -113,6 +109,14 @@ final class QueryMask {
       select.setGroupBy(Objects.requireNonNullElse(select.getGroup(), Masks.list(List.of())));
     }
     return select;
+  }
+
+  private void moveToFrom(SqlCall series, SqlSelect select, ExpressionMask expressions) {
+    String name = sources.invent();
+    SqlNode source = sources.function(series, expressions, List.of(name, SourceMask.SERIES));
+    select.setFrom(select.getFrom() == null ? source : FromMask.product(select.getFrom(), source));
+    expressions.readFrom(
+        series, new SqlIdentifier(List.of(name, SourceMask.SERIES), series.getParserPosition()));
   }
 
   private SqlNode item(SqlNode item, ExpressionMask expressions) {
@@ -169,7 +173,7 @@ final class QueryMask {
     SqlSelect select =
         query instanceof SqlSelect plain && plain.getOrderList() == null
             ? plain
-            : SourceMask.selectAll(sources.anonymous(query));
+            : SourceMask.selectAll(sources.named(query, List.of()));
     ExpressionMask expressions =
         expressions(written.query instanceof SqlSelect s ? s.getWindowList() : List.of());
     select.setOrderBy(
@@ -177,30 +181,14 @@ final class QueryMask {
             written.orderList.stream()
                 .map(k -> Masks.withinDirection(k, e -> key(e, expressions)))
                 .toList()));
-    select.setOffset(rowCount(written.offset, "OFFSET"));
-    select.setFetch(rowCount(written.fetch, "LIMIT"));
+    select.setOffset(RowCountMask.mask(masks, written.offset, "OFFSET", SqlState.INVALID_OFFSET));
+    select.setFetch(RowCountMask.mask(masks, written.fetch, "LIMIT", SqlState.INVALID_LIMIT));
     return select;
-  }
-
-  private @Nullable SqlNode rowCount(@Nullable SqlNode written, String clause) {
-    if (written == null) {
-      return null;
-    }
-    Token token = syntax.token(written);
-    Term term =
-        ConstantMask.read(List.of(expressions(List.of()).mask(written))).orElseThrow().getFirst();
-    OptionalLong count = token.blame(() -> Literals.whole(term, clause));
-    if (count.orElse(0) < 0) {
-      throw token.error(SqlState.INVALID_PARAMETER_VALUE, clause + " must not be negative");
-    }
-    return count.isEmpty()
-        ? null
-        : SqlLiteral.createExactNumeric(
-            Long.toString(count.getAsLong()), written.getParserPosition());
   }
 
   private SqlNode with(SqlWith written) {
     Set<String> names = new HashSet<>(withNames);
+    Set<String> own = new HashSet<>();
     List<SqlNode> items = new ArrayList<>();
     for (SqlNode node : written.withList) {
       SqlWithItem item = (SqlWithItem) node;
@@ -208,18 +196,18 @@ final class QueryMask {
         throw syntax.token(written).unsupported("WITH RECURSIVE");
       }
       SqlNode query = new QueryMask(masks, sources, Set.copyOf(names)).mask(item.query);
-      SqlNodeList columns =
-          item.columnList == null
-              ? null
-              : Masks.list(item.columnList.stream().map(masks::identifier).toList());
+      if (item.columnList != null) {
+        query = sources.renamed(query, item.columnList.stream().map(syntax::name).toList());
+      }
+      Token name = syntax.token(item.name);
+      if (!own.add(name.value())) {
+        throw name.error(
+            SqlState.DUPLICATE_ALIAS, "WITH has two queries named \"%s\"".formatted(name.value()));
+      }
       items.add(
           new SqlWithItem(
-              item.getParserPosition(),
-              masks.identifier(item.name),
-              columns,
-              query,
-              item.recursive));
-      names.add(syntax.name(item.name));
+              item.getParserPosition(), masks.identifier(item.name), null, query, item.recursive));
+      names.add(name.value());
     }
     SqlNode body = new QueryMask(masks, sources, names).mask(written.body);
     return new SqlWith(written.getParserPosition(), Masks.list(items), body);
@@ -231,46 +219,8 @@ final class QueryMask {
     return SourceMask.balanced(call.getOperator(), inputs.stream().map(this::mask).toList());
   }
 
-  private SqlNode from(SqlNode node) {
-    if (node instanceof SqlJoin join) {
-      return masks.nested(node, () -> join(join));
-    }
-    List<SqlNode> parts =
-        node.getKind() == SqlKind.AS ? ((SqlCall) node).getOperandList() : List.of(node);
-    List<String> aliases = parts.stream().skip(1).map(syntax::name).toList();
-    SqlNode source = parts.getFirst();
-    return switch (source) {
-      case SqlIdentifier name when name.isSimple() && withNames.contains(syntax.name(name)) ->
-          sources.named(
-              masks.identifier(name), aliases.isEmpty() ? List.of(syntax.name(name)) : aliases);
-      case SqlIdentifier name -> sources.table(name, aliases);
-      case SqlCall call when call.getKind() == SqlKind.COLLECTION_TABLE ->
-          sources.function(call.operand(0), expressions(List.of()), aliases);
-      case SqlCall call
-          when call.getKind() == SqlKind.LATERAL && call.<SqlNode>operand(0).isA(SqlKind.QUERY) ->
-          sources.named(
-              call.getOperator().createCall(call.getParserPosition(), mask(call.operand(0))),
-              aliases);
-      default -> sources.named(mask(source), aliases);
-    };
-  }
-
-  private SqlNode join(SqlJoin written) {
-    SqlNode left = from(written.getLeft());
-    SqlNode right = from(written.getRight());
-    SqlNode condition =
-        switch (written.getCondition()) {
-          case null -> null;
-          case SqlNodeList using -> Masks.list(using.stream().map(masks::identifier).toList());
-          case SqlNode on -> expressions(List.of()).condition(on);
-        };
-    return new SqlJoin(
-        written.getParserPosition(),
-        left,
-        written.isNaturalNode(),
-        written.getJoinTypeNode(),
-        right,
-        written.getConditionTypeNode(),
-        condition);
+  private SqlNode from(SqlNode written) {
+    return new FromMask(masks, sources, withNames, this::mask, expressions(List.of()))
+        .mask(written);
   }
 }

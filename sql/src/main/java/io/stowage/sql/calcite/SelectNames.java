@@ -20,6 +20,7 @@ import org.apache.calcite.sql.SqlSelect;
 import org.apache.calcite.sql.SqlWindow;
 import org.apache.calcite.sql.fun.SqlStdOperatorTable;
 import org.apache.calcite.sql.parser.SqlParserPos;
+import org.apache.calcite.util.Litmus;
 
 /**
  * Settles which names in one SELECT mean an input column and which an output column. PostgreSQL
@@ -59,7 +60,12 @@ final class SelectNames {
 
   private SqlNodeList selectList(List<SqlNode> items) {
     for (SqlNode item : items) {
-      if (item instanceof SqlCall aliased) {
+      if (item instanceof SqlCall renaming
+          && renaming.operand(0) instanceof SqlIdentifier star
+          && star.isStar()) {
+        outputs.addAll(from.expand(star));
+        rename(renaming.getOperandList().subList(1, renaming.operandCount()));
+      } else if (item instanceof SqlCall aliased) {
         String name = aliased.<SqlIdentifier>operand(1).getSimple();
         outputs.add(new Named(name, from.qualify(aliased.operand(0), _ -> Optional.empty())));
       } else {
@@ -69,6 +75,18 @@ final class SelectNames {
     OutputNames names = new OutputNames();
     return Masks.list(
         outputs.stream().map(o -> Masks.alias(o.value(), names.unique(o.name()))).toList());
+  }
+
+  private void rename(List<SqlNode> names) {
+    if (names.size() > outputs.size()) {
+      throw masks
+          .syntax()
+          .token(names.getFirst())
+          .error(SqlState.INVALID_COLUMN_REFERENCE, SourceMask.TOO_MANY_ALIASES);
+    }
+    for (int i = 0; i < names.size(); i++) {
+      outputs.set(i, new Named(((SqlIdentifier) names.get(i)).getSimple(), outputs.get(i).value()));
+    }
   }
 
   private SqlNode grouping(SqlNode node) {
@@ -109,11 +127,24 @@ final class SelectNames {
     if (key instanceof SqlLiteral position) {
       return OptionalInt.of(index(position));
     }
-    return key instanceof SqlIdentifier name && name.isSimple()
-        ? IntStream.range(0, outputs.size())
+    if (!(key instanceof SqlIdentifier name && name.isSimple())) {
+      return OptionalInt.empty();
+    }
+    int[] found =
+        IntStream.range(0, outputs.size())
             .filter(i -> outputs.get(i).name().equals(name.getSimple()))
-            .findFirst()
-        : OptionalInt.empty();
+            .toArray();
+    for (int other : found) {
+      if (!outputs.get(other).value().equalsDeep(outputs.get(found[0]).value(), Litmus.IGNORE)) {
+        throw masks
+            .syntax()
+            .token(name)
+            .error(
+                SqlState.AMBIGUOUS_COLUMN,
+                "the select list has several columns named \"%s\"".formatted(name.getSimple()));
+      }
+    }
+    return IntStream.of(found).findFirst();
   }
 
   private int index(SqlLiteral position) {

@@ -25,6 +25,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Gives each table, series and VALUES of one query a leaf, in a schema that holds nothing else. */
 final class SourceMask {
+  static final String TOO_MANY_ALIASES = "there are more aliases than columns";
+  static final String SERIES = "generate_series";
+
   private final Masks masks;
   private final Tables tables;
   private final CalciteSchema schema = CalciteSchema.createRootSchema(false, false);
@@ -53,9 +56,10 @@ final class SourceMask {
 
   SqlNode function(SqlCall call, ExpressionMask expressions, List<String> aliases) {
     Token name = masks.syntax().operatorToken(call);
-    if (!name.value().equals("generate_series")) {
+    if (!name.value().equals(SERIES)) {
       throw name.error(SqlState.UNDEFINED_FUNCTION, "FROM takes no function but generate_series");
     }
+
     List<Term> arguments =
         ConstantMask.read(expressions.mask(call.getOperandList()))
             .orElseThrow(() -> name.unsupported("generate_series of anything but constants"));
@@ -71,7 +75,7 @@ final class SourceMask {
   SqlNode values(SqlCall written, ExpressionMask expressions, List<Field> targets) {
     List<List<SqlNode>> rows = new ArrayList<>();
     for (SqlNode row : written.getOperandList()) {
-      List<SqlNode> cells = expressions.mask(((SqlCall) row).getOperandList());
+      List<SqlNode> cells = ((SqlCall) row).getOperandList();
       if (!rows.isEmpty() && cells.size() != rows.getFirst().size()) {
         throw masks
             .syntax()
@@ -81,7 +85,10 @@ final class SourceMask {
       rows.add(
           IntStream.range(0, cells.size())
               .mapToObj(
-                  i -> i < targets.size() ? assigned(cells.get(i), targets.get(i)) : cells.get(i))
+                  i ->
+                      i < targets.size()
+                          ? assigned(cells.get(i), targets.get(i), expressions)
+                          : expressions.mask(cells.get(i)))
               .toList());
     }
     List<String> columns =
@@ -103,16 +110,21 @@ final class SourceMask {
     return balanced(SqlStdOperatorTable.UNION_ALL, rows.stream().map(asSelect).toList());
   }
 
-  SqlNode anonymous(SqlNode query) {
-    return named(query, List.of());
+  /** A query or the name of a WITH query, as a source. */
+  SqlNode named(SqlNode source, List<String> aliases) {
+    return Masks.alias(source, aliases.isEmpty() ? invent() : aliases.getFirst());
   }
 
-  SqlNode named(SqlNode source, List<String> aliases) {
+  /**
+   * A query with new names for its first columns. Calcite wants a name for every column, so they go
+   * on a star, which {@link SelectNames} expands.
+   */
+  SqlNode renamed(SqlNode source, List<String> columns) {
     SqlParserPos at = source.getParserPosition();
-    List<SqlNode> operands = new ArrayList<>(List.of(source));
-    (aliases.isEmpty() ? List.of(invent()) : aliases)
-        .forEach(alias -> operands.add(new SqlIdentifier(alias, at)));
-    return SqlStdOperatorTable.AS.createCall(at, operands);
+    List<SqlNode> operands = new ArrayList<>(List.of(SqlIdentifier.star(at)));
+    columns.forEach(name -> operands.add(new SqlIdentifier(name, at)));
+    return select(
+        List.of(SqlStdOperatorTable.AS.createCall(at, operands)), named(source, List.of()), source);
   }
 
   static SqlSelect selectAll(SqlNode from) {
@@ -148,7 +160,12 @@ final class SourceMask {
         balanced(operator, inputs.subList(half, inputs.size())));
   }
 
-  private SqlNode assigned(SqlNode cell, Field target) {
+  private SqlNode assigned(SqlNode written, Field target, ExpressionMask expressions) {
+    if (written instanceof SqlIdentifier
+        && masks.syntax().token(written).toString().equalsIgnoreCase("default")) {
+      return masks.constants().of(Term.defaultOf(target), written);
+    }
+    SqlNode cell = expressions.mask(written);
     return masks.call(
         "assign " + target.type(),
         terms -> Term.of(Casts.assign(terms.getFirst(), target)),
@@ -158,10 +175,7 @@ final class SourceMask {
 
   private SqlNode leaf(Origin origin, List<String> columns, List<String> aliases, SqlNode at) {
     if (aliases.size() - 1 > columns.size()) {
-      throw masks
-          .syntax()
-          .token(at)
-          .error(SqlState.SYNTAX_ERROR, "there are more aliases than columns");
+      throw masks.syntax().token(at).error(SqlState.INVALID_COLUMN_REFERENCE, TOO_MANY_ALIASES);
     }
     OutputNames unique = new OutputNames();
     List<String> names =
@@ -170,11 +184,11 @@ final class SourceMask {
             .toList();
     String name = invent();
     schema.add(name, Leaf.table(names, origin));
-    return named(new SqlIdentifier(name, at.getParserPosition()), aliases.subList(0, 1));
+    return named(new SqlIdentifier(name, at.getParserPosition()), aliases);
   }
 
   /** A name that no user can write. */
-  private String invent() {
+  String invent() {
     return "\0" + invented++;
   }
 }

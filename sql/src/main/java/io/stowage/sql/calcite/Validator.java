@@ -61,7 +61,7 @@ final class Validator extends SqlValidatorImpl {
               SqlState.SYNTAX_ERROR,
               "the subquery has the wrong number of columns"),
           new Wording("Duplicate relation.*", SqlState.DUPLICATE_ALIAS, "$0"),
-          new Wording("Window.*", SqlState.WINDOWING_ERROR, "$0"),
+          new Wording("Window.*|.*frame boundary.*|RANGE clause.*", SqlState.WINDOWING_ERROR, "$0"),
           new Wording(".*(?:[Aa]ggregate|GROUPING).*", SqlState.GROUPING_ERROR, "$0"),
           new Wording(".*", SqlState.SYNTAX_ERROR, "$0"));
 

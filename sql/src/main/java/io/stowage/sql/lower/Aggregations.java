@@ -6,6 +6,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.sql.build.ColumnIds;
 import io.stowage.sql.build.Grouping;
+import io.stowage.sql.build.OrderedAggregate;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.build.Relation;
 import io.stowage.sql.calcite.OpaqueAggregate;
@@ -100,7 +101,13 @@ final class Aggregations {
                 return Call.of(
                     ScalarFunction.ONLY_ROW, value.type(), into.count(Optional.empty()), value);
               });
-      default -> apply(call.getAggregation(), name -> Aggregates.apply(name, arguments, into));
+      default ->
+          apply(
+              call.getAggregation(),
+              name ->
+                  Aggregates.isOrdered(name)
+                      ? OrderedAggregate.apply(name, arguments, filter, grouping)
+                      : Aggregates.apply(name, arguments, into));
     };
   }
 }

@@ -88,7 +88,13 @@ record Expressions(
       case IS_NOT_TRUE, IS_NOT_FALSE ->
           Functions.apply(
               "not", List.of(Functions.apply(name.replace("not ", ""), terms(call.getOperands()))));
-      default -> Functions.apply(name, terms(call.getOperands()));
+      default -> {
+        List<Term> operands = terms(call.getOperands());
+        yield call.getOperands().getFirst() instanceof RexCall first
+                && first.getOperator() instanceof Opaque written
+            ? written.token().blame(() -> Functions.apply(name, operands))
+            : Functions.apply(name, operands);
+      }
     };
   }
 }

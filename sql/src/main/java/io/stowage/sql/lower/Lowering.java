@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Lowers one query. */
 public final class Lowering {
+  private final Analysis analysis;
   private final ColumnIds ids = new ColumnIds();
   private final Leaves leaves = new Leaves(ids, rel -> lower(rel, Context.TOP));
   private final Joins joins = new Joins(this, ids);
@@ -63,10 +64,12 @@ public final class Lowering {
     }
   }
 
-  private Lowering() {}
+  private Lowering(Analysis analysis) {
+    this.analysis = analysis;
+  }
 
   public static Lowered of(Analysis analysis) {
-    Lowering lowering = new Lowering();
+    Lowering lowering = new Lowering(analysis);
     Sort sort = analysis.rel() instanceof Sort top ? top : null;
     Relation relation =
         lowering.lower(sort == null ? analysis.rel() : sort.getInput(), Context.TOP);
@@ -99,7 +102,10 @@ public final class Lowering {
       }
       case LogicalAggregate aggregate -> Aggregations.lower(aggregate, input(rel, context), ids);
       case Sort sort -> limit(sort, input(rel, context));
-      case SetOp operation -> setOperation(operation, context.withNothingKnown());
+      case SetOp operation ->
+          analysis
+              .placeOf(operation)
+              .blame(() -> setOperation(operation, context.withNothingKnown()));
       case LogicalValues values -> values(values);
       default -> throw new IllegalStateException("unexpected operator " + rel.getRelTypeName());
     };

@@ -30,9 +30,6 @@ public record LayoutClauses(Optional<Spreading> spreading, List<Ordered> sortedB
   /** A column's name and a direction. */
   public record Ordered(Token column, Direction direction) {}
 
-  /** A value in a bound, to be read as the key's type; NULL has no text. */
-  public record Constant(Token token, Optional<String> text) {}
-
   /** Parses a text that holds layout clauses and nothing else. */
   public static LayoutClauses parse(String text) {
     Tokens tokens = Tokens.of(text);

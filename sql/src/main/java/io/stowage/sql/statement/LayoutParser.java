@@ -1,12 +1,10 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.type.Direction;
-import io.stowage.sql.statement.LayoutClauses.Constant;
 import io.stowage.sql.statement.LayoutClauses.Ordered;
 import io.stowage.sql.statement.LayoutClauses.Spreading;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.text.Tokens;
-import io.stowage.sql.text.TypeName;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -66,29 +64,8 @@ final class LayoutParser {
   }
 
   private List<Constant> bound() {
-    return tokens.peek().is("(") ? tokens.list(this::constant) : List.of(constant());
-  }
-
-  /** A type before or after the value is allowed, but the key's type decides. */
-  private Constant constant() {
-    Token first = tokens.peek();
-    if (tokens.accept("null")) {
-      return new Constant(first, Optional.empty());
-    }
-    String text;
-    if (first.is("-") || first.is("+")) {
-      text = tokens.take().value() + tokens.take(Token.Kind.NUMBER, "a number").value();
-    } else if (first.kind() == Token.Kind.NUMBER || first.is("true") || first.is("false")) {
-      text = tokens.take().value();
-    } else {
-      if (first.isName()) {
-        TypeName.parse(tokens);
-      }
-      text = tokens.take(Token.Kind.STRING, "a constant").value();
-    }
-    if (tokens.accept("::")) {
-      TypeName.parse(tokens);
-    }
-    return new Constant(first, Optional.of(text));
+    return tokens.peek().is("(")
+        ? tokens.list(() -> Constant.parse(tokens))
+        : List.of(Constant.parse(tokens));
   }
 }

@@ -10,10 +10,9 @@ import java.util.StringJoiner;
 /** Reads the statements that concern only a session: settings and transactions. */
 final class SessionParser {
   private static final Set<String> TRANSACTION_WORDS =
-      Set.of(
-          ("work transaction isolation level serializable repeatable read committed uncommitted"
-                  + " write only not deferrable and no chain ,")
-              .split(" "));
+      Token.words(
+          "work transaction isolation level serializable repeatable read committed uncommitted"
+              + " write only not deferrable and no chain ,");
 
   private final Tokens tokens;
   private final String text;

@@ -6,7 +6,6 @@ import io.stowage.model.table.Field;
 import io.stowage.sql.statement.Statement.IfExists;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.text.Tokens;
-import io.stowage.sql.text.TypeName;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -17,10 +16,9 @@ import java.util.Set;
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
-      Set.of(
-          ("update delete merge truncate grant revoke prepare execute deallocate declare fetch"
-                  + " savepoint release vacuum analyze call do listen lock comment")
-              .split(" "));
+      Token.words(
+          "update delete merge truncate grant revoke prepare execute deallocate declare fetch"
+              + " savepoint release vacuum analyze call do listen lock comment");
 
   private final Tokens tokens;
   private final String text;
@@ -85,7 +83,7 @@ public final class StatementParser {
     String table = target();
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
-      List<Field> fields = tokens.list(() -> field(taken));
+      List<Field> fields = tokens.list(() -> FieldParser.parse(tokens, () -> newName(taken)));
       var definition = new Statement.CreateTable(text, table, ifExists, fields, layout());
       if (!tokens.accept("from")) {
         return definition;
@@ -96,19 +94,7 @@ public final class StatementParser {
     List<Token> columns = columns();
     LayoutClauses layout = layout();
     tokens.expect("as");
-    return new Statement.CreateTableAs(text, table, ifExists, columns, layout, query());
-  }
-
-  private Field field(Set<String> taken) {
-    if (tokens.peek().isOneOf(Set.of("primary", "unique", "foreign", "check", "constraint"))) {
-      throw tokens.peek().unsupported("a table constraint");
-    }
-    Field field = new Field(newName(taken).value(), TypeName.parse(tokens).type());
-    tokens.accept("null");
-    if (tokens.peek().isOneOf(Set.of("not", "primary", "unique", "default", "references"))) {
-      throw tokens.peek().unsupported("a column constraint or default");
-    }
-    return field;
+    return new Statement.CreateTableAs(text, table, ifExists, columns, layout, queryWithData());
   }
 
   private Statement insert() {
@@ -120,7 +106,7 @@ public final class StatementParser {
 
   private Statement copy() {
     if (tokens.accept("(")) {
-      QueryText query = QueryText.parse(tokens.takeUntilClosed());
+      QueryText query = QueryText.parse(tokens.takeBalancedUntil(Set.of()));
       tokens.expect(")");
       return copyOut(query);
     }
@@ -252,5 +238,18 @@ public final class StatementParser {
 
   private QueryText query() {
     return QueryText.parse(tokens.takeUntil(_ -> false));
+  }
+
+  private QueryText queryWithData() {
+    List<Token> query = tokens.takeUntil(_ -> false);
+    int end = query.size() - 1;
+    if (end > 2
+        && query.get(end - 1).is("data")
+        && query.get(end - 2).is("no")
+        && query.get(end - 3).is("with")) {
+      throw query.get(end - 3).unsupported("WITH NO DATA", "end the query with LIMIT 0");
+    }
+    boolean withData = end > 2 && query.get(end - 1).is("data") && query.get(end - 2).is("with");
+    return QueryText.parse(withData ? query.subList(0, end - 1) : query);
   }
 }

@@ -12,7 +12,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 
 /**
  * Respells PostgreSQL's tokens for Calcite's grammar, leaving it names, placeholders, plain calls
@@ -30,24 +29,31 @@ final class Dialect {
   private static final String SERIES_START = "start of a series";
 
   private static final int MAX_NESTING = 100;
-  private static final Set<String> ARITHMETIC = Keywords.words("+ - * / %");
-  private static final Set<String> PLAIN_SYMBOLS = Keywords.words("= <> < <= > >= , .");
-  private static final Set<String> NAMED_OPERATORS = Keywords.words("|| & | # << >> ~ ~* !~ !~*");
-  private static final Set<String> CONTINUE_OPERAND = Keywords.words(". ( :: over filter");
-  private static final Set<String> TYPES_OF_LITERALS =
-      Keywords.words("date timestamp boolean smallint integer int bigint numeric decimal text");
-  private static final Set<String> NEED_FROM = Keywords.words("where group having");
+  private static final Set<String> ARITHMETIC = Token.words("+ - * / %");
+  private static final Set<String> PLAIN_SYMBOLS = Token.words("= <> < <= > >= , .");
+  private static final Set<String> NAMED_OPERATORS =
+      Token.words("|| & | # << >> ~ ~* !~ !~* ~~ ~~* !~~ !~~* ^@");
+  private static final Set<String> CONTINUE_OPERAND =
+      Token.words(". ( :: over filter within collate");
+  private static final Set<String> NEED_FROM = Token.words("where group having");
   private static final Set<String> NILADIC =
-      Keywords.words("current_date current_timestamp localtimestamp");
-  private static final Pattern INTERVAL_UNIT =
-      Pattern.compile("(year|month|week|day|hour|minute|second|millisecond|microsecond)s?");
+      Token.words("current_date current_timestamp localtimestamp current_schema");
+  private static final Set<String> WINDOWS = Token.words("over as");
+  private static final String WITHIN_GROUP = "within group";
   private static final Map<String, Set<String>> SEPARATORS =
       Map.of(
-          "extract", Set.of("from"),
-          "position", Set.of("in"),
-          "substring", Set.of("from", "for"),
-          "substring from", Set.of("for"),
-          "trim", Set.of("from"));
+          "extract",
+          Set.of("from"),
+          "position",
+          Set.of("in"),
+          "substring",
+          Set.of("from", "for"),
+          "substring from",
+          Set.of("for"),
+          "overlay",
+          Set.of("placing", "from", "for"),
+          "trim",
+          Set.of("from"));
 
   private final Tokens tokens;
   private final Pieces out = new Pieces();
@@ -105,9 +111,14 @@ final class Dialect {
       out.openCall("cast", token, false, Set.of());
       castTarget();
       out.add(token, ")");
+      if (tokens.peek(-1).is("interval")) {
+        out.parenthesizeOperand(token);
+      }
     } else if (token.is("^")) {
       out.openCall("power", token, true, Set.of());
       enter(token, "^");
+    } else if (token.is("[")) {
+      throw token.unsupported("an array outside ANY and ALL");
     } else {
       throw token.syntaxError();
     }
@@ -117,6 +128,10 @@ final class Dialect {
   private void namedOperator(Token token) {
     if (token.is("||") && open.element().equals("||")) {
       out.add(token, ",");
+    } else if (token.is("~") && !out.endsOperand()) {
+      out.add(Piece.name("~", token));
+      out.add(token, "(");
+      enter(token, "~");
     } else {
       out.openCall(token.value(), token, true, ARITHMETIC);
       enter(token, token.value());
@@ -127,10 +142,10 @@ final class Dialect {
     enter(token, function);
     out.add(token, "(");
     if (function.equals("extract")) {
-      out.add(tokens.take().standIn(Kind.STRING, tokens.peek(-1).value()), Piece.CONSTANT);
+      out.addText(tokens.peek(), tokens.take().value());
     } else if (function.equals("trim")) {
       boolean sided = tokens.peek().isOneOf(Set.of("leading", "trailing", "both"));
-      out.add(token.standIn(Kind.STRING, sided ? tokens.take().value() : "both"), Piece.CONSTANT);
+      out.addText(token, sided ? tokens.take().value() : "both");
       out.add(token, ",");
       tokens.accept("from");
     } else if (function.equals("generate_series")) {
@@ -140,15 +155,23 @@ final class Dialect {
   }
 
   private void word(Token token) {
-    if (tokens.peek(-2).is(".") || !(specialForm(token) || constant(token))) {
+    if (tokens.peek(-2).is(".") || !(specialForm(token) || WordConstants.respell(tokens, out))) {
       keywordOrName(token);
     }
   }
 
   private void keywordOrName(Token token) {
-    if (!Keywords.isKeyword(tokens)) {
+    if (!Keywords.isKeyword(tokens, WINDOWS.contains(open.element()))) {
       out.add(Piece.name(token.value(), token));
       return;
+    }
+    if (token.isOneOf(RowCounts.STARTS)) {
+      tokens.putBack();
+      RowCounts.respell(tokens, out);
+      return;
+    }
+    if (token.is("order") && open.element().endsWith("_agg")) {
+      throw token.unsupported(open.element(), "no aggregate collects its values");
     }
     if (token.is("case")) {
       enter(token, "case");
@@ -164,6 +187,9 @@ final class Dialect {
       selecting.set(open.size(), token.is("select"));
     }
     out.add(token, token.value());
+    if (token.is("select") && open.element().equals("exists") && tokens.peek().is("from")) {
+      out.add(token.standIn(Kind.WORD, "true"), Piece.CONSTANT);
+    }
   }
 
   private boolean specialForm(Token token) {
@@ -183,9 +209,16 @@ final class Dialect {
     } else if (token.is("array") && Set.of("any", "some", "all").contains(within)) {
       tokens.expect("[");
       enter(token, "array");
+    } else if (token.is("within") && tokens.accept("group")) {
+      withinGroup(token);
+    } else if (within.equals(WITHIN_GROUP) && (token.is("asc") || token.is("desc"))) {
+      out.add(token, ",");
+      out.addText(token, token.value());
+    } else if (token.is("collate") && out.endsOperand()) {
+      TypeName.skipCollation(tokens);
     } else if (token.is("isnull") || token.is("notnull")) {
       out.add(token, token.is("isnull") ? "is null" : "is not null");
-    } else if (token.isOneOf(NILADIC) && !tokens.peek(-2).is("as")) {
+    } else if (token.isOneOf(NILADIC) && !tokens.peek(-2).is("as") && !tokens.peek().is("(")) {
       out.add(Piece.name(token.value(), token));
       out.add(token, "(", ")");
     } else {
@@ -198,7 +231,8 @@ final class Dialect {
   private void separator(Token token, String function) {
     out.add(token, ",");
     if (function.equals("trim")) {
-      out.add(token.standIn(Kind.STRING, "from"), Piece.CONSTANT, ",");
+      out.addText(token, "from");
+      out.add(token, ",");
     } else if (function.equals("substring") && token.is("for")) {
       out.add(token.standIn(Kind.NUMBER, "1"), Piece.CONSTANT, ",");
     } else if (function.equals("substring")) {
@@ -207,32 +241,11 @@ final class Dialect {
     }
   }
 
-  private boolean constant(Token token) {
-    Kind following = tokens.peek().kind();
-    if (token.isOneOf(Set.of("null", "true", "false")) && !Keywords.isKeyword(tokens)) {
-      out.add(token, Piece.CONSTANT);
-    } else if (token.is("interval") && (following == Kind.STRING || following == Kind.NUMBER)) {
-      String amount = tokens.take().value();
-      boolean hasUnit =
-          tokens.peek().kind() == Kind.WORD
-              && INTERVAL_UNIT.matcher(tokens.peek().value()).matches();
-      // The outer parentheses are for frames, whose offsets the grammar won't let start with a
-      // call.
-      out.add(token, "(");
-      out.add(Piece.name("interval", token));
-      out.add(token, "(");
-      out.add(
-          token.standIn(Kind.STRING, hasUnit ? amount + " " + tokens.take().value() : amount),
-          Piece.CONSTANT,
-          ")",
-          ")");
-    } else if (token.isOneOf(TYPES_OF_LITERALS) && following == Kind.STRING) {
-      TypeName type = TypeName.parse(new Tokens(List.of(token, tokens.peek())));
-      out.add(new Piece(Piece.CONSTANT, tokens.take(), Optional.of(type)));
-    } else {
-      return false;
-    }
-    return true;
+  /** {@code f(a) WITHIN GROUP (ORDER BY b DESC)} becomes {@code f(a, b, 'desc')}. */
+  private void withinGroup(Token token) {
+    tokens.expect("(", "order", "by");
+    out.reopenCall(token);
+    enter(token, WITHIN_GROUP);
   }
 
   /** INTERVAL is no type of ours, so it goes as a placeholder without one. */
@@ -240,7 +253,7 @@ final class Dialect {
     Token name = tokens.peek();
     Optional<TypeName> type =
         tokens.accept("interval") ? Optional.empty() : Optional.of(TypeName.parse(tokens));
-    out.add(new Piece(Piece.CONSTANT, name, type));
+    out.add(Piece.typed(name, type));
   }
 
   /** Ends the calls that operators began, once their right operands are complete. */

@@ -48,6 +48,28 @@ final class Pieces {
     add(at, ",");
   }
 
+  /** For a frame's offset, which the grammar does not let start with a call. */
+  void parenthesizeOperand(Token at) {
+    pieces.add(operandStart(pieces.size() - 1), Piece.of("(", at));
+    add(at, ")");
+  }
+
+  /** Takes back the parenthesis that closed the last call, so that more arguments can follow. */
+  void reopenCall(Token at) {
+    if (!is(pieces.size() - 1, ")")) {
+      throw at.syntaxError();
+    }
+    pieces.removeLast();
+    if (!is(pieces.size() - 1, "(")) {
+      add(at, ",");
+    }
+  }
+
+  /** A text argument that the user did not write, for what a keyword said. */
+  void addText(Token at, String text) {
+    add(at.standIn(Token.Kind.STRING, text), Piece.CONSTANT);
+  }
+
   List<Piece> toList() {
     return List.copyOf(pieces);
   }

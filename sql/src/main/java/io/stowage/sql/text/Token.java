@@ -26,6 +26,11 @@ public record Token(Kind kind, String value, String source, int start, int end) 
     END
   }
 
+  /** The words or symbols of a text in which spaces divide them. */
+  public static Set<String> words(String spaced) {
+    return Set.of(spaced.split(" "));
+  }
+
   /** Whether this is the given symbol, or the given keyword in lower case. */
   public boolean is(String text) {
     return (kind == Kind.WORD || kind == Kind.SYMBOL) && value.equals(text);
@@ -50,6 +55,10 @@ public record Token(Kind kind, String value, String source, int start, int end) 
 
   public PositionedException unsupported(String feature) {
     return error(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported");
+  }
+
+  public PositionedException unsupported(String feature, String advice) {
+    return error(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported; " + advice);
   }
 
   public PositionedException syntaxError() {

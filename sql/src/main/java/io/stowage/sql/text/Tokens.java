@@ -5,6 +5,7 @@ import io.stowage.sql.text.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
@@ -40,6 +41,11 @@ public final class Tokens {
       throw peek().syntaxError();
     }
     return tokens.get(next++);
+  }
+
+  /** Gives back the token that was taken last. */
+  public void putBack() {
+    next--;
   }
 
   public Token take(Kind kind, String description) {
@@ -113,10 +119,12 @@ public final class Tokens {
     return tokens.subList(first, next + 1);
   }
 
-  /** Takes everything before the unmatched closing parenthesis, which marks the result's end. */
-  public List<Token> takeUntilClosed() {
+  /** As {@link #takeUntil}, but skips parentheses, and stops at one that closes an earlier one. */
+  public List<Token> takeBalancedUntil(Set<String> ends) {
     int first = next;
-    for (int depth = 0; !atEnd() && (depth > 0 || !peek().is(")")); next++) {
+    for (int depth = 0;
+        !atEnd() && (depth > 0 || !(peek().is(")") || peek().isOneOf(ends)));
+        next++) {
       depth += peek().is("(") ? 1 : peek().is(")") ? -1 : 0;
     }
     return tokens.subList(first, next + 1);

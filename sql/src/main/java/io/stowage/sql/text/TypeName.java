@@ -3,16 +3,20 @@ package io.stowage.sql.text;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.type.DataType;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * A type as it was written.
  *
  * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
- * @param length the most characters that a cast to VARCHAR(n) keeps; tables do not limit them
+ * @param length the most characters that a VARCHAR(n) holds
  */
 public record TypeName(DataType type, boolean bare, OptionalInt length) {
   /** What a DECIMAL without precision is where no value says otherwise. */
   public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 10);
+
+  private static final String KNOWN =
+      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL, TEXT, DATE and TIMESTAMP";
 
   public static TypeName of(DataType type) {
     return new TypeName(type, false, OptionalInt.empty());
@@ -26,21 +30,47 @@ public record TypeName(DataType type, boolean bare, OptionalInt length) {
       case "smallint", "int2" -> of(DataType.SMALLINT);
       case "integer", "int", "int4" -> of(DataType.INTEGER);
       case "bigint", "int8" -> of(DataType.BIGINT);
-      case "double", "float", "float8" -> {
-        tokens.accept("precision");
-        yield of(DataType.DOUBLE);
-      }
+      case "double", "float", "float8" -> real(tokens);
       case "decimal", "numeric", "dec" -> decimal(tokens);
-      case "text", "varchar", "char", "character", "bpchar" -> text(tokens);
+      case "text", "varchar", "bpchar" -> text(tokens, OptionalInt.empty());
+      case "char", "character" ->
+          text(tokens, tokens.accept("varying") ? OptionalInt.empty() : OptionalInt.of(1));
       case "date" -> of(DataType.DATE);
       case "timestamp" -> timestamp(tokens);
+      case "real",
+          "float4",
+          "time",
+          "timestamptz",
+          "interval",
+          "bytea",
+          "bit",
+          "json",
+          "jsonb",
+          "uuid",
+          "serial",
+          "bigserial" ->
+          throw name.unsupported("the type " + name.value(), KNOWN);
       default ->
           throw name.error(
               SqlState.UNDEFINED_OBJECT,
-              ("type \"%s\" does not exist; there are BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE,"
-                      + " DECIMAL, TEXT, DATE and TIMESTAMP")
-                  .formatted(name.value()));
+              "type \"%s\" does not exist; %s".formatted(name.value(), KNOWN));
     };
+  }
+
+  /** Reads the name after COLLATE. Text has one order, that of its bytes. */
+  public static void skipCollation(Tokens tokens) {
+    tokens.accept("pg_catalog", ".");
+    if (!Set.of("C", "POSIX", "default", "ucs_basic").contains(tokens.name().value())) {
+      throw tokens.peek(-1).unsupported("a collation other than \"C\"");
+    }
+  }
+
+  private static TypeName real(Tokens tokens) {
+    if (!tokens.accept("precision") && tokens.accept("(")) {
+      tokens.integer("a FLOAT's precision", 25, 53);
+      tokens.expect(")");
+    }
+    return of(DataType.DOUBLE);
   }
 
   private static TypeName decimal(Tokens tokens) {
@@ -53,10 +83,9 @@ public record TypeName(DataType type, boolean bare, OptionalInt length) {
     return of(DataType.decimal(precision, scale));
   }
 
-  private static TypeName text(Tokens tokens) {
-    tokens.accept("varying");
+  private static TypeName text(Tokens tokens, OptionalInt usualLength) {
     if (!tokens.accept("(")) {
-      return of(DataType.TEXT);
+      return new TypeName(DataType.TEXT, false, usualLength);
     }
     int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
     tokens.expect(")");
@@ -65,7 +94,11 @@ public record TypeName(DataType type, boolean bare, OptionalInt length) {
 
   private static TypeName timestamp(Tokens tokens) {
     if (tokens.accept("(")) {
-      tokens.integer("a TIMESTAMP's precision", 6, 6);
+      if (tokens.integer("a TIMESTAMP's precision", 0, 6) < 6) {
+        throw tokens
+            .peek(-1)
+            .unsupported("a TIMESTAMP coarser than microseconds", "use date_trunc");
+      }
       tokens.expect(")");
     }
     if (tokens.accept("with", "time", "zone")) {

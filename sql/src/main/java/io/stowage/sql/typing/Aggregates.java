@@ -6,6 +6,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
+import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -13,10 +14,12 @@ import java.util.Set;
 /** SQL's aggregates, in terms of the few that the engine computes. */
 public final class Aggregates {
   private static final Set<String> NAMES =
-      Set.of(
-          ("count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
-                  + " stddev_samp stddev_pop")
-              .split(" "));
+      Token.words(
+          "count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
+              + " stddev_samp stddev_pop");
+
+  private static final Set<String> ORDERED =
+      Token.words("percentile_cont percentile_disc median mode");
 
   /** Where the engine's aggregates are computed: over a group, or over a window's frame. */
   @FunctionalInterface
@@ -58,7 +61,12 @@ public final class Aggregates {
   private Aggregates() {}
 
   public static boolean exists(String name) {
-    return NAMES.contains(name);
+    return NAMES.contains(name) || isOrdered(name);
+  }
+
+  /** Whether it picks from a group's sorted values, which {@link #apply} cannot do. */
+  public static boolean isOrdered(String name) {
+    return ORDERED.contains(name);
   }
 
   public static Term apply(String name, List<Term> arguments, Accumulator into) {

@@ -117,6 +117,10 @@ final class Arithmetic {
     return Call.of(ScalarFunction.NEGATE, number.type(), number);
   }
 
+  static Expr complement(Expr whole) {
+    return numbers(ScalarFunction.BIT_XOR, whole, Casts.to(Literals.integer(-1), whole.type()));
+  }
+
   private static Expr bits(ScalarFunction function, Arguments a) {
     return numbers(function, a.integer(0), a.integer(1));
   }

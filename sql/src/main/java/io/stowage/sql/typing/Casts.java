@@ -55,7 +55,11 @@ public final class Casts {
 
   /** Converts without asking whether SQL allows it. */
   public static Expr to(Term term, DataType type) {
-    return term instanceof Term.Untyped untyped ? untyped.as(type) : to(term.value(), type);
+    return switch (term) {
+      case Term.Untyped untyped -> untyped.as(type);
+      case Term.Span span when type.equals(DataType.TEXT) -> SpanFormat.text(span);
+      case Term.Span _, Term.Typed _ -> to(term.value(), type);
+    };
   }
 
   public static Expr to(Expr expr, DataType type) {

@@ -38,7 +38,10 @@ final class Decimals {
 
   static DataType product(DataType a, DataType b) {
     int whole = whole(a) + whole(b);
-    return of(whole, Math.min(a.scale() + b.scale(), Math.max(MAX - whole, EXACT_PLACES)));
+    int exact = a.scale() + b.scale();
+    // What has to be rounded anyway leaves room for whole digits, as in avg(x) * avg(y).
+    int fewest = exact <= EXACT_PLACES ? exact : Math.max(a.scale(), b.scale());
+    return of(whole, Math.clamp(MAX - whole, fewest, exact));
   }
 
   static DataType quotient(DataType a, DataType b) {

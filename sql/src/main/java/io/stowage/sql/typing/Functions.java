@@ -7,14 +7,25 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.sql.rewrite.scalar.Simplifier;
+import io.stowage.sql.text.PositionedException;
+import io.stowage.sql.text.Token;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 
 /** Every scalar function and operator that SQL can reach. Nothing else can be called. */
 public final class Functions {
   /** NULLIF and BETWEEN repeat an argument, so nesting them doubles an expression at each level. */
   private static final int MAX_SIZE = 500_000;
+
+  private static final Map<String, String> LEFT_OUT =
+      Map.of(
+          "random",
+              "a task must give the same rows when it is run again, so use md5 or a multiple of a key",
+          "string_agg", "no aggregate collects its values",
+          "array_agg", "no aggregate collects its values",
+          "make_interval", "write n * INTERVAL '1 day'");
 
   private static final Definitions TABLE = new Definitions();
 
@@ -25,6 +36,7 @@ public final class Functions {
     MathFunctions.define(TABLE);
     TextFunctions.define(TABLE);
     TimeFunctions.define(TABLE);
+    TimeConstructors.define(TABLE);
   }
 
   private Functions() {}
@@ -33,11 +45,25 @@ public final class Functions {
     return TABLE.find(name).isPresent();
   }
 
+  /** The error for a name that is no function here, with advice if PostgreSQL has it. */
+  public static PositionedException missing(Token name) {
+    String advice = LEFT_OUT.get(name.value());
+    return advice != null
+        ? name.unsupported(name.value(), advice)
+        : name.error(
+            SqlState.UNDEFINED_FUNCTION, "function %s does not exist".formatted(name.value()));
+  }
+
   /** A call with its casts. One of constants is computed now, so that it can serve as a literal. */
   public static Term apply(String name, List<Term> arguments) {
     Arguments call = new Arguments(name, arguments);
     Term result = TABLE.find(name).orElseThrow(call::mismatch).apply(call);
     return result.map(Functions::foldIfConstant);
+  }
+
+  /** For what is defined through other functions. */
+  public static Term call(String name, Term... arguments) {
+    return apply(name, List.of(arguments));
   }
 
   /** Whether two constants compare so. */

@@ -10,7 +10,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
-import io.stowage.sql.rewrite.scalar.Simplifier;
+import io.stowage.sql.rewrite.scalar.Constants;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public final class Literals {
     return new Literal(new Value.Whole(value), DataType.INTEGER);
   }
 
-  static Literal real(double value) {
+  public static Literal real(double value) {
     return new Literal(new Value.Real(value), DataType.DOUBLE);
   }
 
@@ -62,8 +62,8 @@ public final class Literals {
   }
 
   public static Literal require(Expr expr, String what) {
-    if (Simplifier.value(expr) instanceof Literal literal) {
-      return literal;
+    if (expr.columns().findAny().isEmpty()) {
+      return expr instanceof Literal literal ? literal : Constants.compute(expr);
     }
     throw new StowageException(SqlState.FEATURE_NOT_SUPPORTED, what + " must be a constant");
   }

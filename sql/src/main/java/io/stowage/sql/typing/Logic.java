@@ -92,7 +92,17 @@ public final class Logic {
   }
 
   private static Term nullIf(Arguments arguments) {
-    Term equal = Term.of(Comparisons.compare("=", arguments.get(0), arguments.get(1)));
-    return choose(new Arguments("nullif", List.of(equal, Term.Untyped.NULL, arguments.get(0))));
+    Term value = arguments.get(0);
+    Term other = arguments.get(1);
+    Term equal = Term.of(Comparisons.compare("=", value, other));
+    // The result is the value as it was compared, so n / nullif(m, 0.0) keeps its fraction.
+    if (other.is(DataType.Kind.DOUBLE)) {
+      value = Term.of(Casts.to(value, DataType.DOUBLE));
+    } else if (other.is(DataType.Kind.DECIMAL) && value instanceof Term.Typed(Expr number)) {
+      value = Term.of(Casts.to(number, Decimals.typeOf(number)));
+    } else if (value instanceof Term.Untyped && other instanceof Term.Typed(Expr typed)) {
+      value = Term.of(Casts.beside(value, typed.type()));
+    }
+    return choose(new Arguments("nullif", List.of(equal, Term.Untyped.NULL, value)));
   }
 }

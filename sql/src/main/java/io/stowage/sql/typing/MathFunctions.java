@@ -29,6 +29,8 @@ final class MathFunctions {
     table.expr("ceil", 1, 1, a -> whole(ScalarFunction.CEIL, a));
     table.expr("floor", 1, 1, a -> whole(ScalarFunction.FLOOR, a));
     table.alias("ceiling", "ceil");
+    table.expr("div", 2, 2, MathFunctions::quotient);
+    table.expr("width_bucket", 4, 4, MathFunctions::bucket);
     table.expr("round", 1, 2, a -> round(ScalarFunction.ROUND, a));
     table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
   }
@@ -65,5 +67,30 @@ final class MathFunctions {
     DataType from = Decimals.typeOf(number);
     long scale = Literals.exact(places).map(BigDecimal::longValue).orElse((long) from.scale());
     return Call.of(function, Decimals.rounded(from, scale), Casts.to(number, from), places);
+  }
+
+  /** Without its remainder the division is exact, so nothing is rounded up. */
+  private static Expr quotient(Arguments a) {
+    Term dividend = Term.of(Casts.to(a.number(0), Decimals.typeOf(a.number(0))));
+    Term multiple = Functions.call("-", dividend, Functions.call("%", dividend, a.get(1)));
+    return Functions.call("trunc", Functions.call("/", multiple, a.get(1))).value();
+  }
+
+  /** Bucket 0 is before the first bound, and the one after the last from the second bound on. */
+  private static Expr bucket(Arguments a) {
+    Term count = Term.of(a.integer(3));
+    Term offset = Functions.call("*", Functions.call("-", a.get(0), a.get(1)), count);
+    Term width = Functions.call("-", a.get(2), a.get(1));
+    Term before =
+        offset.is(Kind.DOUBLE) || width.is(Kind.DOUBLE)
+            ? Functions.call("floor", Functions.call("/", offset, width))
+            : Functions.call("div", offset, width);
+    Term below =
+        Functions.call(
+            "<", Functions.call("*", offset, Functions.call("sign", width)), Term.whole(0));
+    Term bucket =
+        Functions.call(
+            "case", below, Term.whole(-1), Functions.call(">", before, count), count, before);
+    return Casts.to(Functions.call("+", bucket, Term.whole(1)), DataType.INTEGER);
   }
 }

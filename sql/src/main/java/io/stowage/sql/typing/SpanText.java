@@ -46,8 +46,9 @@ final class SpanText {
     }
     String amount = part.group(5);
     switch (part.group(6)) {
-      case "decade", "decades" -> addMonths(amount, sign * 120L);
-      case "y", "yr", "yrs", "year", "years" -> addMonths(amount, sign * 12L);
+      case "century", "centuries" -> addYears(amount, sign * 100L);
+      case "decade", "decades" -> addYears(amount, sign * 10L);
+      case "y", "yr", "yrs", "year", "years" -> addYears(amount, sign);
       case "mon", "mons", "month", "months" -> addMonths(amount, sign);
       case "w", "week", "weeks" -> addMicros(amount, sign * 7L * Spans.DAY);
       case "d", "day", "days" -> addMicros(amount, sign * Spans.DAY);
@@ -61,6 +62,15 @@ final class SpanText {
       }
     }
     return true;
+  }
+
+  /** A fraction of a year is rounded to months. */
+  private void addYears(String amount, long unit) {
+    months =
+        months.add(
+            new BigDecimal(amount)
+                .multiply(BigDecimal.valueOf(12 * unit))
+                .setScale(0, RoundingMode.HALF_EVEN));
   }
 
   private void addMonths(String amount, long unit) {

@@ -20,6 +20,8 @@ public final class Spans {
   static final long HOUR = 60 * MINUTE;
   static final long DAY = 24 * HOUR;
 
+  static final Literal EPOCH = new Literal(new Value.Whole(0), DataType.TIMESTAMP);
+
   private Spans() {}
 
   /** The term as an INTERVAL, if it is one or is text that has no type yet. */
@@ -31,8 +33,23 @@ public final class Spans {
           Optional.of(SpanText.parse(text));
       case Term.Typed(Literal(Value.Null _, DataType _)) ->
           Optional.of(Span.ofMicros(Literal.nullOf(DataType.BIGINT)));
-      case Term.Typed _ -> Optional.empty();
+      case Term.Typed(Expr expr) -> counted(expr);
     };
+  }
+
+  /** The idiom {@code (n || ' days')::interval}, read as a product. */
+  private static Optional<Span> counted(Expr text) {
+    if (text instanceof Call concat
+        && concat.function() == ScalarFunction.CONCAT
+        && concat.arguments().size() == 2
+        && concat.argument(0) instanceof Call cast
+        && cast.function() == ScalarFunction.CAST
+        && Casts.isNumber(cast.argument(0).type())
+        && concat.argument(1) instanceof Literal(Value.Text(String unit), DataType _)
+        && unit.matches(" *[a-zA-Z]+ *")) {
+      return of(scaled(SpanText.parse("1" + unit), ScalarFunction.MULTIPLY, cast.argument(0)));
+    }
+    return Optional.empty();
   }
 
   public static Span require(Term term) {

@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
@@ -54,6 +55,18 @@ public sealed interface Term {
     return new Typed(expr);
   }
 
+  static Term defaultOf(Field field) {
+    return of(new Literal(field.rules().fallback(), field.type()));
+  }
+
+  static Term text(String text) {
+    return of(Literal.text(text));
+  }
+
+  static Term whole(long number) {
+    return of(Literal.bigint(number));
+  }
+
   /** This term as a value that a column can hold: TEXT if nothing said otherwise. */
   default Expr value() {
     return switch (this) {
@@ -62,8 +75,7 @@ public sealed interface Term {
       case Span _ ->
           throw new StowageException(
               SqlState.FEATURE_NOT_SUPPORTED,
-              "an INTERVAL cannot be a column's value; add it to a TIMESTAMP, or take"
-                  + " EXTRACT(EPOCH FROM ...) of it");
+              "an INTERVAL cannot be stored, or used here; take EXTRACT(EPOCH FROM ...) of it, or cast it to TEXT");
     };
   }
 

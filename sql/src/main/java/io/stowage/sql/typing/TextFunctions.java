@@ -32,6 +32,14 @@ final class TextFunctions {
         "position", 2, 2, a -> Call.of(ScalarFunction.STRPOS, INTEGER, a.text(1), a.text(0)));
     table.expr("substring", 2, 3, TextFunctions::substring);
     table.alias("substr", "substring");
+    table.term("overlay", 3, 4, TextFunctions::overlay);
+    table.term(
+        "bit_length",
+        1,
+        1,
+        a ->
+            Functions.call(
+                "*", Functions.call("octet_length", a.get(0)), Term.of(Literals.integer(8))));
     table.expr("trim", 2, 4, TextFunctions::trim);
     for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
       table.expr(
@@ -76,7 +84,13 @@ final class TextFunctions {
     table.expr("like", 2, 3, a -> like(a, text -> text));
     table.expr("ilike", 2, 3, a -> like(a, text -> Call.of(ScalarFunction.LOWER, TEXT, text)));
     table.expr("regexp_like", 2, 3, a -> matches(a, ""));
-    table.expr("~", 2, 2, a -> matches(a, ""));
+    table.alias("~~", "like");
+    table.alias("~~*", "ilike");
+    table.alias("^@", "starts_with");
+    table.term("!~~", 2, 2, a -> Functions.call("not", Functions.apply("like", a.terms())));
+    table.term("!~~*", 2, 2, a -> Functions.call("not", Functions.apply("ilike", a.terms())));
+    table.expr(
+        "~", 1, 2, a -> a.size() == 1 ? Arithmetic.complement(a.integer(0)) : matches(a, ""));
     table.expr("~*", 2, 2, a -> matches(a, "i"));
     table.expr("!~", 2, 2, a -> Logic.not(matches(a, "")));
     table.expr("!~*", 2, 2, a -> Logic.not(matches(a, "i")));
@@ -147,6 +161,17 @@ final class TextFunctions {
     return isPattern
         ? firstMatch(a, HAS_GROUP.matcher(a.constantText(1)).find() ? 1 : 0)
         : Call.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
+  }
+
+  private static Term overlay(Arguments a) {
+    Term length = a.size() == 4 ? a.get(3) : Functions.call("length", a.get(1));
+    Term start = Term.of(a.integer(2));
+    return Functions.call(
+        "||",
+        Functions.call(
+            "substr", a.get(0), Term.whole(1), Functions.call("-", start, Term.whole(1))),
+        Term.of(a.text(1)),
+        Functions.call("substr", a.get(0), Functions.call("+", start, length)));
   }
 
   /** The side comes first; then either text [, characters] or characters, 'from', text. */

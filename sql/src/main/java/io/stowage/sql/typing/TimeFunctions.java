@@ -9,17 +9,21 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
+import io.stowage.sql.text.Token;
 import io.stowage.sql.text.TypeName;
+import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Set;
 
-/** Taking dates and timestamps apart, and putting them together. */
+/** Taking dates, timestamps and INTERVALs apart. */
 final class TimeFunctions {
   private static final Set<String> TRUNCATIONS =
-      Set.of("millennium century decade year quarter month week day hour minute second".split(" "));
+      Token.words("millennium century decade year quarter month week day hour minute second");
+  private static final Map<String, Integer> PER_SECOND =
+      Map.of("millisecond", 1000, "microsecond", 1_000_000);
   private static final Set<String> OTHER_FIELDS =
-      Set.of("dow", "isodow", "doy", "isoyear", "epoch");
+      Set.of("dow", "isodow", "doy", "isoyear", "epoch", "julian");
 
   /** Wide enough for any field, and narrow enough to stay in a long when it is multiplied. */
   private static final DataType WHOLE_FIELD = DataType.decimal(9, 0);
@@ -34,8 +38,7 @@ final class TimeFunctions {
     table.expr("extract", 2, 2, TimeFunctions::extract);
     table.expr("date_part", 2, 2, a -> Casts.to(extract(a), DataType.DOUBLE));
     table.expr("date_trunc", 2, 2, TimeFunctions::truncate);
-    table.plain(ScalarFunction.MAKE_DATE, "III", DataType.DATE);
-    table.expr("to_timestamp", 1, 1, TimeFunctions::fromEpoch);
+
     table.expr(
         "to_char",
         2,
@@ -51,8 +54,15 @@ final class TimeFunctions {
   /** A DECIMAL, as in PostgreSQL: {@code extract(month from d) / 4} keeps its fraction. */
   private static Expr extract(Arguments a) {
     String field = field(a);
+    if (PER_SECOND.containsKey(field)) {
+      Expr seconds = extract(new Arguments(a.function(), List.of(Term.text("second"), a.get(1))));
+      Expr units =
+          Arithmetic.numbers(
+              ScalarFunction.MULTIPLY, seconds, Literals.integer(PER_SECOND.get(field)));
+      return Casts.to(units, DataType.decimal(11, field.equals("millisecond") ? 3 : 0));
+    }
     if (a.get(1) instanceof Term.Span span) {
-      return fromSpan(field, Spans.micros(span));
+      return fromSpan(field, span.months(), span.micros());
     }
     if (!TRUNCATIONS.contains(field) && !OTHER_FIELDS.contains(field)) {
       throw unknown(field);
@@ -67,9 +77,15 @@ final class TimeFunctions {
     return fractional ? call : Casts.to(call, WHOLE_FIELD);
   }
 
-  private static Expr fromSpan(String field, Expr micros) {
+  private static Expr fromSpan(String field, Expr months, Expr micros) {
     return switch (field) {
-      case "epoch" -> seconds(micros);
+      case "epoch" ->
+          seconds(
+              months.equals(Term.Span.ZERO)
+                  ? micros
+                  : Arithmetic.numbers(ScalarFunction.ADD, microsOf(months), micros));
+      case "year" -> units(months, 12);
+      case "month" -> units(within(months, 12), 1);
       case "day" -> units(micros, Spans.DAY);
       case "hour" -> units(within(micros, Spans.DAY), Spans.HOUR);
       case "minute" -> units(within(micros, Spans.HOUR), Spans.MINUTE);
@@ -78,33 +94,37 @@ final class TimeFunctions {
     };
   }
 
+  /** A year has 365.25 days here, and a month 30. */
+  private static Expr microsOf(Expr months) {
+    Term count = Term.of(months);
+    Term years = Functions.call("/", count, Term.whole(12));
+    return Functions.call(
+            "+",
+            Functions.call("*", count, Term.whole(30 * Spans.DAY)),
+            Functions.call("*", years, Term.whole(Spans.DAY * 21 / 4)))
+        .value();
+  }
+
   private static Expr seconds(Expr micros) {
     return Arithmetic.numbers(ScalarFunction.MULTIPLY, micros, Literals.number("0.000001"));
   }
 
-  private static Expr units(Expr micros, long unit) {
+  private static Expr units(Expr amount, long unit) {
     return Casts.to(
-        Arithmetic.numbers(ScalarFunction.DIVIDE, micros, Literal.bigint(unit)), WHOLE_FIELD);
+        Arithmetic.numbers(ScalarFunction.DIVIDE, amount, Literal.bigint(unit)), WHOLE_FIELD);
   }
 
-  private static Expr within(Expr micros, long unit) {
-    return Arithmetic.numbers(ScalarFunction.MODULO, micros, Literal.bigint(unit));
+  private static Expr within(Expr amount, long unit) {
+    return Arithmetic.numbers(ScalarFunction.MODULO, amount, Literal.bigint(unit));
   }
 
   private static Expr truncate(Arguments a) {
     String field = field(a);
-    if (!TRUNCATIONS.contains(field)) {
+    if (!TRUNCATIONS.contains(field) && !PER_SECOND.containsKey(field)) {
       throw unknown(field);
     }
-    return Call.of(ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(field), a.timestamp(1));
-  }
-
-  private static Expr fromEpoch(Arguments a) {
-    Expr micros =
-        Arithmetic.numbers(ScalarFunction.MULTIPLY, a.number(0), Literal.bigint(Spans.SECOND));
-    return Spans.after(
-        new Literal(new Value.Whole(0), TIMESTAMP),
-        Term.Span.ofMicros(Casts.to(micros, DataType.BIGINT)));
+    String name = PER_SECOND.containsKey(field) ? field + "s" : field;
+    return Call.of(ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(name), a.timestamp(1));
   }
 
   private static String field(Arguments a) {

@@ -40,6 +40,11 @@ class CasesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> asInPostgresql() throws IOException {
+    return CaseFile.tests(CasesTest.class, "postgresql.txt", this::rows);
+  }
+
+  @TestFactory
   Stream<DynamicTest> errors() throws IOException {
     return CaseFile.tests(CasesTest.class, "errors.txt", orError(this::plan));
   }

@@ -1,0 +1,137 @@
+package io.stowage.sql.typing;
+
+import static io.stowage.sql.typing.Functions.call;
+import static io.stowage.sql.typing.Term.text;
+import static io.stowage.sql.typing.Term.whole;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Putting dates, timestamps and INTERVALs together. */
+final class TimeConstructors {
+  /** The fields that a pattern may have, in the order in which a timestamp is written. */
+  private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
+
+  private static final List<String> IF_MISSING = List.of("0001", "01", "01", "00", "00", "00");
+  private static final Pattern FIELD =
+      Pattern.compile("\\G(%s)([-/.:, ]*)".formatted(String.join("|", FIELDS)));
+
+  private TimeConstructors() {}
+
+  static void define(Definitions table) {
+    table.plain(ScalarFunction.MAKE_DATE, "III", DataType.DATE);
+    table.expr("make_timestamp", 6, 6, TimeConstructors::fromFields);
+    table.expr("to_timestamp", 1, 2, a -> a.size() == 1 ? fromEpoch(a) : fromText(a));
+    table.expr("to_date", 2, 2, a -> Casts.to(fromText(a), DataType.DATE));
+    table.term("date_bin", 3, 3, TimeConstructors::bin);
+    table.term("age", 2, 2, a -> age(Term.of(a.timestamp(0)), Term.of(a.timestamp(1))));
+  }
+
+  private static Expr fromFields(Arguments a) {
+    Term day = call("make_date", a.get(0), a.get(1), a.get(2));
+    return Casts.to(
+        call(
+            "||",
+            day,
+            text(" "),
+            Term.of(a.integer(3)),
+            text(":"),
+            Term.of(a.integer(4)),
+            text(":"),
+            Term.of(Casts.to(a.number(5), DataType.decimal(12, 6)))),
+        DataType.TIMESTAMP);
+  }
+
+  private static Expr fromEpoch(Arguments a) {
+    Expr micros =
+        Arithmetic.numbers(ScalarFunction.MULTIPLY, a.number(0), Literal.bigint(Spans.SECOND));
+    return Spans.after(Spans.EPOCH, Term.Span.ofMicros(Casts.to(micros, DataType.BIGINT)));
+  }
+
+  /** Rearranges the fields into the form that a cast reads. Text that does not fit fails there. */
+  private static Expr fromText(Arguments a) {
+    String pattern = a.constantText(1).toUpperCase(Locale.ROOT);
+    StringBuilder regex = new StringBuilder("^ *");
+    List<String> parts = new ArrayList<>(IF_MISSING);
+    Matcher field = FIELD.matcher(pattern);
+    int end = 0;
+    for (int group = 1; group <= FIELDS.size() && field.find(); group++) {
+      end = field.end();
+      boolean apart = !field.group(2).isEmpty();
+      regex.append(
+          field.group(1).equals("YYYY")
+              ? "(\\d{4})"
+              : apart || end == pattern.length() ? "(\\d\\d?)" : "(\\d\\d)");
+      regex.append(apart ? "\\D+" : "");
+      parts.set(FIELDS.indexOf(field.group(1)), "\\" + group);
+    }
+    if (end < pattern.length() || !parts.getFirst().startsWith("\\")) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s takes a pattern of punctuation and %s, with the year"
+              .formatted(a.function(), String.join(", ", FIELDS)));
+    }
+    String iso = "%s-%s-%s %s:%s:%s".formatted(parts.toArray());
+    return Casts.to(
+        call("regexp_replace", Term.of(a.text(0)), text(regex + "(?:\\D.*)?$"), text(iso)),
+        DataType.TIMESTAMP);
+  }
+
+  private static Term bin(Arguments a) {
+    Term stride =
+        Term.of(Literals.require(Spans.micros(Spans.require(a.get(0))), "the stride of date_bin"));
+    if (!Functions.holds(">", stride, whole(0))) {
+      throw new StowageException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
+    }
+    Term moment = Term.of(a.timestamp(1));
+    Term distance = between(Term.of(a.timestamp(2)), moment);
+    Term excess = call("%", call("+", call("%", distance, stride), stride), stride);
+    return call("-", moment, Term.Span.ofMicros(excess.value()));
+  }
+
+  /** Whole months and the rest. A month that is broken into is the earlier moment's. */
+  private static Term age(Term end, Term start) {
+    Term early = call("least", start, end);
+    Term late = call("greatest", start, end);
+    Term firstMonth = call("date_trunc", text("month"), early);
+    Term rest =
+        call(
+            "-",
+            between(call("date_trunc", text("month"), late), late),
+            between(firstMonth, early));
+    Term borrowed = call("case", call("<", rest, whole(0)), whole(1), whole(0));
+    Term monthLength = between(firstMonth, call("+", firstMonth, SpanText.parse("1 month")));
+    Term months = call("-", call("-", monthOf(late), monthOf(early)), borrowed);
+    Term micros = call("+", rest, call("*", borrowed, monthLength));
+    Term sign =
+        call(
+            "case",
+            call(">=", end, start),
+            whole(1),
+            call("<", end, start),
+            whole(-1),
+            Term.Untyped.NULL);
+    return call("*", new Term.Span(Casts.to(months, DataType.BIGINT), micros.value()), sign);
+  }
+
+  private static Term monthOf(Term moment) {
+    return call(
+        "+",
+        call("*", call("extract", text("year"), moment), whole(12)),
+        call("extract", text("month"), moment));
+  }
+
+  private static Term between(Term from, Term to) {
+    return Term.of(Spans.length(call("-", to, from)));
+  }
+}

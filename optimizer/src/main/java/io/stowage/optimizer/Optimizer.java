@@ -65,7 +65,7 @@ public final class Optimizer {
   }
 
   private Planning planning(Draft draft, Settings with, Progress progress, Budget budget) {
-    return new Planning(draft, tables, cluster, with, progress, budget);
+    return new Planning(draft, progress.view(tables), cluster, with, progress, budget);
   }
 
   private CheckedPlan checked(Planning.Outcome outcome, Budget budget) {

@@ -1,6 +1,9 @@
 package io.stowage.optimizer;
 
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Spread;
+import io.stowage.model.table.Tables;
 import io.stowage.model.type.Measure;
 import java.util.Map;
 import java.util.Optional;
@@ -11,14 +14,35 @@ import java.util.Set;
  *
  * @param measured the size of each held output that is finished
  * @param unbroadcastable those that the byte bound or the workers' memory forbids to broadcast
+ * @param unreplicated the replicated tables that some worker turned out to lack
  * @param bounds the scheme chosen, from a sample, in place of the job's open one
  */
 public record Progress(
-    Map<Integer, Measure> measured, Set<Integer> unbroadcastable, Optional<Scheme> bounds) {
-  public static final Progress NONE = new Progress(Map.of(), Set.of(), Optional.empty());
+    Map<Integer, Measure> measured,
+    Set<Integer> unbroadcastable,
+    Set<String> unreplicated,
+    Optional<Scheme> bounds) {
+  public static final Progress NONE = new Progress(Map.of(), Set.of(), Set.of(), Optional.empty());
 
   public Progress {
     measured = Map.copyOf(measured);
     unbroadcastable = Set.copyOf(unbroadcastable);
+    unreplicated = Set.copyOf(unreplicated);
+  }
+
+  /**
+   * The tables as the rest of the job must take them: an unreplicated one is one partition like any
+   * other. Only the search sees them so, since a finished stage may have used the copies it found.
+   */
+  Tables view(Tables tables) {
+    return name ->
+        tables
+            .find(name)
+            .map(
+                table ->
+                    unreplicated.contains(name)
+                        ? table.with(
+                            new Layout(new Spread.Unpartitioned(1), table.layout().order()))
+                        : table);
   }
 }

@@ -5,10 +5,8 @@ import io.stowage.coordinator.dispatch.Pacer;
 import io.stowage.coordinator.dispatch.StageRun;
 import io.stowage.model.expr.Operand;
 import io.stowage.model.layout.Cluster;
-import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.Spread;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Movement;
@@ -108,7 +106,7 @@ final class Replanner {
   private void replan(Optional<HotKeys> hot) {
     long start = pacer.nanos();
     Optimizer optimizer = new Optimizer(tables(), cluster, settings, pacer::nanos);
-    Progress progress = new Progress(measured, unbroadcastable, bounds);
+    Progress progress = new Progress(measured, unbroadcastable, ordinary, bounds);
     JobPlan next =
         (hot.isPresent()
                 ? optimizer.replan(plan, progress, hot.get())
@@ -119,18 +117,8 @@ final class Replanner {
     nanos += pacer.nanos() - start;
   }
 
-  /** The pinned tables. A replicated one that some worker lacks is one partition like any other. */
   private Tables tables() {
-    return Tables.of(
-        holdings.manifests().stream()
-            .map(Manifest::table)
-            .map(
-                table ->
-                    ordinary.contains(table.name())
-                        ? table.with(
-                            new Layout(new Spread.Unpartitioned(1), table.layout().order()))
-                        : table)
-            .toList());
+    return Tables.of(holdings.manifests().stream().map(Manifest::table).toList());
   }
 
   private static List<Object> outline(JobPlan plan) {

@@ -3,7 +3,6 @@ package io.stowage.acceptance.fuzz;
 import io.stowage.bench.reference.DuckDb;
 import io.stowage.bench.reference.Scratch;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
@@ -60,8 +59,8 @@ public final class Fuzzer {
           seed = next.getAndIncrement()) {
         run(seed, database);
       }
-    } catch (SQLException e) {
-      failures.add(new AssertionError("DuckDB could not be started", e));
+    } catch (Throwable e) {
+      fail(new AssertionError("a thread of the fuzzer has stopped", e));
     }
   }
 
@@ -84,8 +83,12 @@ public final class Fuzzer {
       AssertionError failure =
           new AssertionError(
               "`scripts/fuzz %d` repeats this: %s".formatted(seed, e.getMessage()), root);
-      failures.add(failure);
-      failure.printStackTrace(System.out);
+      fail(failure);
     }
+  }
+
+  private void fail(AssertionError failure) {
+    failures.add(failure);
+    failure.printStackTrace(System.out);
   }
 }

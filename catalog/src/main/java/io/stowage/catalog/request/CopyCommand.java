@@ -9,7 +9,7 @@ public sealed interface CopyCommand extends Command<Integer> {
   /** These copies are synced: third copies, or repairs. */
   record AddCopies(List<Copies> copies) implements CopyCommand {}
 
-  /** These copies are damaged or missing. They are given up, unless they are the last. */
+  /** These copies are damaged or missing. They are given up, unless no other holder serves. */
   record DropDamaged(List<Copies> copies) implements CopyCommand {}
 
   /**

@@ -77,7 +77,7 @@ final class CopyRules {
       case CopyCommand.AddCopies(List<Copies> copies) ->
           believed(copies).mapToInt(each -> add(each.worker(), each.files())).sum();
       case CopyCommand.DropDamaged(List<Copies> copies) ->
-          believed(copies).mapToInt(each -> drop(each, others -> !others.isEmpty())).sum();
+          believed(copies).mapToInt(each -> drop(each, this::anyServes)).sum();
       case CopyCommand.DropSurplus(List<Copies> copies) ->
           believed(copies)
               .filter(each -> givenUpBy(each.worker()).size() < MAX_GIVEN_UP)
@@ -192,6 +192,11 @@ final class CopyRules {
       dropped.forEach(file -> giveUp(new GivenUp(copies.worker(), file, at)));
     }
     return dropped.size();
+  }
+
+  /** An absent holder may never return, and a copy that was unreadable once may yet be read. */
+  private boolean anyServes(List<WorkerId> holders) {
+    return holders.stream().anyMatch(roster.topology()::serves);
   }
 
   private boolean isFullSet(List<WorkerId> holders) {

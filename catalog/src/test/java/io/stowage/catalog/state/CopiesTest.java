@@ -99,6 +99,14 @@ class CopiesTest {
   }
 
   @Test
+  void aDamagedCopyIsKeptWhileItsOtherHoldersAreAway() {
+    FileId file = s.write("t", w(0), w(1));
+    s.kill(w(1));
+    catalog.call(new CopyCommand.DropDamaged(List.of(copies(w(0), file.attempt(), file))));
+    assertThat(holders("t")).contains(w(0));
+  }
+
+  @Test
   void theLastCopyIsKeptEvenIfDamaged() {
     FileId file = s.write("t", w(0), w(1));
     catalog.call(

@@ -36,11 +36,14 @@ final class Recovery implements AutoCloseable {
   private static final int MOST_IN_DOUBT = 10_000;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
+  /** A job may be adopted again, under a new incarnation, while the last one is still at it. */
+  private record Adoption(long job, CoordinatorId heir) {}
+
   private final Office office;
   private final Gate gate;
   private final ExecutorService threads =
       Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("recovery").factory());
-  private final Set<Long> adopted = ConcurrentHashMap.newKeySet();
+  private final Set<Adoption> adopted = ConcurrentHashMap.newKeySet();
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
   private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
 
@@ -64,12 +67,13 @@ final class Recovery implements AutoCloseable {
     }
     int taken = 0;
     for (Job job : office.catalog().call(new JobCommand.TakeOver(self, room))) {
-      if (adopted.add(job.id())) {
+      Adoption adoption = new Adoption(job.id(), self);
+      if (adopted.add(adoption)) {
         taken++;
         Docket docket = Docket.adopting(job, office.catalog(), office.standing());
         persist(
             () -> resume(job.submission(), docket, Instant.ofEpochMilli(job.submittedAt())),
-            () -> adopted.remove(job.id()));
+            () -> adopted.remove(adoption));
       }
     }
     cleared = taken < room ? coordinators : cleared;

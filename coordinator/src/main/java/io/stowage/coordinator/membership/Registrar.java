@@ -118,11 +118,10 @@ public final class Registrar implements CoordinatorLink {
   }
 
   @Override
-  public Verdict findGarbage(Member member, List<FileId> files) {
+  public Verdict findGarbage(Member member, long asOf, List<FileId> files) {
     Garbage garbage = catalog.call(new Query.FindGarbage(member.worker(), files));
     if (!garbage.unlisted().isEmpty()) {
-      Copies found =
-          new Copies(member.worker(), member.incarnation(), garbage.asOf(), garbage.unlisted());
+      Copies found = new Copies(member.worker(), member.incarnation(), asOf, garbage.unlisted());
       catalog.call(new CopyCommand.AddCopies(List.of(found)));
     }
     return new Verdict(garbage.asOf(), garbage.dead(), garbage.givenUp());

@@ -3,18 +3,24 @@ package io.stowage.coordinator.job;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.request.Copies;
+import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
+import io.stowage.coordinator.membership.Registrar;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.sql.bind.Parameter;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -162,6 +168,56 @@ class FaultsTest extends OnCluster {
             });
     client.run("CREATE TABLE u AS SELECT k FROM t GROUP BY k");
     assertThat(client.lastJob("retries, exchanges, output_rows")).isEqualTo("1|1|1000");
+  }
+
+  @Test
+  void anHeirThatIsTakenForDeadAdoptsTheSameJobAgain() {
+    makeT("");
+    TestCluster.Node heir = cluster.addCoordinator(0);
+    try (var owner = new TestCluster.Hold();
+        var firstAdoption = new TestCluster.Hold()) {
+      cluster.first().before(JobCommand.Commit.class, owner::stay);
+      var _ = client.start("SET job_key = 'k'; " + INSERT);
+      owner.awaitArrival();
+      cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+      heir.before(JobCommand.Commit.class, firstAdoption::stay);
+      heir.tend();
+      firstAdoption.awaitArrival();
+      cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(heir.view.self()));
+      heir.tend();
+      TestCluster.eventually(() -> cluster.manifest("t").table().statistics().rows() == 2000);
+    }
+  }
+
+  @Test
+  void aLateQuestionAboutGarbageDoesNotBringADiscardedCopyBack() {
+    makeT("");
+    TestCluster.eventually(() -> cluster.manifest("t").files().getFirst().holders().size() == 3);
+    DataFile file = cluster.manifest("t").files().getFirst();
+    List<FileId> shown = List.of(file.id());
+    WorkerId holder = file.holders().getFirst();
+    long incarnation = cluster.catalog().topology().worker(holder).orElseThrow().incarnation();
+    var member = new CoordinatorLink.Member(holder, incarnation);
+    var registrar =
+        new Registrar(
+            cluster.catalog(),
+            cluster.first().view,
+            _ -> {
+              throw noAnswer();
+            },
+            () -> Duration.ZERO);
+    cluster
+        .catalog()
+        .call(
+            new CopyCommand.DropDamaged(
+                List.of(new Copies(holder, incarnation, incarnation, shown))));
+
+    CoordinatorLink.Verdict verdict = registrar.findGarbage(member, incarnation, shown);
+    registrar.confirmDiscarded(member, verdict.asOf(), verdict.givenUp());
+    registrar.findGarbage(member, incarnation, shown);
+
+    assertThat(verdict.givenUp()).isEqualTo(shown);
+    assertThat(cluster.manifest("t").files().getFirst().holders()).doesNotContain(holder);
   }
 
   @Test

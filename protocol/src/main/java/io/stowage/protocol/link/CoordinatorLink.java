@@ -65,8 +65,11 @@ public interface CoordinatorLink {
 
   /**
    * The worker must hold these files, synced: it is credited with those that it was not known to.
+   *
+   * @param asOf of a verdict from before it looked, or its incarnation. The question may arrive so
+   *     late that the files have been discarded since, and then it earns no credit.
    */
-  Verdict findGarbage(Member member, List<FileId> files);
+  Verdict findGarbage(Member member, long asOf, List<FileId> files);
 
   void confirmDiscarded(Member member, long asOf, List<FileId> files);
 

@@ -43,14 +43,18 @@ public final class CoordinatorService extends MembershipGrpc.MembershipImplBase 
 
   @Override
   public void findGarbage(
-      MembershipProto.MemberFiles message, StreamObserver<MembershipProto.Verdict> out) {
+      MembershipProto.DatedFiles message, StreamObserver<MembershipProto.Verdict> out) {
     answer(
-        out, () -> MembershipWire.encode(coordinator.findGarbage(member(message), files(message))));
+        out,
+        () ->
+            MembershipWire.encode(
+                coordinator.findGarbage(
+                    member(message.getCopies()), message.getAsOf(), files(message.getCopies()))));
   }
 
   @Override
   public void confirmDiscarded(
-      MembershipProto.Discarded message, StreamObserver<PlanProto.Nothing> out) {
+      MembershipProto.DatedFiles message, StreamObserver<PlanProto.Nothing> out) {
     answer(
         out,
         () -> {

@@ -47,19 +47,20 @@ public record RemoteCoordinator(Transport transport, Address address) implements
   }
 
   @Override
-  public Verdict findGarbage(Member member, List<FileId> files) {
+  public Verdict findGarbage(Member member, long asOf, List<FileId> files) {
     var answer =
-        call(FROM_CATALOG_SECONDS, stub -> stub.findGarbage(MembershipWire.encode(member, files)));
+        call(
+            FROM_CATALOG_SECONDS,
+            stub -> stub.findGarbage(MembershipWire.encode(member, asOf, files)));
     return MembershipWire.decode(answer);
   }
 
   @Override
   public void confirmDiscarded(Member member, long asOf, List<FileId> files) {
-    var discarded =
-        MembershipProto.Discarded.newBuilder()
-            .setCopies(MembershipWire.encode(member, files))
-            .setAsOf(asOf);
-    call(FROM_CATALOG_SECONDS, stub -> stub.confirmDiscarded(discarded.build()));
+
+    call(
+        FROM_CATALOG_SECONDS,
+        stub -> stub.confirmDiscarded(MembershipWire.encode(member, asOf, files)));
   }
 
   @Override

@@ -51,6 +51,13 @@ public final class MembershipWire {
     return new Member(new WorkerId(message.getWorker()), message.getIncarnation());
   }
 
+  public static MembershipProto.DatedFiles encode(Member member, long asOf, List<FileId> files) {
+    return MembershipProto.DatedFiles.newBuilder()
+        .setCopies(encode(member, files))
+        .setAsOf(asOf)
+        .build();
+  }
+
   public static MembershipProto.MemberFiles encode(Member member, List<FileId> files) {
     return MembershipProto.MemberFiles.newBuilder()
         .setMember(encode(member))

@@ -19,12 +19,14 @@ final class GarbageCollector {
   private final Coordinators coordinators;
   private final Member member;
   private List<FileId> unshown = List.of();
+  private long asOf;
   private @Nullable Verdict unconfirmed;
 
   GarbageCollector(FileStore store, Coordinators coordinators, Member member) {
     this.store = store;
     this.coordinators = coordinators;
     this.member = member;
+    this.asOf = member.incarnation();
   }
 
   /** Returns how long to pause: not at all amid much garbage. */
@@ -37,7 +39,8 @@ final class GarbageCollector {
     // The catalog credits the worker with what it shows, and the listing may be old.
     List<FileId> page =
         unshown.stream().limit(count).filter(file -> Files.exists(store.pathOf(file))).toList();
-    Verdict verdict = coordinators.ask(link -> link.findGarbage(member, page));
+    Verdict verdict = coordinators.ask(link -> link.findGarbage(member, asOf, page));
+    asOf = verdict.asOf();
     unshown = List.copyOf(unshown.subList(count, unshown.size()));
     verdict.dead().forEach(store::delete);
     verdict.givenUp().forEach(store::delete);

@@ -11,6 +11,11 @@
   <artifactId>stowage-acceptance</artifactId>
   <description>Tests of the whole: its architecture, and the running cluster.</description>
 
+  <properties>
+    <!-- The simulation schedules virtual threads itself, and abandons those of a crashed node. -->
+    <test.jvm.flags>--add-opens java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvm.flags>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>io.stowage</groupId>
@@ -30,6 +35,11 @@
     <dependency>
       <groupId>io.stowage</groupId>
       <artifactId>stowage-bench</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.google.jimfs</groupId>
+      <artifactId>jimfs</artifactId>
       <scope>test</scope>
     </dependency>
     <dependency>

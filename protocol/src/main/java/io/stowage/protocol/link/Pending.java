@@ -5,15 +5,17 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** Futures that are not done yet, so that all can be failed at once. Safe for many threads. */
 public final class Pending {
-  private final Map<Object, CompletableFuture<?>> futures = new ConcurrentHashMap<>();
+  private final Map<Long, CompletableFuture<?>> futures = new ConcurrentHashMap<>();
+  private final AtomicLong added = new AtomicLong();
 
   /** Remembers a future until it is done, and returns it. */
   public <R> CompletableFuture<R> add(CompletableFuture<R> future) {
     if (!future.isDone()) {
-      Object key = new Object();
+      Long key = added.incrementAndGet();
       futures.put(key, future);
       var _ = future.whenComplete((_, _) -> futures.remove(key));
     }

@@ -22,8 +22,6 @@ public final class RpcErrors implements ServerInterceptor {
   /** A status travels in a header of 8 KiB, where one character may take nine bytes. */
   private static final int MAX_MESSAGE_CHARS = 800;
 
-  RpcErrors() {}
-
   /**
    * What a failed call means. CONNECTION_FAILURE says that the peer gave no answer, so it may or
    * may not have acted.

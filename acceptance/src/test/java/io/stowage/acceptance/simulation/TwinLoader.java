@@ -1,0 +1,206 @@
+package io.stowage.acceptance.simulation;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.lang.classfile.ClassBuilder;
+import java.lang.classfile.ClassElement;
+import java.lang.classfile.ClassFile;
+import java.lang.classfile.ClassHierarchyResolver;
+import java.lang.classfile.ClassTransform;
+import java.lang.classfile.CodeBuilder;
+import java.lang.classfile.CodeElement;
+import java.lang.classfile.MethodModel;
+import java.lang.classfile.Opcode;
+import java.lang.classfile.constantpool.ClassEntry;
+import java.lang.classfile.instruction.InvokeDynamicInstruction;
+import java.lang.classfile.instruction.InvokeInstruction;
+import java.lang.classfile.instruction.NewObjectInstruction;
+import java.lang.constant.ClassDesc;
+import java.lang.constant.ConstantDesc;
+import java.lang.constant.ConstantDescs;
+import java.lang.constant.DirectMethodHandleDesc;
+import java.lang.constant.MethodHandleDesc;
+import java.lang.constant.MethodTypeDesc;
+import java.lang.reflect.AccessFlag;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+
+/**
+ * Loads Stowage and gRPC afresh, and redirects each call that has a twin: a static method of the
+ * same name and type, with any receiver as its first parameter.
+ */
+final class TwinLoader extends ClassLoader {
+  private static final String OWN = TwinLoader.class.getPackageName();
+  private static final ClassDesc SYSTEM_TWINS = twin("SystemTwins");
+
+  /**
+   * Subclasses that are made in place of these. Hash order would differ between runs, as an enum's
+   * hash does.
+   */
+  private static final Map<String, ClassDesc> SUBCLASSES =
+      Map.of(
+          "java/util/concurrent/ThreadPoolExecutor", twin("PoolTwin"),
+          "java/util/HashMap", ClassDesc.of("java.util.LinkedHashMap"),
+          "java/util/HashSet", ClassDesc.of("java.util.LinkedHashSet"));
+
+  /** Classes whose procedures do nothing here: one opens sockets, the other only warms the JVM. */
+  private static final Set<String> HOLLOW =
+      Set.of("io.stowage.protocol.rpc.Transport", "io.stowage.coordinator.node.WarmUp");
+
+  private record Signature(String name, MethodTypeDesc type) {}
+
+  private final Map<Signature, ClassDesc> twins = new HashMap<>();
+
+  TwinLoader() {
+    super(TwinLoader.class.getClassLoader());
+    for (ClassDesc owner : List.of(twin("TimeTwins"), twin("TransportTwins"), SYSTEM_TWINS)) {
+      for (MethodModel method :
+          ClassFile.of().parse(read(owner.packageName() + "." + owner.displayName())).methods()) {
+        if (method.flags().has(AccessFlag.PUBLIC)) {
+          twins.put(
+              new Signature(method.methodName().stringValue(), method.methodTypeSymbol()), owner);
+        }
+      }
+    }
+  }
+
+  @Override
+  protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
+    boolean afresh = name.startsWith("io.stowage.") || name.startsWith("io.grpc.");
+    if (!afresh || name.equals(Verdict.class.getName())) {
+      return super.loadClass(name, resolve);
+    }
+    Class<?> loaded = findLoadedClass(name);
+    if (loaded != null) {
+      return loaded;
+    }
+    if (getResource(fileOf(name)) == null) {
+      throw new ClassNotFoundException(name);
+    }
+    byte[] bytes = name.startsWith(OWN) ? read(name) : rewrite(name);
+    return defineClass(name, bytes, 0, bytes.length);
+  }
+
+  private byte[] rewrite(String name) {
+    ClassFile files =
+        ClassFile.of(
+            ClassFile.ClassHierarchyResolverOption.of(
+                ClassHierarchyResolver.ofResourceParsing(getParent())));
+    return files.transformClass(
+        files.parse(read(name)),
+        HOLLOW.contains(name)
+            ? TwinLoader::hollow
+            : ClassTransform.transformingMethodBodies(this::redirect));
+  }
+
+  private static void hollow(ClassBuilder type, ClassElement element) {
+    if (element instanceof MethodModel method
+        && method.methodTypeSymbol().returnType().equals(ConstantDescs.CD_void)) {
+      type.withMethodBody(
+          method.methodName(),
+          method.methodType(),
+          method.flags().flagsMask(),
+          code -> {
+            if (method.methodName().equalsString(ConstantDescs.INIT_NAME)) {
+              code.aload(0)
+                  .invokespecial(
+                      ConstantDescs.CD_Object, ConstantDescs.INIT_NAME, ConstantDescs.MTD_void);
+            }
+            code.return_();
+          });
+    } else {
+      type.with(element);
+    }
+  }
+
+  private void redirect(CodeBuilder code, CodeElement element) {
+    switch (element) {
+      case NewObjectInstruction creation -> code.new_(subclassFor(creation.className()));
+      case InvokeInstruction call when call.name().equalsString(ConstantDescs.INIT_NAME) ->
+          code.invokespecial(subclassFor(call.owner()), ConstantDescs.INIT_NAME, call.typeSymbol());
+      case InvokeInstruction call -> redirect(code, call);
+      case InvokeDynamicInstruction lambda
+          when !lambda.bootstrapArgs().stream()
+              .map(this::redirect)
+              .toList()
+              .equals(lambda.bootstrapArgs()) ->
+          code.invokedynamic(
+              lambda
+                  .invokedynamic()
+                  .asSymbol()
+                  .withArgs(
+                      lambda.bootstrapArgs().stream()
+                          .map(this::redirect)
+                          .toArray(ConstantDesc[]::new)));
+      default -> code.with(element);
+    }
+  }
+
+  private static ClassDesc subclassFor(ClassEntry type) {
+    return SUBCLASSES.getOrDefault(type.asInternalName(), type.asSymbol());
+  }
+
+  private void redirect(CodeBuilder code, InvokeInstruction call) {
+    String name = call.name().stringValue();
+    String owner = call.owner().asInternalName();
+    boolean isStatic = call.opcode() == Opcode.INVOKESTATIC;
+    MethodTypeDesc type =
+        isStatic
+            ? call.typeSymbol()
+            : call.typeSymbol().insertParameterTypes(0, call.owner().asSymbol());
+    ClassDesc twin = twins.get(new Signature(name, type));
+    if (twin != null && (!isStatic || owner.startsWith("java/"))) {
+      code.invokestatic(twin, name, type);
+      return;
+    }
+    if (owner.startsWith("java/util/concurrent/")
+        && needsTwin(owner, name, call.type().stringValue())) {
+      code.ldc(owner + "." + name + type.displayDescriptor())
+          .invokestatic(
+              SYSTEM_TWINS,
+              "missing",
+              MethodTypeDesc.of(ConstantDescs.CD_void, ConstantDescs.CD_String));
+    }
+    code.with(call);
+  }
+
+  /** For method references, such as {@code System::nanoTime}. */
+  private ConstantDesc redirect(ConstantDesc argument) {
+    if (argument instanceof DirectMethodHandleDesc target
+        && target.owner().packageName().startsWith("java.")) {
+      ClassDesc twin = twins.get(new Signature(target.methodName(), target.invocationType()));
+      if (twin != null) {
+        return MethodHandleDesc.ofMethod(
+            DirectMethodHandleDesc.Kind.STATIC, twin, target.methodName(), target.invocationType());
+      }
+    }
+    return argument;
+  }
+
+  /** Whether a call waits in real time, draws a real random number or runs on a real thread. */
+  private static boolean needsTwin(String owner, String name, String type) {
+    return (type.contains("JLjava/util/concurrent/TimeUnit;") && !owner.endsWith("/TimeUnit"))
+        || (owner.endsWith("/ThreadLocalRandom") && name.startsWith("next"))
+        || (name.endsWith("Async") && !type.contains("Executor;"));
+  }
+
+  private byte[] read(String name) {
+    try (InputStream bytes = Objects.requireNonNull(getResourceAsStream(fileOf(name)))) {
+      return bytes.readAllBytes();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String fileOf(String name) {
+    return name.replace('.', '/') + ".class";
+  }
+
+  private static ClassDesc twin(String name) {
+    return ClassDesc.of(OWN + ".twin", name);
+  }
+}

@@ -1,0 +1,78 @@
+package io.stowage.acceptance.simulation.machine;
+
+import io.grpc.ServerMethodDefinition;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Links that lose, delay, repeat and reorder messages, or fail in one direction for a while. */
+public final class Network {
+  private static final Duration FASTEST = Duration.ofNanos(50_000);
+  private static final Duration SLOWEST = Duration.ofMillis(5);
+  private static final Duration LATE = Duration.ofMillis(100);
+  private static final Duration LATEST = Duration.ofSeconds(30);
+
+  /** A process that listens, and its methods by their full names. */
+  public record Listener(Node node, Map<String, ServerMethodDefinition<?, ?>> methods) {}
+
+  private record Link(String from, String to) {}
+
+  private final World world;
+  private final Map<String, Listener> listeners = new HashMap<>();
+  private final Map<Link, Long> cutUntil = new HashMap<>();
+  private final double lossRate;
+  private final double lateRate;
+  private final double repeatRate;
+
+  /** Each run has rates of its own, since some faults hide what others would bring out. */
+  public Network(World world) {
+    this.world = world;
+    List<Double> rates = List.of(0.0, 0.001, 0.005, 0.02);
+    lossRate = world.anyOf(rates);
+    lateRate = world.anyOf(rates);
+    repeatRate = 5 * world.anyOf(rates);
+  }
+
+  public void listen(Listener listener) {
+    listeners.put(listener.node().name(), listener);
+  }
+
+  public Optional<Listener> listener(String name) {
+    return Optional.ofNullable(listeners.get(name)).filter(found -> found.node().isAlive());
+  }
+
+  /** What is sent meanwhile is lost, or arrives when the link is back. */
+  public void cut(String from, String to, Duration time) {
+    cutUntil.merge(new Link(from, to), world.nanos() + time.toNanos(), Math::max);
+  }
+
+  /** Has a message delivered any number of times, and tells whether that is at least once. */
+  public boolean send(String from, String to, Runnable delivery) {
+    Duration delay = world.between(FASTEST, SLOWEST);
+    if (!world.isCalm() && !from.equals(to)) {
+      long cut = cutUntil.getOrDefault(new Link(from, to), 0L) - world.nanos();
+      if (happens(cut > 0 ? 0.5 : lossRate, "message lost")) {
+        return false;
+      }
+      delay = delay.plusNanos(Math.max(0, cut));
+      if (happens(lateRate, "message late")) {
+        delay = delay.plus(world.between(LATE, LATEST));
+      }
+      if (happens(repeatRate, "message repeated")) {
+        world.after(delay.plus(world.between(SLOWEST, LATEST)), delivery);
+      }
+    }
+    world.after(delay, delivery);
+    return true;
+  }
+
+  private boolean happens(double rate, String fault) {
+    boolean happens = world.chance(rate);
+    if (happens) {
+      world.count(fault);
+    }
+    return happens;
+  }
+}

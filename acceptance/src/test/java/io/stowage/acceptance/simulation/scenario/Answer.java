@@ -1,0 +1,29 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+
+/** What a client was told. */
+sealed interface Answer {
+  /** With its rows, if it was a query. */
+  record Done(List<List<Long>> rows) implements Answer {}
+
+  /** Nothing was published, and nothing ever will be. */
+  record Failed(SqlState state, String message) implements Answer {}
+
+  /** Likewise, but the key may be used again. */
+  record Refused() implements Answer {}
+
+  /** The connection broke, or the coordinator could not tell. */
+  record Unknown() implements Answer {}
+
+  static Answer of(StowageException error) {
+    if (error.state().code().matches("08...|57P0.|40003")) {
+      return new Unknown();
+    }
+    return error.state() == SqlState.INSUFFICIENT_RESOURCES
+        ? new Refused()
+        : new Failed(error.state(), String.valueOf(error.getMessage()));
+  }
+}

@@ -1,0 +1,152 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.acceptance.simulation.machine.World;
+import io.stowage.acceptance.simulation.twin.TimeTwins;
+import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.coordinator.reply.Pages;
+import io.stowage.coordinator.reply.Reply;
+import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.session.Session;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.Value;
+import io.stowage.optimizer.Planner;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Sends statements through any coordinator. Its calls block. */
+final class Client {
+  private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
+
+  /** The errors that faults and races may cause. Any other is a wrong answer. */
+  private static final Set<SqlState> EXCUSES =
+      EnumSet.of(
+          SqlState.IO_ERROR,
+          SqlState.UNDEFINED_FILE,
+          SqlState.DISK_FULL,
+          SqlState.DATA_CORRUPTED,
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.QUERY_CANCELED);
+
+  /** A partition of one key, or of a replicated table, rightly stays as it is. */
+  private static final String UNSPLITTABLE = "cannot be split";
+
+  private final World world;
+  private final Cluster cluster;
+  private final String user;
+  private int keys;
+
+  Client(World world, Cluster cluster, String user) {
+    this.world = world;
+    this.cluster = cluster;
+    this.user = user;
+  }
+
+  /**
+   * Sends a write under one key until it has an outcome, and tells whether that is done. Now and
+   * then it does not wait for one coordinator before it asks the next, or asks once more
+   * afterwards.
+   */
+  boolean write(String sql) throws InterruptedException {
+    Optional<String> key = Optional.of(user + "-" + keys++);
+    Answer outcome = insist(key, sql);
+    if (world.chance(0.2)) {
+      Answer again = insist(key, sql);
+      world.check(
+          again.getClass().equals(outcome.getClass()),
+          "a key had two outcomes",
+          List.of(key, outcome, again));
+    }
+    return outcome instanceof Answer.Done;
+  }
+
+  /** Sends a statement once, without a key. */
+  Answer ask(String sql) throws InterruptedException {
+    return await(send(Optional.empty(), sql));
+  }
+
+  void pause() throws InterruptedException {
+    TimeTwins.sleep(world.between(SHORTEST_PAUSE, LONGEST_PAUSE));
+  }
+
+  private Answer insist(Optional<String> key, String sql) throws InterruptedException {
+    while (true) {
+      CompletableFuture<Answer> answer = send(key, sql);
+      if (!world.isCalm() && world.chance(0.15)) {
+        long patience = world.between(SHORTEST_PAUSE, LONGEST_PATIENCE).toNanos();
+        var _ =
+            TimeTwins.completeOnTimeout(
+                answer, new Answer.Unknown(), patience, TimeUnit.NANOSECONDS);
+      }
+      switch (await(answer)) {
+        case Answer.Done _, Answer.Failed _ -> {
+          return answer.resultNow();
+        }
+        case Answer.Refused _, Answer.Unknown _ -> pause();
+      }
+    }
+  }
+
+  private Answer await(CompletableFuture<Answer> pending) {
+    Answer answer = pending.join();
+    world.note(() -> user + " is told " + answer);
+    world.count("answer " + answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    if (answer instanceof Answer.Failed failed) {
+      world.check(
+          EXCUSES.contains(failed.state()) || failed.message().contains(UNSPLITTABLE),
+          "a job failed without an excuse",
+          failed);
+    }
+    return answer;
+  }
+
+  private CompletableFuture<Answer> send(Optional<String> key, String sql) {
+    Cluster.Door door = cluster.door(world.anyOf(cluster.coordinators));
+    world.note(() -> "%s sends %s to %s: %s".formatted(user, key.orElse("-"), door.node(), sql));
+    CompletableFuture<Answer> answer = new CompletableFuture<>();
+    Runnable stopWatching = door.node().watch(() -> answer.complete(new Answer.Unknown()));
+    door.node()
+        .start(
+            () -> {
+              answer.complete(execute(door.coordinator().join(), key, sql));
+              stopWatching.run();
+            });
+    return answer;
+  }
+
+  private Answer execute(CoordinatorNode coordinator, Optional<String> key, String sql) {
+    try (Session session = coordinator.session(user)) {
+      key.ifPresent(value -> session.set("job_key", value));
+      session.set(
+          "planner", world.anyOf(List.of(Planner.values())).name().toLowerCase(Locale.ROOT));
+      if (!world.isCalm() && world.chance(0.1)) {
+        session.set(
+            "statement_timeout",
+            "" + world.between(Duration.ofMillis(2), LONGEST_PAUSE).toMillis());
+      }
+      Reply reply = session.execute(session.parse(sql).getFirst(), List.of());
+      return new Answer.Done(reply instanceof Reply.Rows(RowStream rows) ? read(rows) : List.of());
+    } catch (StowageException e) {
+      return Answer.of(e);
+    }
+  }
+
+  private static List<List<Long>> read(RowStream stream) {
+    try (stream) {
+      return Stream.generate(stream::next)
+          .takeWhile(Optional::isPresent)
+          .flatMap(page -> Pages.decode(stream.fields(), page.orElseThrow()).stream())
+          .map(row -> row.stream().map(value -> ((Value.Whole) value).value()).toList())
+          .toList();
+    }
+  }
+}

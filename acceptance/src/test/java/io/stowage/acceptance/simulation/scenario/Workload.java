@@ -1,0 +1,159 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import com.google.common.collect.Sets;
+import io.stowage.acceptance.simulation.machine.World;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+
+/**
+ * Writers that race each other, and a record that every answer is held against. Batches of rows are
+ * added to one table while it is split and laid out anew. Queries join it to another, so that a row
+ * which is missed, doubled or misrouted changes its batch's count and sum. A third table counts by
+ * replacing itself.
+ */
+final class Workload {
+  private static final int KEYS = 24;
+  private static final List<String> LAYOUTS =
+      List.of(
+          "PARTITIONED BY HASH (k) SORTED BY (k)",
+          "PARTITIONED BY HASH (k) PARTITIONS 2",
+          "PARTITIONED BY HASH (v) PARTITIONS 3 SORTED BY (k)",
+          "PARTITIONED BY RANGE (k) BOUNDS (8, 16) SORTED BY (k)");
+  private static final String DIGEST =
+      "SELECT batch, count(*) AS n, CAST(sum(e.v * w.v) AS BIGINT) AS total"
+          + " FROM entries e JOIN weights w ON e.k = w.k GROUP BY batch";
+
+  private final World world;
+  private final Set<Long> sent = new TreeSet<>();
+  private final Set<Long> confirmed = new TreeSet<>();
+  private final Set<Long> failed = new TreeSet<>();
+  private final Set<Long> seen = new TreeSet<>();
+
+  /** For each table made of a digest, the batches that it must have. */
+  private final Map<String, Set<Long>> digests = new TreeMap<>();
+
+  private final Set<String> neverMade = new TreeSet<>();
+  private long increments;
+  private int names;
+
+  Workload(World world) {
+    this.world = world;
+  }
+
+  void prepare(Client client) throws InterruptedException {
+    String weightsLayout = world.chance(0.2) ? "REPLICATED" : world.anyOf(LAYOUTS);
+    for (String sql :
+        List.of(
+            "CREATE TABLE entries (batch BIGINT, k BIGINT, v BIGINT) " + world.anyOf(LAYOUTS),
+            "CREATE TABLE weights %s AS SELECT k, k * k AS v FROM %s"
+                .formatted(weightsLayout, keys()),
+            "CREATE TABLE counter AS SELECT CAST(0 AS BIGINT) AS n")) {
+      while (!client.write(sql)) {
+        client.pause();
+      }
+    }
+  }
+
+  void step(Client client) throws InterruptedException {
+    switch (world.random().nextInt(10)) {
+      case 0, 1, 2 -> insert(client);
+      case 3 -> client.write("ALTER TABLE entries SET " + world.anyOf(LAYOUTS));
+      case 4 ->
+          client.write(
+              "ALTER TABLE %s SPLIT PARTITION 0"
+                  .formatted(world.anyOf(List.of("entries", "weights"))));
+      case 5, 6 -> store(client);
+      case 7 -> increment(client);
+      default -> query(client);
+    }
+  }
+
+  /** Once every write has its outcome, the tables must be exactly what those outcomes say. */
+  void verify(Client client) throws InterruptedException {
+    checkDigest(rowsOf(client, DIGEST), confirmed);
+    for (var digest : digests.entrySet()) {
+      checkDigest(rowsOf(client, "SELECT * FROM " + digest.getKey()), digest.getValue());
+    }
+    List<List<Long>> counter = rowsOf(client, "SELECT n FROM counter");
+    world.check(
+        counter.equals(List.of(List.of(increments))),
+        "an increment was lost or doubled",
+        increments + " were confirmed, and the table has " + counter);
+  }
+
+  /** The tables whose jobs were reported failed. */
+  Set<String> neverMade() {
+    return neverMade;
+  }
+
+  private void insert(Client client) throws InterruptedException {
+    long batch = sent.size() + 1L;
+    sent.add(batch);
+    String sql = "INSERT INTO entries SELECT %d, k, k + %d FROM %s".formatted(batch, batch, keys());
+    (client.write(sql) ? confirmed : failed).add(batch);
+    world.check(Collections.disjoint(seen, failed), "rows of a failed job were seen", batch);
+  }
+
+  private void store(Client client) throws InterruptedException {
+    String table = "digest" + names++;
+    Set<Long> due = due();
+    if (client.write("CREATE TABLE %s AS %s".formatted(table, DIGEST))) {
+      digests.put(table, due);
+    } else {
+      neverMade.add(table);
+    }
+  }
+
+  private void increment(Client client) throws InterruptedException {
+    if (client.write("CREATE OR REPLACE TABLE counter AS SELECT n + 1 AS n FROM counter")) {
+      increments++;
+    }
+  }
+
+  private void query(Client client) throws InterruptedException {
+    Set<Long> due = due();
+    if (client.ask(DIGEST) instanceof Answer.Done(List<List<Long>> rows)) {
+      checkDigest(rows, due);
+    }
+  }
+
+  /** What a job that starts now must see. */
+  private Set<Long> due() {
+    return Set.copyOf(Sets.union(confirmed, seen));
+  }
+
+  private void checkDigest(List<List<Long>> rows, Set<Long> due) {
+    Set<Long> batches = new TreeSet<>();
+    for (List<Long> row : rows) {
+      long batch = row.getFirst();
+      long total = LongStream.rangeClosed(1, KEYS).map(k -> (k + batch) * k * k).sum();
+      world.check(
+          batches.add(batch) && row.equals(List.of(batch, (long) KEYS, total)),
+          "a wrong answer",
+          rows);
+      world.check(
+          sent.contains(batch) && !failed.contains(batch), "rows of a failed job were seen", batch);
+    }
+    world.check(
+        batches.containsAll(due), "confirmed rows were lost", Sets.difference(due, batches));
+    seen.addAll(batches);
+  }
+
+  private List<List<Long>> rowsOf(Client client, String sql) throws InterruptedException {
+    Answer answer = client.ask(sql);
+    if (answer instanceof Answer.Done(List<List<Long>> rows)) {
+      return rows;
+    }
+    throw new AssertionError("a query failed after the faults had ended: " + answer);
+  }
+
+  private static String keys() {
+    return "(SELECT CAST(i AS BIGINT) AS k FROM generate_series(1, %d) AS s(i)) AS keys"
+        .formatted(KEYS);
+  }
+}

@@ -1,0 +1,155 @@
+package io.stowage.acceptance.simulation.twin;
+
+import io.stowage.acceptance.simulation.machine.Node;
+import io.stowage.acceptance.simulation.machine.World;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.ScheduledFuture;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** Clocks, timers and waits with a time limit, all in simulated time. */
+public final class TimeTwins {
+  private TimeTwins() {}
+
+  public static long nanoTime() {
+    return World.current().nanos();
+  }
+
+  public static long currentTimeMillis() {
+    return now().toEpochMilli();
+  }
+
+  public static Instant now() {
+    return World.current().instant();
+  }
+
+  public static InstantSource system() {
+    return TimeTwins::now;
+  }
+
+  public static void sleep(long millis) throws InterruptedException {
+    sleep(Duration.ofMillis(millis));
+  }
+
+  public static void sleep(Duration time) throws InterruptedException {
+    tryAcquire(new Semaphore(0), time.toNanos(), TimeUnit.NANOSECONDS);
+  }
+
+  public static boolean tryAcquire(Semaphore semaphore, long time, TimeUnit unit)
+      throws InterruptedException {
+    return within(time, unit, semaphore::acquire);
+  }
+
+  public static boolean tryLock(ReentrantLock lock, long time, TimeUnit unit)
+      throws InterruptedException {
+    return within(time, unit, lock::lockInterruptibly);
+  }
+
+  public static <T> @Nullable T poll(BlockingQueue<T> queue, long time, TimeUnit unit)
+      throws InterruptedException {
+    List<T> taken = new ArrayList<>();
+    return within(time, unit, () -> taken.add(queue.take())) ? taken.getFirst() : null;
+  }
+
+  public static <T> T get(CompletableFuture<T> future, long time, TimeUnit unit)
+      throws InterruptedException, ExecutionException, TimeoutException {
+    CountDownLatch done = new CountDownLatch(1);
+    var _ = future.whenComplete((_, _) -> done.countDown());
+    if (!future.isDone() && !within(time, unit, done::await)) {
+      throw new TimeoutException();
+    }
+    return future.get();
+  }
+
+  public static <T> CompletableFuture<T> completeOnTimeout(
+      CompletableFuture<T> future, T value, long time, TimeUnit unit) {
+    return unlessDone(future, time, unit, () -> future.complete(value));
+  }
+
+  public static <T> CompletableFuture<T> orTimeout(
+      CompletableFuture<T> future, long time, TimeUnit unit) {
+    return unlessDone(
+        future, time, unit, () -> future.completeExceptionally(new TimeoutException()));
+  }
+
+  /** No caller keeps the result, and no simulated process stops but by crashing. */
+  public static @Nullable ScheduledFuture<?> scheduleWithFixedDelay(
+      ScheduledExecutorService timer, Runnable task, long first, long period, TimeUnit unit) {
+    Node node = World.current().running();
+    node.after(
+        Duration.ofNanos(unit.toNanos(first)),
+        () ->
+            node.start(
+                () -> {
+                  task.run();
+                  var _ = scheduleWithFixedDelay(timer, task, period, period, unit);
+                }));
+    return null;
+  }
+
+  private static <T> CompletableFuture<T> unlessDone(
+      CompletableFuture<T> future, long time, TimeUnit unit, Runnable expiry) {
+    Node node = World.current().running();
+    node.after(
+        Duration.ofNanos(unit.toNanos(time)),
+        () -> {
+          if (!future.isDone()) {
+            node.start(expiry);
+          }
+        });
+    return future;
+  }
+
+  private interface Wait {
+    void forEver() throws InterruptedException;
+  }
+
+  /** Gives a wait a limit by interrupting it, and tells whether it ended by itself. */
+  private static boolean within(long time, TimeUnit unit, Wait wait) throws InterruptedException {
+    Alarm alarm = new Alarm();
+    World.current().running().after(Duration.ofNanos(unit.toNanos(time)), alarm::ring);
+    try {
+      wait.forEver();
+      return true;
+    } catch (InterruptedException e) {
+      if (alarm.rang) {
+        return false;
+      }
+      throw e;
+    } finally {
+      alarm.switchOff();
+    }
+  }
+
+  private static final class Alarm {
+    private final Thread sleeper = Thread.currentThread();
+    private boolean off;
+    private boolean rang;
+
+    void ring() {
+      if (!off && !sleeper.isInterrupted()) {
+        rang = true;
+        sleeper.interrupt();
+      }
+    }
+
+    void switchOff() {
+      off = true;
+      if (rang) {
+        var _ = Thread.interrupted();
+      }
+    }
+  }
+}

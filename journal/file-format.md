@@ -80,6 +80,9 @@ dictionary 7 to 8, almost all of it for the distinct count. Sampling rows would 
 ## Foreign data
 FastCSV was used first: it tells its caller whether a cell was quoted, which is all that PostgreSQL's rule for NULL needs. But it
 takes a quote in the middle of an unquoted cell literally, where COPY opens a quoted stretch, and it has no ESCAPE. So cells are
-now split by hand, in no more code than the adapter took. They stay bytes until they are parsed, so that bad UTF-8 is blamed on its
-own line and not on a buffer. The next figures are from before that change. A row of 131 bytes took 2,640 ns to read;
+now split by hand. They stay bytes until they are parsed, so that bad UTF-8 is blamed on its
+own line and not on a buffer. That costs some speed: 748 ns of CPU against 656 for a row of 126 bytes, in one run side by side on a
+busy machine. Copying plain stretches in bulk did not help (762 against 597, and 439 against 360), so it was left out.
+
+With FastCSV, a row of 131 bytes first took 2,640 ns to read;
 parsing the usual form of a timestamp by hand, and not by a regular expression, brought that to 800.

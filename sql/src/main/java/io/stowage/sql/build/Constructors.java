@@ -79,7 +79,7 @@ public record Constructors(ColumnIds ids) {
     Term.Span step = Spans.require(arguments.getLast());
     OptionalLong stride =
         Literals.whole(Term.of(Spans.length(step)), "the step of generate_series");
-    Term distance = Term.of(Spans.length(Functions.apply("-", List.of(last, first))));
+    Term distance = Term.of(Spans.length(Functions.call("-", last, first)));
     long count = count(OptionalLong.of(0), Literals.whole(distance, bound.name()), stride);
     if (step.hasMonths() && count > 0) {
       return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
@@ -110,7 +110,7 @@ public record Constructors(ColumnIds ids) {
     List<List<Value>> rows = new ArrayList<>();
     for (Term time = first;
         Functions.holds(within, time, last);
-        time = Functions.apply("+", List.of(time, step))) {
+        time = Functions.call("+", time, step)) {
       if (rows.size() == MAX_MONTHS) {
         throw new StowageException(
             SqlState.PROGRAM_LIMIT_EXCEEDED, "a series of months is too long");

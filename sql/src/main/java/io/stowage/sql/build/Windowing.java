@@ -77,7 +77,7 @@ public final class Windowing {
     boolean isTime = key.equals(DataType.DATE) || key.equals(DataType.TIMESTAMP);
     Term amount = isTime ? Term.of(Spans.micros(Spans.require(distance))) : distance;
     if (key.equals(DataType.DATE)) {
-      amount = Functions.apply("/", List.of(amount, Term.of(MICROS_PER_DAY)));
+      amount = Functions.call("/", amount, Term.of(MICROS_PER_DAY));
     }
     Field field = new Field("a frame's offset", isTime ? DataType.BIGINT : key.keyType());
     Term offset = Term.of(Casts.assign(amount, field));
@@ -87,8 +87,7 @@ public final class Windowing {
           SqlState.INVALID_FRAME_OFFSET,
           "a frame's offset must be zero or more, and no finer than what it counts");
     }
-    return Literals.require(
-        Functions.apply(sign < 0 ? "-" : "+", List.of(offset)).value(), field.name());
+    return Literals.require(Functions.call(sign < 0 ? "-" : "+", offset).value(), field.name());
   }
 
   public void finish() {

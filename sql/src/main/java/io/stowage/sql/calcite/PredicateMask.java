@@ -103,19 +103,15 @@ record PredicateMask(Masks masks, UnaryOperator<SqlNode> values, UnaryOperator<S
         terms -> {
           Term forward = within(terms.getFirst(), terms.get(1), terms.get(2));
           return symmetric
-              ? Functions.apply(
-                  "or", List.of(forward, within(terms.getFirst(), terms.get(2), terms.get(1))))
+              ? Functions.call("or", forward, within(terms.getFirst(), terms.get(2), terms.get(1)))
               : forward;
         };
     return masks.call(symmetric ? "between symmetric" : "between", meaning, call, operands);
   }
 
   private static Term within(Term value, Term low, Term high) {
-    return Functions.apply(
-        "and",
-        List.of(
-            Functions.apply(">=", List.of(value, low)),
-            Functions.apply("<=", List.of(value, high))));
+    return Functions.call(
+        "and", Functions.call(">=", value, low), Functions.call("<=", value, high));
   }
 
   private SqlNode in(SqlCall call) {

@@ -86,8 +86,8 @@ record Expressions(
       case CAST -> term(call.getOperands().getFirst());
       case SEARCH -> term(RexUtil.expandSearch(builder, null, call));
       case IS_NOT_TRUE, IS_NOT_FALSE ->
-          Functions.apply(
-              "not", List.of(Functions.apply(name.replace("not ", ""), terms(call.getOperands()))));
+          Functions.call(
+              "not", Functions.apply(name.replace("not ", ""), terms(call.getOperands())));
       default -> {
         List<Term> operands = terms(call.getOperands());
         yield call.getOperands().getFirst() instanceof RexCall first

@@ -6,6 +6,7 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
@@ -81,14 +82,23 @@ public final class Logic {
             .filter(i -> i % 2 == 1 || i == last)
             .mapToObj(arguments::get)
             .toList();
-    return Spans.unified(
-        results,
+    Function<List<Expr>, Expr> pick =
         values -> {
           IntFunction<Expr> argument =
               i -> i % 2 == 1 || i == last ? values.get(i / 2) : Casts.condition(arguments.get(i));
           List<Expr> all = IntStream.rangeClosed(0, last).mapToObj(argument).toList();
           return new Call(ScalarFunction.CASE, all, values.getFirst().type());
-        });
+        };
+    if (results.stream()
+        .noneMatch(result -> result instanceof Term.Span span && span.hasMonths())) {
+      return Spans.unified(results, pick);
+    }
+    // The choice does not depend on the values, so it can be made for each part on its own.
+    List<Term.Span> spans = results.stream().map(Spans::require).toList();
+    Expr micros = pick.apply(spans.stream().map(Term.Span::micros).toList());
+    return new Term.Span(
+        when(isNotNull(micros), pick.apply(spans.stream().map(Term.Span::months).toList())),
+        micros);
   }
 
   private static Term nullIf(Arguments arguments) {

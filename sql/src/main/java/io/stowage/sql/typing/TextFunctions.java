@@ -4,11 +4,14 @@ import static io.stowage.model.type.DataType.BOOLEAN;
 import static io.stowage.model.type.DataType.INTEGER;
 import static io.stowage.model.type.DataType.TEXT;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -32,6 +35,7 @@ final class TextFunctions {
         "position", 2, 2, a -> Call.of(ScalarFunction.STRPOS, INTEGER, a.text(1), a.text(0)));
     table.expr("substring", 2, 3, TextFunctions::substring);
     table.alias("substr", "substring");
+    table.expr("format", 1, Definitions.MANY, TextFunctions::format);
     table.term("overlay", 3, 4, TextFunctions::overlay);
     table.term(
         "bit_length",
@@ -161,6 +165,23 @@ final class TextFunctions {
     return isPattern
         ? firstMatch(a, HAS_GROUP.matcher(a.constantText(1)).find() ? 1 : 0)
         : Call.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
+  }
+
+  private static Expr format(Arguments a) {
+    List<Expr> parts = new ArrayList<>(List.of(EMPTY));
+    int next = 1;
+    for (String part : a.constantText(0).splitWithDelimiters("(?s)%.?", -1)) {
+      if (part.equals("%s") && next < a.size()) {
+        parts.add(asText(a.get(next++)));
+      } else if (part.startsWith("%") && !part.equals("%%")) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "format takes no conversion but s, and needs a value for each");
+      } else {
+        parts.add(Literal.text(part.replace("%%", "%")));
+      }
+    }
+    return concat(parts.stream());
   }
 
   private static Term overlay(Arguments a) {

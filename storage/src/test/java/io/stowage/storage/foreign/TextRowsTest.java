@@ -53,6 +53,13 @@ class TextRowsTest {
   }
 
   @Test
+  void aCellMayBeLongerThanTheBuffer() {
+    String text = "é".repeat(100_000);
+    assertThat(read(CSV, TYPES, "1,%s\n2,\"%s\"".formatted(text, text)))
+        .containsExactly("1|" + text, "2|" + text);
+  }
+
+  @Test
   void followsCopysOptions() {
     Dialect dialect = new Dialect.Csv(';', '\'', '\'', "none", true, Set.of("f1"), Set.of("f0"));
     assertThat(read(dialect, TYPES, "n;name\n'none';none\n2;'a;b'\n"))

@@ -31,6 +31,7 @@ first, wrongly.
 |---|---|---|
 | search | A held output whose padded NULLs lie anywhere was cut into finer partitions by key, which would lose them | checker, after some 12,000 jobs |
 | search | A range table that was never written offered its open scheme as a routing | checker |
+| runner | Once a replica was found missing, finished stages that had used it were checked as if it never was one | sound plan rejected |
 | checker | It refused rows that the runner aligned below a top-N per group | sound plan rejected |
 | checker | Of a column's contradictory constants it tried only the first to link two routings | sound plan rejected |
 | sql | Calcite's general decorrelator threw on independent subqueries nested in a correlated one | internal error |
@@ -66,8 +67,24 @@ On a shared machine, 12 threads ran 6,000 jobs in 54 s, warm-up included. A job 
 
 | Command | Code | Jobs | Result |
 |---|---|---|---|
-| `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the first and last bugs above); stopped |
-| `scripts/fuzz 200000 100000 12` | 8b1d96d with those two fixes | 25,000 after 13 minutes | none wrong so far |
+| `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the held NULLs and the vanishing draft); stopped |
+| `scripts/fuzz 200000 100000 12` | 8b1d96d with those two fixes | 100,000 | none wrong, in 1,234 s |
 
-The second was pinned to 12 cores of a machine at a load of about 100, and got fewer than three of them. It had not
-ended when this was written, so **a whole run of 100,000 jobs is not yet on record**.
+The second was pinned to 12 cores of a machine at a load of about 100. Of its 400,000 runs, 250,000 gave rows. After a
+crash, 6,033 repeated tasks and 2,009 needed a new attempt.
+
+| Runs with | Elsewhere | Below a skipped exchange |
+|---|--:|--:|
+| a refused broadcast | 3,357 | 2,712 |
+| a broadcast found after measuring | 4,143 | 5,046 |
+| rows counted to prove a bound | 898 | 707 |
+| a changed width | 9,076 | 2,064 |
+| a hot-key split | 879 | 747 |
+| sampled bounds | 22,521 | 3,263 |
+| aligned holders | 2,801 | 4,093 |
+| a missing replica | 356 | 299 |
+| spilling | 15,525 | 2,006 |
+
+**That run is older than the last fix**, 3fe7e44, and did not meet its bug: the missing replica showed in seed 58 of the
+test command. So 100,000 clean jobs do not rule out a rare combination. Since that fix only the test command's 2,000 jobs
+have been run, none wrong, in 55 s.

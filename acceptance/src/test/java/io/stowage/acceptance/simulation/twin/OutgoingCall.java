@@ -56,7 +56,8 @@ final class OutgoingCall<Q, A> extends ClientCall<Q, A> {
     this.listener = listener;
     this.headers = headers;
     stopWatching = caller.watch(this::breakOff);
-    if (options.getDeadline() instanceof Deadline deadline) {
+    Deadline deadline = options.getDeadline();
+    if (deadline != null) {
       caller.after(
           Duration.ofNanos(deadline.timeRemaining(TimeUnit.NANOSECONDS)),
           () -> giveUp(Status.DEADLINE_EXCEEDED));

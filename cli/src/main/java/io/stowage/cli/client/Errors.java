@@ -7,7 +7,7 @@ import org.postgresql.util.PSQLException;
 /** What a client makes of an error. */
 public final class Errors {
   /** The outcome is unknown, or the job was refused for now. */
-  private static final Pattern PASSING = Pattern.compile("08...|57P0.|40003|53000|53300");
+  private static final Pattern PASSING = Pattern.compile("08...|57P0.|40003|53000");
 
   private Errors() {}
 

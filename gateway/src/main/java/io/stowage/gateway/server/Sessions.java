@@ -24,8 +24,9 @@ final class Sessions {
   /** Clients take the key's upper half for a process id, so it is positive. */
   synchronized long add(Session session) {
     if (byKey.size() >= limit) {
+      // Not PostgreSQL's 53300, which would tell a client that resends a job that it had failed.
       throw new StowageException(
-          SqlState.TOO_MANY_CONNECTIONS,
+          SqlState.CANNOT_CONNECT_NOW,
           "this coordinator has its most connections, %d; close some, or use another coordinator"
               .formatted(limit));
     }

@@ -197,7 +197,7 @@ final class DriverTest {
                   300, () -> small.connect("sslmode=disable")))) {
         open.add(login.get());
       }
-      assertFails("53300", () -> small.connect(""));
+      assertFails("57P03", () -> small.connect(""));
       for (Connection each : open) {
         assertThat(each.isValid(10)).isTrue();
         each.close();

@@ -28,6 +28,10 @@ final class Docket {
   private static final int MOST_INCARNATIONS = 3;
   private static final Duration FIRST_POLL = Duration.ofMillis(4);
   private static final Duration LONGEST_POLL = Duration.ofMillis(250);
+
+  /** Every job in a full queue may have an impatient client waiting for it somewhere else. */
+  private static final Duration LONGEST_POLL_IN_QUEUE = Duration.ofSeconds(4);
+
   private static final Duration LONGEST_WAIT = Duration.ofHours(24);
 
   private final Catalog catalog;
@@ -109,12 +113,18 @@ final class Docket {
                         id.orElseThrow(), Optional.of(owner), state, failure, figures)));
   }
 
-  /** Waits for a job that runs elsewhere. To cancel the wait is to cancel that job. */
+  /**
+   * Waits for a job that runs elsewhere, for as long as a client does. To cancel the wait is to
+   * cancel that job.
+   */
   Job await(Job job, Cancellation cancellation) {
     Backoff polls = new Backoff(FIRST_POLL, LONGEST_POLL, LONGEST_WAIT);
+    Backoff rarePolls = new Backoff(LONGEST_POLL, LONGEST_POLL_IN_QUEUE, LONGEST_WAIT);
     Job latest = job;
     try {
-      while (!latest.ended() && polls.pause(cancellation)) {
+      while (!latest.ended()
+          && !cancellation.isDeserted()
+          && (latest.state() == JobState.QUEUED ? rarePolls : polls).pause(cancellation)) {
         latest =
             catalog
                 .call(new Query.ReadJob(job.id()))

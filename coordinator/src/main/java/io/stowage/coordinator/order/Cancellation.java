@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellation {
   private @Nullable String reason;
   private @Nullable Thread waiting;
+  private volatile boolean deserted;
 
   /** Work that stops when its thread is interrupted. */
   public interface Interruptible<T> {
@@ -27,6 +28,15 @@ public final class Cancellation {
         waiting.interrupt();
       }
     }
+  }
+
+  /** Notes that the client has gone from a job that is to run on without it. */
+  public void desert() {
+    deserted = true;
+  }
+
+  public boolean isDeserted() {
+    return deserted;
   }
 
   /** Throws QUERY_CANCELED if the statement has been called off. */

@@ -76,7 +76,9 @@ final class Underway {
     }
 
     private void leave() {
-      if (!keyed) {
+      if (keyed) {
+        cancellation.desert();
+      } else {
         cancellation.cancel(CLIENT_LEFT);
       }
       Runnable resource;

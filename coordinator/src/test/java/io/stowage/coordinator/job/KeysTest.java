@@ -58,6 +58,26 @@ class KeysTest extends OnCluster {
   }
 
   @Test
+  void aSecondSendingStopsWaitingWhenItsClientLeavesAndTheJobRunsOn() {
+    makeT("");
+    CompletableFuture<String> first;
+    try (var hold = cluster.holdTasks()) {
+      first = client.start(KEYED);
+      hold.awaitArrival();
+      TestCluster.Node other = cluster.addCoordinator(0);
+      AtomicBoolean waiting = new AtomicBoolean();
+      other.before(Query.ReadJob.class, () -> waiting.set(true));
+      Client impatient = other.connect("ann");
+      var second = impatient.start(KEYED);
+      TestCluster.eventually(waiting::get);
+      impatient.session().close();
+      TestCluster.eventually(second::isDone);
+      assertThat(Client.errorOf(second)).startsWith("40003");
+    }
+    assertThat(first.join()).isEqualTo("INSERT 0 1000");
+  }
+
+  @Test
   void aJobEndsWhenItsClientCancelsItLeavesOrRunsOutOfTime() {
     makeT("");
     Map<String, Consumer<Session>> ends =

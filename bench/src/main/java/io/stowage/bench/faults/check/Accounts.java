@@ -3,9 +3,12 @@ package io.stowage.bench.faults.check;
 import io.stowage.bench.faults.history.Effect;
 import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.faults.history.History;
+import io.stowage.bench.faults.history.Span;
 import io.stowage.bench.faults.history.Submission;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 
 /** Checks what the run cost in bytes, planning time and disk, and that it was what it claims. */
 record Accounts(History history, Verdict verdict) {
@@ -13,8 +16,14 @@ record Accounts(History history, Verdict verdict) {
 
   void check() {
     Map<String, Event.JobRow> done = new HashMap<>();
+    NavigableMap<Long, Span> sentAround = new TreeMap<>();
     for (Event.JobRow row : history.all(Event.JobRow.class)) {
-      checkJob(row);
+      if (!row.key().isEmpty()) {
+        sentAround.put(row.id(), history.job(row.key()).span());
+      }
+    }
+    for (Event.JobRow row : history.all(Event.JobRow.class)) {
+      checkJob(row, row.planningMs() < PLANNING_LIMIT_MS ? 0 : pausedMs(row, sentAround));
       if (row.state().equals("done")) {
         done.put(row.key(), row);
       }
@@ -39,10 +48,33 @@ record Accounts(History history, Verdict verdict) {
     checkRun();
   }
 
-  private void checkJob(Event.JobRow row) {
+  /**
+   * The longest pause of a coordinator that can have fallen into the job's planning, which the wall
+   * clock would count. Ids rise, so a job without a key is placed in time by its neighbours.
+   */
+  private long pausedMs(Event.JobRow row, NavigableMap<Long, Span> sentAround) {
+    Map.Entry<Long, Span> before = sentAround.floorEntry(row.id());
+    Map.Entry<Long, Span> after = sentAround.ceilingEntry(row.id());
+    if (before == null || after == null) {
+      return 0;
+    }
+    Span life =
+        row.key().isEmpty()
+            ? new Span(before.getValue().from() - row.planningMs(), after.getValue().to())
+            : before.getValue();
+    return history.all(Event.Fault.class).stream()
+        .filter(fault -> fault.kind().equals("pause") && fault.victim().startsWith("coordinator"))
+        .map(Event.Fault::span)
+        .filter(life::overlaps)
+        .mapToLong(Span::millis)
+        .max()
+        .orElse(0);
+  }
+
+  private void checkJob(Event.JobRow row, long pausedMs) {
     verdict.require(
         Rule.QUICK_PLANNING,
-        row.planningMs() < PLANNING_LIMIT_MS,
+        row.planningMs() - pausedMs < PLANNING_LIMIT_MS,
         "job %d %s was planned for %d ms",
         row.id(),
         row.key(),

@@ -21,6 +21,7 @@ import io.stowage.bench.faults.history.Span;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -174,6 +175,19 @@ final class CheckerTest {
   }
 
   @Test
+  void onlyThePauseOfACoordinatorIsTakenOffThePlanningTime() throws Exception {
+    Span during = new Span(0, 5000);
+    assertThat(plannedDespite(7999, during, "pause", "coordinator-0")).isEmpty();
+    assertThat(plannedDespite(8000, during, "pause", "coordinator-0"))
+        .containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(3000, during, "pause", "catalog-0")).containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(3000, during, "cut_off", "coordinator-0"))
+        .containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(3000, new Span(100, 5000), "pause", "coordinator-0"))
+        .containsExactly(QUICK_PLANNING);
+  }
+
+  @Test
   void aRunThatProvesNothingDoesNotPass() throws Exception {
     assertThat(story().brokenWithoutAnEnd()).containsExactly(SOUND_RUN);
     assertThat(story().add(new Event.Fault(THROUGHOUT, "kill", "w1", List.of(), "")).broken())
@@ -222,6 +236,14 @@ final class CheckerTest {
       story.send(story.next(), "a", "t", ADD_ONE, sqlState);
     }
     return story;
+  }
+
+  private Set<Rule> plannedDespite(long planningMs, Span span, String kind, String victim)
+      throws Exception {
+    return told("00000")
+        .add(new Event.JobRow(1, "a", "done", planningMs, 0, 0, 0, 0))
+        .add(new Event.Fault(span, kind, victim, List.of(), "it fired"))
+        .broken();
   }
 
   private Story twins(long shuffled, long claimedBound, long naiveShuffled) throws IOException {

@@ -44,6 +44,9 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--faults", paramLabel = "N", description = "The fewest faults to strike.")
   int faults = 200;
 
+  @Option(names = "--at-once", paramLabel = "N", description = "The most faults that overlap.")
+  int atOnce = 4;
+
   @Option(
       names = "--kinds",
       split = ",",
@@ -84,7 +87,7 @@ public final class Faults implements Callable<Integer> {
     if (roles != null) {
       victims.keySet().retainAll(roles);
     }
-    Episodes episodes = new Episodes(chosen, victims, setting.seed);
+    Episodes episodes = new Episodes(chosen, victims, atOnce, setting.seed);
     History history =
         Trial.run(
             setting,

@@ -24,6 +24,12 @@ final class Shape {
   String workerMemory = "1g";
 
   @Option(
+      names = "--max-queued",
+      paramLabel = "N",
+      description = "Jobs that may wait at each coordinator.")
+  int maxQueued = 200;
+
+  @Option(
       names = "--launcher",
       paramLabel = "FILE",
       defaultValue = "${sys:stowage.launcher:-./stowage}",
@@ -33,6 +39,7 @@ final class Shape {
   List<String> upOptions() {
     return List.of(
         "--port=0",
+        "--max-queued=" + maxQueued,
         "--workers=" + workers,
         "--coordinators=" + coordinators,
         "--catalogs=" + catalogs,

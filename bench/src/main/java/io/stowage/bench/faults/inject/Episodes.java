@@ -12,11 +12,11 @@ import java.util.Random;
 import java.util.Set;
 
 /**
- * An endless, seeded schedule: episodes of one to four faults that overlap. Kinds are dealt like
+ * An endless, seeded schedule: episodes of one or more faults that overlap. Kinds are dealt like
  * cards, and so are the roles of each, so that even a short run meets every kind.
  */
 public final class Episodes {
-  private static final int MOST_AT_ONCE = 4;
+
   private static final int LONGEST_DELAY_MS = 3_000;
 
   /** From well below to well above the time after which a silent node is declared dead. */
@@ -26,13 +26,15 @@ public final class Episodes {
 
   private final List<Kind> kinds;
   private final Map<Role, Integer> nodes;
+  private final int mostAtOnce;
   private final Random random;
   private final Deque<Kind> deck = new ArrayDeque<>();
   private final Map<Kind, Deque<Role>> roles = new EnumMap<>(Kind.class);
   private final List<Blow> putOff = new ArrayList<>();
 
   /** Strikes only the roles that {@code nodes} counts. */
-  public Episodes(Set<Kind> kinds, Map<Role, Integer> nodes, long seed) {
+  public Episodes(Set<Kind> kinds, Map<Role, Integer> nodes, int mostAtOnce, long seed) {
+    this.mostAtOnce = mostAtOnce;
     this.nodes = Map.copyOf(nodes);
     this.kinds = kinds.stream().filter(kind -> !victims(kind).isEmpty()).sorted().toList();
     if (this.kinds.isEmpty()) {
@@ -45,7 +47,7 @@ public final class Episodes {
   public List<Blow> next() {
     List<Blow> episode = new ArrayList<>(putOff);
     putOff.clear();
-    int size = 1 + random.nextInt(MOST_AT_ONCE);
+    int size = 1 + random.nextInt(mostAtOnce);
     while (episode.size() < size && putOff.isEmpty()) {
       Blow blow = draw();
       (episode.stream().allMatch(blow::mayOverlap) ? episode : putOff).add(blow);

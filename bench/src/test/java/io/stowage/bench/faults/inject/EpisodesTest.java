@@ -41,7 +41,7 @@ final class EpisodesTest {
   }
 
   private static List<List<Blow>> episodes(long seed) {
-    return Stream.generate(new Episodes(EnumSet.allOf(Kind.class), NODES, seed)::next)
+    return Stream.generate(new Episodes(EnumSet.allOf(Kind.class), NODES, 4, seed)::next)
         .limit(300)
         .toList();
   }

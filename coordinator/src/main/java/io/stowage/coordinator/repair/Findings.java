@@ -33,16 +33,21 @@ final class Findings {
     }
   }
 
-  /** Sends nothing if nothing was found. */
-  synchronized void report(Catalog catalog, Function<List<Copies>, CopyCommand> command) {
+  /** Sends nothing if nothing was found. News that comes late does not wait for the catalog. */
+  void report(Catalog catalog, Function<List<Copies>, CopyCommand> command) {
+    List<Copies> copies = soFar();
+    if (!copies.isEmpty()) {
+      catalog.call(command.apply(copies));
+    }
+  }
+
+  private synchronized List<Copies> soFar() {
     List<Copies> copies = new ArrayList<>();
     files.forEach(
         (id, ids) ->
             topology
                 .worker(id)
                 .ifPresent(worker -> copies.add(new Copies(id, worker.incarnation(), asOf, ids))));
-    if (!copies.isEmpty()) {
-      catalog.call(command.apply(copies));
-    }
+    return copies;
   }
 }

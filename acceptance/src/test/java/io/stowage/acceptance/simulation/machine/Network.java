@@ -26,6 +26,9 @@ public final class Network {
   private final double lateRate;
   private final double repeatRate;
 
+  /** On slow links jobs last long enough to race each other, and to be struck in the middle. */
+  private final Duration slowest;
+
   /** Each run has rates of its own, since some faults hide what others would bring out. */
   public Network(World world) {
     this.world = world;
@@ -33,6 +36,7 @@ public final class Network {
     lossRate = world.anyOf(rates);
     lateRate = world.anyOf(rates);
     repeatRate = 5 * world.anyOf(rates);
+    slowest = SLOWEST.multipliedBy(world.anyOf(List.of(1, 20, 100)));
   }
 
   public void listen(Listener listener) {
@@ -50,7 +54,7 @@ public final class Network {
 
   /** Has a message delivered any number of times, and tells whether that is at least once. */
   public boolean send(String from, String to, Runnable delivery) {
-    Duration delay = world.between(FASTEST, SLOWEST);
+    Duration delay = world.between(FASTEST, world.isCalm() ? SLOWEST : slowest);
     if (!world.isCalm() && !from.equals(to)) {
       long cut = cutUntil.getOrDefault(new Link(from, to), 0L) - world.nanos();
       if (happens(cut > 0 ? 0.5 : lossRate, "message lost")) {

@@ -38,11 +38,15 @@ final class Workload {
   private final Map<String, Set<Long>> digests = new TreeMap<>();
 
   private final Set<String> neverMade = new TreeSet<>();
+  /** Each run has its own few kinds of step, so that in some runs one kind races itself. */
+  private final List<Integer> mix;
+
   private long increments;
   private int names;
 
   Workload(World world) {
     this.world = world;
+    this.mix = world.random().ints(4, 0, 10).boxed().toList();
   }
 
   void prepare(Client client) throws InterruptedException {
@@ -60,15 +64,15 @@ final class Workload {
   }
 
   void step(Client client) throws InterruptedException {
-    switch (world.random().nextInt(10)) {
-      case 0, 1, 2 -> insert(client);
-      case 3 -> client.write("ALTER TABLE entries SET " + world.anyOf(LAYOUTS));
+    switch (world.chance(0.2) ? 0 : world.anyOf(mix)) {
+      case 0, 1 -> insert(client);
+      case 2, 3 -> client.write("ALTER TABLE entries SET " + world.anyOf(LAYOUTS));
       case 4 ->
           client.write(
               "ALTER TABLE %s SPLIT PARTITION 0"
                   .formatted(world.anyOf(List.of("entries", "weights"))));
-      case 5, 6 -> store(client);
-      case 7 -> increment(client);
+      case 5 -> store(client);
+      case 6, 7 -> increment(client);
       default -> query(client);
     }
   }

@@ -38,6 +38,7 @@ final class Workload {
   private final Map<String, Set<Long>> digests = new TreeMap<>();
 
   private final Set<String> neverMade = new TreeSet<>();
+
   /** Each run has its own few kinds of step, so that in some runs one kind races itself. */
   private final List<Integer> mix;
 

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.stowage.cli.client.Errors;
 import io.stowage.cli.command.Catalog;
 import io.stowage.cli.command.Down;
+import io.stowage.cli.command.Drain;
 import io.stowage.cli.command.Export;
 import io.stowage.cli.command.Import;
 import io.stowage.cli.command.Init;
@@ -41,6 +42,7 @@ import picocli.CommandLine.ScopeType;
       Export.class,
       Init.class,
       Node.class,
+      Drain.class,
       Catalog.class
     },
     footer = {

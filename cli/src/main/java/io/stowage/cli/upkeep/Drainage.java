@@ -1,0 +1,71 @@
+package io.stowage.cli.upkeep;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+
+/** Has repair move a worker's files to the others, while jobs go on. */
+public record Drainage(Catalog catalog, WorkerId worker) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** For the next file to leave, however many there are. */
+  private static final Duration PATIENCE = Duration.ofMinutes(10);
+
+  public void begin() {
+    Topology topology = catalog.topology();
+    List<WorkerId> others =
+        topology.up().stream().map(Worker::id).filter(id -> !id.equals(worker)).toList();
+    if (topology.liveMachines(others).size() < Copyset.SAFE_COPIES) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "without %s, too few machines are up to keep two copies; add a worker first"
+              .formatted(worker));
+    }
+    catalog.call(new NodeCommand.Drain(worker, true));
+  }
+
+  public void undo() {
+    catalog.call(new NodeCommand.Drain(worker, false));
+  }
+
+  /** Returns once the catalog counts on none of its files, and tells each new low on the way. */
+  public void await(LongConsumer onProgress) {
+    long fewest = Long.MAX_VALUE;
+    Instant deadline = Instant.MAX;
+    for (long left = filesLeft(); left > 0; left = filesLeft()) {
+      if (!catalog.topology().serves(worker)) {
+        throw stalled("is down, and repair rebuilds its files from their other copies");
+      }
+      if (left < fewest) {
+        fewest = left;
+        deadline = Instant.now().plus(PATIENCE);
+        onProgress.accept(left);
+      } else if (Instant.now().isAfter(deadline)) {
+        throw stalled("has kept %d files for %d minutes".formatted(left, PATIENCE.toMinutes()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private long filesLeft() {
+    return catalog.call(new Query.CountHoldings()).getOrDefault(worker, 0L);
+  }
+
+  private StowageException stalled(String how) {
+    return new StowageException(
+        SqlState.IO_ERROR,
+        "%s %s; it stays marked as draining, and min_copies in system.tables shows what is safe"
+            .formatted(worker, how));
+  }
+}

@@ -1,0 +1,64 @@
+# Simulating the cluster
+
+## The problem
+The faults that break a protocol are rare orders of ordinary events, and a test of real processes cannot repeat the one that failed.
+We wanted thousands of runs of the production logic, each decided by a seed. But that logic is plain blocking Java, with
+`Thread.sleep`, futures that time out, executors and random jitter, in some forty places.
+
+## Options
+Only the last was built. The others were set aside by reasoning.
+
+| | Why not |
+|---|---|
+| Pass a clock, an executor and a random source to everything | It changes every constructor, and the first forgotten `nanoTime` makes seeds unrepeatable without a sound. |
+| Production coordinators, and model workers that compute a digest of their inputs | A model needs its own account of every operator, and of syncing, copying and collecting, which is where the races are. |
+| **Run whole nodes as they are, and replace the JDK under them** | |
+
+A virtual thread can be given a scheduler, which the threads that it starts inherit. Each simulated process is such a scheduler, and
+feeds one queue of events. A crash drops its steps, and a pause holds them. `TwinLoader` redirects the calls for time, chance, disks
+and sockets as classes load, and fails a run that makes a timed call of `java.util.concurrent` for which it has no twin. The price is
+two private parts of the JDK, both in `Steps`.
+
+| Runs as in production | Is replaced |
+|---|---|
+| `CoordinatorNode`: sessions, SQL, optimizer, admission, jobs, dispatch, takeover, membership, repair, scrub | The PostgreSQL gateway, by direct calls |
+| `WorkerNode`: operators on real rows, exchanges, Parquet files, copies, garbage | Its disk, by one in memory that loses what was not synced |
+| Protobuf, gRPC's stubs and deadlines, `RemoteCatalog` | Netty, by links that lose, delay and repeat |
+| `CatalogState`, its snapshots, `Rejoin` and `Standing` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
+
+## A seed
+Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert,
+split, re-lay, join and count, under keys that they send again. About half of seventeen kinds of fault strike for up to 45 s. Any
+machine may lose its power, but only one ever loses synced files, and the catalog's bad disks stay within [its limits](../docs/catalog.md).
+
+- **Clients check** that each batch of rows is whole or absent in every answer, that confirmed ones are there and failed ones never,
+  that a counter equals its confirmed increments, and that a key has one outcome.
+- **The auditor checks** each command against the disks: a published file was synced on two machines, no stale attempt publishes, no
+  listed or last copy is deleted, no copy is counted that does not exist, and no committed entry is lost.
+- **After the faults** every job ends, every file has three sound copies, and each disk holds exactly the files listed for it.
+
+It does not cover `COPY`, spilling, overload, the byte bound, skewed clocks or an orderly shutdown. Threads change only where they
+block, so it finds no data races.
+
+## What it found
+Both were first suspected from reading, and both showed in the first 200 seeds. Each has a test in `FaultsTest`.
+
+- **A copy that was not there** (7 seeds). A worker lists its files when it asks what is garbage, and was credited with those that
+  the catalog did not know it had. If that question came late, after the worker had deleted a surplus copy, the copy counted again,
+  and repair could give up a real one for it. The question now says how old its list is.
+- **A job queued for ever** (1 seed). A coordinator adopted a job, was itself declared dead, and adopted the job again under its new
+  name. It took the old thread, which was about to be fenced, for the job's runner.
+
+A review of the catalog found one more, which no seed has shown: a copy reported damaged was given up even when its only other
+holders were dead. It found nothing unsound in the rejoin protocol.
+
+Of the other 39 failures among those 200 seeds, all were the simulation's own. It took "this partition cannot be split" and "no copy
+can be read" for wrong answers, though both are documented errors, and it drained workers that had not yet joined.
+
+## Repeating a seed
+Two fresh JVMs agreed at once, and a JVM that had run other seeds first did not. A record with an enum in it has a hash that differs
+between runs, and a worker asked its peers in the order of such a `HashMap`. The loader now makes linked maps and sets.
+
+Then one seed in 2,600 was woken by a thread of the JVM's own, which resumes virtual threads that have waited for a monitor. We
+took it for a meeting with the collector's threads, and did not prove that. A step now waits such a monitor out, and a run in which
+two simulated threads meet at one fails with the stack.

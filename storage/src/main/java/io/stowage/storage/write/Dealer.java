@@ -79,8 +79,14 @@ sealed interface Dealer {
     }
   }
 
-  /** Gives each batch, whole, to the destination that has the fewest rows. */
+  /**
+   * Gives rows to the destination that has the fewest. The first batches are cut up, so that a
+   * small table fills every partition; later ones go whole, once that hardly upsets the balance.
+   */
   final class ToEmptiest implements Dealer {
+    /** A destination may grow at once by this part of what it has. */
+    private static final int GROWTH_DIVISOR = 16;
+
     private final long[] rows;
 
     ToEmptiest(int destinations) {
@@ -89,12 +95,27 @@ sealed interface Dealer {
 
     @Override
     public void deal(Batch batch, ObjIntConsumer<Batch> destination) {
+      int evenShare = Math.max(1, batch.rows() / rows.length);
+      int from = 0;
+      while (from < batch.rows()) {
+        int emptiest = emptiest();
+        int count =
+            Math.min(
+                batch.rows() - from,
+                Math.clamp(rows[emptiest] / GROWTH_DIVISOR, evenShare, batch.rows()));
+        rows[emptiest] += count;
+        destination.accept(
+            count == batch.rows() ? batch : batch.slice(from, from + count), emptiest);
+        from += count;
+      }
+    }
+
+    private int emptiest() {
       int emptiest = 0;
       for (int d = 1; d < rows.length; d++) {
         emptiest = rows[d] < rows[emptiest] ? d : emptiest;
       }
-      rows[emptiest] += batch.rows();
-      destination.accept(batch, emptiest);
+      return emptiest;
     }
   }
 }

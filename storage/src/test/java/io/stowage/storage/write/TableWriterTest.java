@@ -114,6 +114,19 @@ class TableWriterTest {
     assertThat(written.files()).extracting(file -> file.file().rows()).containsExactly(3L, 3L);
   }
 
+  @Test
+  void aSingleBatchFillsEveryPartitionOfAnUnpartitionedTable() {
+    Written written =
+        store.writeAll(
+            TestStore.shape(TYPES),
+            List.of(
+                destination(Interval.ALL, 0),
+                destination(Interval.ALL, 1),
+                destination(Interval.ALL, 2)),
+            List.of(numbers(1, 2, 3, 4)));
+    assertThat(written.files()).extracting(file -> file.file().rows()).containsExactly(2L, 1L, 1L);
+  }
+
   private void assertRefused(List<Destination> destinations, String problem, Batch... batches) {
     assertThatThrownBy(() -> store.writeAll(sorted(RANGE), destinations, List.of(batches)))
         .hasMessageContaining(problem)

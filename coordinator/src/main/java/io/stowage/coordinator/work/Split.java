@@ -12,6 +12,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Query;
@@ -57,7 +58,7 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
         new Intent(List.of(layout), Optional.of(table.name())),
         site ->
             Harvest.of(
-                spread instanceof Spread.Partitioned routed ? cut(routed, site) : deal(site)));
+                spread instanceof Spread.Partitioned routed ? cut(routed, site) : halve(site)));
   }
 
   private Change cut(Spread.Partitioned spread, Site site) throws InterruptedException {
@@ -73,13 +74,40 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
     Point bound =
         switch (scheme.routing()) {
           case Routing.Hash _ -> middle(interval);
-          case Routing.Range range -> median(part(own), spread.keys(), range, site);
+          case Routing.Range range ->
+              median(own, spread.keys(), range, site)
+                  .or(() -> SpareBound.within(interval, range))
+                  .orElseThrow(
+                      () ->
+                          cannot(
+                              "it has no room for another bound; SET a layout with BOUNDS instead"));
         };
     Scheme finer = scheme.cutAt(List.of(bound));
     Spread next = new Spread.Partitioned(finer, spread.keys(), spread.slices());
     List<DataFile> across =
         own.stream().filter(file -> finer.partitionsOf(file.interval()).count() > 1).toList();
     return rewrite(site, next, across, write(across, next, site));
+  }
+
+  /** A table that is one sorted partition becomes two ranges, and so is still read in order. */
+  private Change halve(Site site) throws InterruptedException {
+    List<SortField> order = table.layout().order();
+    if (order.isEmpty() || table.layout().spread().partitions() > 1) {
+      return deal(site);
+    }
+    List<Integer> keys = order.stream().map(SortField::field).toList();
+    var range =
+        new Routing.Range(
+            keys.stream().map(key -> table.fields().get(key).type()).toList(),
+            order.stream().map(SortField::direction).toList());
+    List<DataFile> all = site.input(table.name()).files();
+    Optional<Point> bound = median(all, keys, range, site);
+    if (bound.isEmpty()) {
+      return deal(site);
+    }
+    Scheme halves = Scheme.of(range, List.of(bound.get()));
+    Spread next = new Spread.Partitioned(halves, keys, halves);
+    return rewrite(site, next, all, write(all, next, site));
   }
 
   /** The second half becomes the last partition, since the other files keep their numbers. */
@@ -108,8 +136,10 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
   }
 
   /** The key that has nearest to half of the rows before it, and at least one. */
-  private Point median(Manifest part, List<Integer> keys, Routing.Range range, Site site)
+  private Optional<Point> median(
+      List<DataFile> files, List<Integer> keys, Routing.Range range, Site site)
       throws InterruptedException {
+    Manifest part = part(files);
     String names = list(keys.size(), k -> "k" + k);
     String text =
         """
@@ -125,13 +155,7 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
                 quoted(table.name()),
                 part.table().statistics().rows());
     Query query = snapshot.binder().bind((Statement.Planned) StatementParser.parseOne(text));
-    return site.ask(plan(query, part, site), part).stream()
-        .findFirst()
-        .map(Point::new)
-        .orElseThrow(
-            () ->
-                cannot(
-                    "it does not have two different keys to put a bound between; SET a layout with BOUNDS instead"));
+    return site.ask(plan(query, part, site), part).stream().findFirst().map(Point::new);
   }
 
   private List<DataFile> write(List<DataFile> files, Spread spread, Site site)
@@ -168,23 +192,28 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
   }
 
   /**
-   * The table as if it had only these files. Its fields' bytes must be proven, so none is claimed.
+   * The table as if it had only these files, and unless it is routed only their partition. Its
+   * fields' bytes must be proven, so none is claimed.
    */
   private Manifest part(List<DataFile> files) {
     long rows = files.stream().mapToLong(DataFile::rows).sum();
     var statistics =
         new TableStatistics(
             rows, rows, files.size(), TableStatistics.empty(table.fields().size()).fields());
+    Layout layout =
+        table.layout().spread() instanceof Spread.Unpartitioned
+            ? new Layout(new Spread.Unpartitioned(1), table.layout().order())
+            : table.layout();
     return new Manifest(
         new Table(
             table.name(),
             table.fields(),
-            table.layout(),
+            layout,
             table.layoutVersion(),
             table.dataVersion(),
             List.of(),
             statistics),
-        files);
+        files.stream().map(file -> file.inPartition(0)).toList());
   }
 
   private Change rewrite(

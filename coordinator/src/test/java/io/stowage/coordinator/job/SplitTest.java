@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.Manifest;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SplitTest extends OnCluster {
   private static final String ROWS =
@@ -44,24 +46,61 @@ class SplitTest extends OnCluster {
   }
 
   @Test
-  void aRangeOfOneKeyCannotBeSplit() {
+  void aRangeWithNoRoomForABoundCannotBeSplit() {
     makeT("PARTITIONED BY RANGE (v) BOUNDS (2)");
     client.run("ALTER TABLE t SPLIT PARTITION 0");
     assertThat(client.run(ROWS)).isEqualTo("100\n100\n800");
-    assertThat(client.error("ALTER TABLE t SPLIT PARTITION 0")).contains("two different keys");
+    assertThat(client.error("ALTER TABLE t SPLIT PARTITION 1"))
+        .contains("no room for another bound");
     assertThat(client.error("ALTER TABLE t SPLIT PARTITION 3")).contains("0 to 2");
   }
 
   @Test
   void anUnpartitionedTableGainsAPartition() {
-    // Rows are dealt out a batch at a time, so the halves are even only if there are many.
     client.run(
-        "CREATE TABLE t UNPARTITIONED PARTITIONS 1 SORTED BY (k) AS SELECT i AS k FROM generate_series(1, 100000) g(i)");
+        "CREATE TABLE t UNPARTITIONED PARTITIONS 1 AS SELECT i AS k FROM generate_series(1, 100000) g(i)");
     client.run("ALTER TABLE t SPLIT PARTITION 0");
     assertThat(client.run(ROWS).lines().map(Long::valueOf))
         .hasSize(2)
         .allMatch(rows -> rows > 40_000);
     assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo("5000050000");
+  }
+
+  @Test
+  void aSmallUnpartitionedTableIsLoadedAndSplitEvenly() {
+    makeT("UNPARTITIONED PARTITIONS 5 SORTED BY (v)");
+    assertThat(client.run(ROWS)).isEqualTo("200\n200\n200\n200\n200");
+    client.run("ALTER TABLE t SPLIT PARTITION 1");
+    assertThat(client.run(ROWS)).isEqualTo("200\n100\n200\n200\n200\n100");
+    assertThat(client.run("SELECT count(DISTINCT k) FROM t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aTableMadeInOrderIsStillReadInOrder() {
+    String query =
+        "SELECT i % 7 AS v, i AS k FROM generate_series(1, 10000) g(i) ORDER BY v DESC, k";
+    client.run("CREATE TABLE t UNPARTITIONED PARTITIONS 1 AS " + query);
+    client.run("ALTER TABLE t SPLIT PARTITION 0; ALTER TABLE t SPLIT PARTITION 0");
+    assertThat(client.run(ROWS)).isEqualTo("2500\n2500\n5000");
+    assertThat(client.run("SELECT * FROM t")).isEqualTo(client.run(query));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "INTEGER | 5",
+        "DATE | '2024-02-01'",
+        "TEXT | 'm'",
+        "DECIMAL(5, 2) | 1.25",
+        "DOUBLE | 0.5"
+      })
+  void anEmptyRangeIsSplitNextToItsEnd(String type, String bound) {
+    client.run("CREATE TABLE t (k %s) PARTITIONED BY RANGE (k) BOUNDS (%s)".formatted(type, bound));
+    client.run("ALTER TABLE t SPLIT PARTITION 1; ALTER TABLE t SPLIT PARTITION 0");
+    client.run("INSERT INTO t SELECT CAST(%s AS %s)".formatted(bound, type));
+    assertThat(client.run(ROWS)).isEqualTo("0\n0\n1\n0");
   }
 
   @Test

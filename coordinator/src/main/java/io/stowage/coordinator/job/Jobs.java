@@ -94,7 +94,12 @@ public final class Jobs implements Backend, AutoCloseable {
         cancellation.during(place::await);
         return Replies.of(
             order.statement(),
-            new Lookup(office, order, cancellation, Instant.now(), new Tally(System::nanoTime))
+            new Lookup(
+                    office,
+                    order,
+                    cancellation,
+                    Instant.now(),
+                    new Tally(System::nanoTime, order.parsing()))
                 .run());
       }
     }

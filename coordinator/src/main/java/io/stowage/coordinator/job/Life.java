@@ -31,7 +31,7 @@ final class Life {
   private final Cancellation cancellation;
   private final Instant now;
   private final Runnable onDoubt;
-  private final Tally tally = new Tally(System::nanoTime);
+  private final Tally tally;
 
   /** {@code onDoubt} is told if the job is left unfinished because the catalog fell silent. */
   Life(
@@ -49,6 +49,7 @@ final class Life {
     this.docket = docket;
     this.cancellation = cancellation;
     this.now = now;
+    this.tally = new Tally(System::nanoTime, order.parsing());
   }
 
   /** Runs the job from a place, which it gives up before its client has any rows. */

@@ -3,11 +3,17 @@ package io.stowage.coordinator.order;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.Statement;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** A statement to run, with the values of its parameters. */
-public record Order(Terms terms, Statement statement, List<Parameter> parameters) {
+/**
+ * A statement to run, with the values of its parameters.
+ *
+ * @param parsing how long its text took to parse, which counts as planning
+ */
+public record Order(
+    Terms terms, Statement statement, List<Parameter> parameters, Duration parsing) {
   public static final String SYSTEM_SCHEMA = "system.";
 
   public Order {
@@ -30,7 +36,8 @@ public record Order(Terms terms, Statement statement, List<Parameter> parameters
         new Terms(
             terms.user(), Optional.empty(), terms.planner(), terms.broadcast(), terms.engine()),
         statement,
-        parameters);
+        parameters,
+        parsing);
   }
 
   /** A look at system tables is not a job, so that it is answered however busy the cluster is. */

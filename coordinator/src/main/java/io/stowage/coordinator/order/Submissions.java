@@ -9,6 +9,7 @@ import io.stowage.model.type.ValueText;
 import io.stowage.optimizer.Planner;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.StatementParser;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +54,7 @@ public final class Submissions {
     for (int n = 1; settings.containsKey("$" + n); n++) {
       parameters.add(decode(settings.getOrDefault("$" + n, "")));
     }
-    return new Order(terms, StatementParser.parseOne(submission.text()), parameters);
+    return new Order(terms, StatementParser.parseOne(submission.text()), parameters, Duration.ZERO);
   }
 
   private static Submission submission(

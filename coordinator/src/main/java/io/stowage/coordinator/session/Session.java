@@ -14,6 +14,7 @@ import io.stowage.sql.bind.Description;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +29,9 @@ public final class Session implements AutoCloseable {
   private final SessionSettings settings = new SessionSettings();
   private final Transaction transaction = new Transaction();
   private final Underway underway = new Underway();
+
+  /** Of the latest text, until the first order after it is charged with it. */
+  private Duration parsing = Duration.ZERO;
 
   public Session(String user, Backend backend) {
     this.user = user;
@@ -56,7 +60,10 @@ public final class Session implements AutoCloseable {
   /** The statements of a text, at least one. A text that has none to run is a failed job. */
   public List<Statement> parse(String text) {
     try {
-      return StatementParser.parse(text);
+      long start = System.nanoTime();
+      List<Statement> statements = StatementParser.parse(text);
+      parsing = Duration.ofNanos(System.nanoTime() - start);
+      return statements;
     } catch (StowageException e) {
       backend.recordFailure(settings.take(user, true), text, e);
       throw e;
@@ -101,7 +108,10 @@ public final class Session implements AutoCloseable {
           Statement.CopyIn _,
           Statement.DropTable _,
           Statement.SplitPartition _ -> {
-        return place(new Order(settings.take(user, Order.isJob(statement)), statement, parameters));
+        Order order =
+            new Order(settings.take(user, Order.isJob(statement)), statement, parameters, parsing);
+        parsing = Duration.ZERO;
+        return place(order);
       }
     }
     return new Reply.Done(Tag.of(statement, 0));

@@ -15,6 +15,7 @@ import java.util.function.Supplier;
 public final class Tally {
   private final LongSupplier nanoClock;
   private final long arrivedAt;
+  private final Duration parsing;
   private OptionalLong admittedAt = OptionalLong.empty();
   private long planningNanos;
   private long catalogNanos;
@@ -25,7 +26,9 @@ public final class Tally {
   /** Of the latest attempt alone, as the bytes of earlier ones are outside the byte bound. */
   private final List<Figures> runs = new ArrayList<>();
 
-  public Tally(LongSupplier nanoClock) {
+  /** The job arrives now, and {@code parsing} came before. */
+  public Tally(LongSupplier nanoClock, Duration parsing) {
+    this.parsing = parsing;
     this.nanoClock = nanoClock;
     this.arrivedAt = nanoClock.getAsLong();
   }
@@ -97,7 +100,7 @@ public final class Tally {
     long start = admittedAt.orElse(now);
     return new Figures(
         millis(start - arrivedAt),
-        millis(planningNanos),
+        millis(parsing.toNanos() + planningNanos),
         millis(Math.max(0, now - start - planningNanos)),
         counters(),
         runs.stream().mapToLong(Figures::naiveBytes).sum(),

@@ -22,8 +22,18 @@ final class TallyTest {
       };
 
   @Test
+  void parsingCountsAsPlanningAndTakesNothingFromRunning() {
+    Tally tally = new Tally(nanos::get, Duration.ofMillis(30));
+    tally.admitted();
+    nanos.addAndGet(Duration.ofMillis(100).toNanos());
+
+    assertThat(tally.figures().planningMs()).isEqualTo(30);
+    assertThat(tally.figures().runningMs()).isEqualTo(100);
+  }
+
+  @Test
   void aWaitForTheCatalogCountsAsRunningAndNotAsPlanning() {
-    Tally tally = new Tally(nanos::get);
+    Tally tally = new Tally(nanos::get, Duration.ZERO);
     tally.admitted();
     tally.planning(
         () -> {

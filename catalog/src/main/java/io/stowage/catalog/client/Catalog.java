@@ -24,6 +24,11 @@ public interface Catalog {
    */
   <R> R call(Request<R> request);
 
+  /** The processes that keep the catalog, each asked now. A catalog in memory has none. */
+  default List<CatalogMember> members() {
+    return List.of();
+  }
+
   /** The tables of these names that exist, from one state of the catalog. */
   default Tables tables(Collection<String> names) {
     return Tables.of(call(new Query.ReadTables(List.copyOf(names))).tables());

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
 
 /**
@@ -54,6 +55,7 @@ public final class RemoteCatalog implements Catalog {
   private final Transport transport;
   private final List<Address> members;
   private final Duration patience;
+  private final Map<Address, MemberStatus> lastHeard = new ConcurrentHashMap<>();
   private volatile Address leader;
 
   public RemoteCatalog(Transport transport, List<Address> members) {
@@ -81,6 +83,11 @@ public final class RemoteCatalog implements Catalog {
             .toByteArray());
   }
 
+  @Override
+  public List<CatalogMember> members() {
+    return members.stream().map(this::member).toList();
+  }
+
   /** Writes the catalog as it now is to a file, which appears whole and checked or not at all. */
   public void backUp(Path file) {
     Path draft = file.resolveSibling(file.getFileName() + ".part");
@@ -99,10 +106,23 @@ public final class RemoteCatalog implements Catalog {
   /** What one member says of itself; empty if it does not answer. */
   public Optional<MemberStatus> describe(Address member) {
     try {
-      return Optional.of(stub(member, FIRST_DEADLINE).describe(Empty.getDefaultInstance()));
+      MemberStatus status = stub(member, FIRST_DEADLINE).describe(Empty.getDefaultInstance());
+      lastHeard.put(member, status);
+      return Optional.of(status);
     } catch (StatusRuntimeException _) {
       return Optional.empty();
     }
+  }
+
+  private CatalogMember member(Address address) {
+    CatalogMember.State state =
+        describe(address)
+            .map(status -> status.getUp() ? CatalogMember.State.UP : CatalogMember.State.JOINING)
+            .orElse(CatalogMember.State.DOWN);
+    MemberStatus heard = lastHeard.get(address);
+    return heard == null
+        ? new CatalogMember(address.toString(), address.host(), address, state)
+        : new CatalogMember(heard.getName(), heard.getMachine(), address, state);
   }
 
   private CatalogReply download(Address member, Path file) {

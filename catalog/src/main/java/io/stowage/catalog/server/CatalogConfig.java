@@ -20,6 +20,8 @@ import java.util.Set;
  *     start, and never again: it is all that tells a new cluster from one that has lost every disk.
  */
 public record CatalogConfig(
+    String name,
+    String machine,
     Address listen,
     Address advertise,
     List<Address> seeds,

@@ -27,7 +27,7 @@ public final class CatalogServer implements AutoCloseable {
   private final CatalogConfig config;
   private final MemberFolder folder;
   private final Transport transport;
-  private final ClientService clients = new ClientService(this::living);
+  private final ClientService clients;
   private final Thread lives =
       Thread.ofPlatform().name("catalog-member").unstarted(this::liveUntilClosed);
   private volatile @Nullable Member member;
@@ -36,6 +36,7 @@ public final class CatalogServer implements AutoCloseable {
   private CatalogServer(CatalogConfig config, MemberFolder folder) {
     this.config = config;
     this.folder = folder;
+    clients = new ClientService(config, this::living);
     transport = new Transport(config.secrets());
   }
 

@@ -30,14 +30,20 @@ import java.util.function.Supplier;
 
 /** Answers coordinators if this member leads, and otherwise tells them who does. */
 final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
+  private final CatalogConfig config;
   private final Supplier<Optional<Member>> living;
 
-  ClientService(Supplier<Optional<Member>> living) {
+  ClientService(CatalogConfig config, Supplier<Optional<Member>> living) {
+    this.config = config;
     this.living = living;
   }
 
   MemberStatus status() {
-    MemberStatus.Builder status = MemberStatus.newBuilder().setDetail("loading its log");
+    MemberStatus.Builder status =
+        MemberStatus.newBuilder()
+            .setName(config.name())
+            .setMachine(config.machine())
+            .setDetail("loading its log");
     living
         .get()
         .ifPresent(

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.client.Scenario;
 import io.stowage.catalog.request.CopyCommand;
@@ -15,6 +16,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
 import java.io.IOException;
@@ -50,6 +52,20 @@ class CatalogServerTest {
           .hasMessageContaining("credential");
       assertThatThrownBy(() -> group.start(0))
           .hasMessageContaining("another catalog node is using");
+    }
+  }
+
+  @Test
+  void aMemberThatHasStoppedIsListedUnderItsName() {
+    try (LocalGroup group = new LocalGroup(root, 1).found()) {
+      Address address = group.seeds.getFirst();
+      assertThat(group.catalog.members())
+          .containsExactly(
+              new CatalogMember("member0", "machine0", address, CatalogMember.State.UP));
+      group.stop(0);
+      assertThat(group.catalog.members())
+          .containsExactly(
+              new CatalogMember("member0", "machine0", address, CatalogMember.State.DOWN));
     }
   }
 

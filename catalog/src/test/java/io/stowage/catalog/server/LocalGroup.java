@@ -48,7 +48,14 @@ final class LocalGroup implements AutoCloseable {
 
   CatalogConfig config(int member, boolean founding) {
     return new CatalogConfig(
-        seeds.get(member), seeds.get(member), seeds, folder(member), secrets, founding);
+        "member" + member,
+        "machine" + member,
+        seeds.get(member),
+        seeds.get(member),
+        seeds,
+        folder(member),
+        secrets,
+        founding);
   }
 
   Path folder(int member) {

@@ -81,6 +81,7 @@ public final class Catalog {
     CatalogServer.restore(
         file,
         new CatalogConfig(
+first.toString(), first.host(),
             first,
             first,
             members.seeds(),

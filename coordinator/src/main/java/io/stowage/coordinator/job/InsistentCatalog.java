@@ -1,9 +1,11 @@
 package io.stowage.coordinator.job;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.request.Request;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**
@@ -30,6 +32,11 @@ final class InsistentCatalog implements Catalog {
           }
           return catalog.call(request);
         });
+  }
+
+  @Override
+  public List<CatalogMember> members() {
+    return catalog.members();
   }
 
   static <R> R insist(Supplier<R> call) {

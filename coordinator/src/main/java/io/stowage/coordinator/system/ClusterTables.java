@@ -4,6 +4,7 @@ import static io.stowage.coordinator.system.SystemTable.bigint;
 import static io.stowage.coordinator.system.SystemTable.text;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.node.Coordinator;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.node.WorkerSpec;
@@ -75,7 +76,7 @@ final class ClusterTables {
               bigint("incarnation", Node::incarnation),
               bigint("cores", Node::cores),
               bigint("memory_bytes", Node::memory)),
-          (catalog, _) -> nodes(catalog.topology()));
+          (catalog, _) -> nodes(catalog));
 
   private ClusterTables() {}
 
@@ -108,10 +109,19 @@ final class ClusterTables {
                     .map(summary -> new Partition(table, summary)));
   }
 
-  private static Stream<Node> nodes(Topology topology) {
-    return Stream.concat(
-        topology.coordinators().stream().map(ClusterTables::node),
-        topology.workers().values().stream().map(ClusterTables::node));
+  private static Stream<Node> nodes(Catalog catalog) {
+    Topology topology = catalog.topology();
+    return Stream.of(
+            catalog.members().stream().map(ClusterTables::node),
+            topology.coordinators().stream().map(ClusterTables::node),
+            topology.workers().values().stream().map(ClusterTables::node))
+        .flatMap(nodes -> nodes);
+  }
+
+  private static Node node(CatalogMember member) {
+    String state = member.state().name().toLowerCase(Locale.ROOT);
+    return new Node(
+        member.name(), "catalog", member.machine(), "", member.address(), state, 0, 0, 0);
   }
 
   private static Node node(Coordinator node) {

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.work;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.request.Request;
 import io.stowage.model.stage.Counters;
@@ -55,9 +56,18 @@ public final class Tally {
     return new Catalog() {
       @Override
       public <R> R call(Request<R> request) {
+        return waitFor(() -> catalog.call(request));
+      }
+
+      @Override
+      public List<CatalogMember> members() {
+        return waitFor(catalog::members);
+      }
+
+      private <T> T waitFor(Supplier<T> answer) {
         long start = nanoClock.getAsLong();
         try {
-          return catalog.call(request);
+          return answer.get();
         } finally {
           catalogNanos += nanoClock.getAsLong() - start;
         }

@@ -36,7 +36,14 @@ class CoordinatorNodeTest {
       try (var _ =
               CatalogServer.start(
                   new CatalogConfig(
-                      seed, seed, List.of(seed), folder.resolve("catalog"), secrets, true));
+                      "m0",
+                      "box",
+                      seed,
+                      seed,
+                      List.of(seed),
+                      folder.resolve("catalog"),
+                      secrets,
+                      true));
           WorkerNode w0 = worker("w0", first);
           WorkerNode w1 = worker("w1", first)) {
         TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
@@ -48,6 +55,10 @@ class CoordinatorNodeTest {
           assertThat(client.run("SELECT sum(k), max(j.coordinator) FROM t, system.jobs j"))
               .isEqualTo("5050|c0");
         }
+        assertThat(
+                new Client(first.session("ann"))
+                    .run("SELECT name, machine, state FROM system.nodes WHERE role = 'catalog'"))
+            .isEqualTo("m0|box|up");
       }
     }
   }

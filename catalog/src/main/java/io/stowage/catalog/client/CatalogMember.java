@@ -1,0 +1,13 @@
+package io.stowage.catalog.client;
+
+import io.stowage.protocol.rpc.Address;
+
+/** A member of the catalog, as a client finds it. One never heard from goes by its address. */
+public record CatalogMember(String name, String machine, Address address, State state) {
+  public enum State {
+    UP,
+    /** It answers, but has not caught up or knows no leader. */
+    JOINING,
+    DOWN
+  }
+}

@@ -81,7 +81,8 @@ public final class Catalog {
     CatalogServer.restore(
         file,
         new CatalogConfig(
-first.toString(), first.host(),
+            first.toString(),
+            first.host(),
             first,
             first,
             members.seeds(),

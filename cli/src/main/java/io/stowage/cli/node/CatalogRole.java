@@ -24,7 +24,8 @@ final class CatalogRole implements Service {
     Founding right = new Founding(node.secrets());
     CatalogConfig config =
         new CatalogConfig(
-node.name(), node.machine(),
+            node.name(),
+            node.machine(),
             node.listen(),
             node.advertise(),
             node.seeds(),

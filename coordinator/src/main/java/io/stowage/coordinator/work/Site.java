@@ -26,9 +26,6 @@ import java.util.function.Supplier;
 
 /** Where one attempt runs: its pinned inputs, and its part of an engine. */
 public final class Site implements AutoCloseable {
-  /** Far above any number that the catalog will give out. */
-  private static final long FIRST_UNLISTED_ATTEMPT = 1L << 62;
-
   private final long attempt;
   private final Map<String, Manifest> inputs;
   private final Engine engine;
@@ -55,7 +52,7 @@ public final class Site implements AutoCloseable {
 
   /** A number for an attempt that writes nothing, and of which the catalog is not told. */
   public static long unlistedAttempt() {
-    return ThreadLocalRandom.current().nextLong(FIRST_UNLISTED_ATTEMPT, Long.MAX_VALUE);
+    return ThreadLocalRandom.current().nextLong(Engine.FIRST_UNLISTED_ATTEMPT, Long.MAX_VALUE);
   }
 
   public long attempt() {

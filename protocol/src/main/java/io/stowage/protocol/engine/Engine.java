@@ -2,6 +2,12 @@ package io.stowage.protocol.engine;
 
 /** Runs the stages of jobs. */
 public interface Engine {
+  /**
+   * Attempts from this number up are side queries, such as a look at a system table. It is far
+   * above any number that the catalog will give out.
+   */
+  long FIRST_UNLISTED_ATTEMPT = 1L << 62;
+
   /** Starts the work of one attempt. Nothing is sent anywhere until it is used. */
   Execution open(long attempt);
 }

@@ -2,6 +2,7 @@ package io.stowage.worker.slot;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.engine.Engine;
 import java.util.concurrent.Executor;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
@@ -13,17 +14,26 @@ import java.util.concurrent.atomic.AtomicLong;
  * started frees its memory before a later one takes more. Idle threads end. Whoever submits work
  * bounds the queue.
  *
+ * <p>Side queries have one more thread to themselves, so that the system tables can be read however
+ * long the jobs' tasks and their queue are.
+ *
  * <p>They are never interrupted: that would close files that others are reading.
  */
 public final class Slots implements AutoCloseable {
   private static final long IDLE_SECONDS = 20;
   private static final long CLOSING_SECONDS = 10;
 
-  private final ThreadPoolExecutor threads;
+  private final ThreadPoolExecutor jobs;
+  private final ThreadPoolExecutor sideQueries;
   private final AtomicLong arrivals = new AtomicLong();
 
   public Slots(String name, int count) {
-    threads =
+    jobs = pool(name, count);
+    sideQueries = pool(name + "-side", 1);
+  }
+
+  private static ThreadPoolExecutor pool(String name, int count) {
+    ThreadPoolExecutor threads =
         new ThreadPoolExecutor(
             count,
             count,
@@ -35,19 +45,23 @@ public final class Slots implements AutoCloseable {
               throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping");
             });
     threads.allowCoreThreadTimeOut(true);
+    return threads;
   }
 
   /** Runs one attempt's work in the order that it comes. */
   public Executor of(long attempt) {
+    Executor threads = attempt < Engine.FIRST_UNLISTED_ATTEMPT ? jobs : sideQueries;
     return work -> threads.execute(new Turn(attempt, arrivals.getAndIncrement(), work));
   }
 
   /** Takes no more work, and waits a little for what it has. */
   @Override
   public void close() {
-    threads.shutdown();
+    jobs.shutdown();
+    sideQueries.shutdown();
     try {
-      threads.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      jobs.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      sideQueries.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

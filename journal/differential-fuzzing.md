@@ -69,6 +69,7 @@ On a shared machine, 12 threads ran 6,000 jobs in 54 s, warm-up included. A job 
 |---|---|---|---|
 | `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the held NULLs and the vanishing draft); stopped |
 | `scripts/fuzz 200000 100000 12` | 8b1d96d with those two fixes | 100,000 | none wrong, in 1,234 s |
+| `scripts/fuzz 300000 100000 16` | 0df8a4f, after every fix above | 100,000 | none wrong, in 428 s on 16 cores |
 
 The second was pinned to 12 cores of a machine at a load of about 100. Of its 400,000 runs, 250,000 gave rows. After a
 crash, 6,033 repeated tasks and 2,009 needed a new attempt.
@@ -85,6 +86,5 @@ crash, 6,033 repeated tasks and 2,009 needed a new attempt.
 | a missing replica | 356 | 299 |
 | spilling | 15,525 | 2,006 |
 
-**That run is older than the last fix**, 3fe7e44, and did not meet its bug: the missing replica showed in seed 58 of the
-test command. So 100,000 clean jobs do not rule out a rare combination. Since that fix only the test command's 2,000 jobs
-have been run, none wrong, in 55 s.
+The second run is older than the fix for the missing replica, 3fe7e44, and did not meet that bug, which showed in seed 58 of the
+test command. So 100,000 clean jobs do not rule out a rare combination.

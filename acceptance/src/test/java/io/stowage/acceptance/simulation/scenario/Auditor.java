@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.stowage.acceptance.simulation.catalog.Group;
 import io.stowage.acceptance.simulation.machine.Disk;
 import io.stowage.acceptance.simulation.machine.World;
+import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.placement.Copyset;
@@ -16,7 +17,9 @@ import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.catalog.request.Query;
+import io.stowage.model.table.Assumption;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
 import java.util.HashMap;
 import java.util.List;
@@ -52,11 +55,14 @@ final class Auditor implements Group.Observer {
   public void applied(Command<?> command, Object reply) {
     world.note(() -> Summary.of(command, reply));
     switch (command) {
-      case JobCommand.Submit _ when reply instanceof Admission.Recorded recorded -> {
+      case JobCommand.Submit submit when reply instanceof Admission.Recorded recorded -> {
         checkKey(recorded.job());
-        recorded.beginning().ifPresent(beginning -> began(recorded.job().id(), beginning));
+        recorded
+            .beginning()
+            .ifPresent(
+                beginning -> began(recorded.job().id(), submit.intent().orElseThrow(), beginning));
       }
-      case JobCommand.Begin begin -> began(begin.job(), (Beginning) reply);
+      case JobCommand.Begin begin -> began(begin.job(), begin.intent(), (Beginning) reply);
       case JobCommand.Commit commit when reply instanceof Publication.Published _ ->
           published(commit);
       case JobCommand.Commit _ ->
@@ -121,8 +127,15 @@ final class Auditor implements Group.Observer {
             first -> world.check(first == job.id() || isRefused(job.id()), "a key ran twice", job));
   }
 
-  private void began(long job, Beginning beginning) {
+  private void began(long job, Intent intent, Beginning beginning) {
     if (beginning instanceof Beginning.Begun attempt) {
+      for (Assumption assumed : intent.assumptions()) {
+        Manifest input = Objects.requireNonNull(attempt.inputs().get(assumed.table()));
+        world.check(
+            input.table().layoutVersion() == assumed.layoutVersion(),
+            "a plan began on another layout than it relies on",
+            assumed);
+      }
       begun.merge(job, attempt.attempt(), Math::max);
       pinned.put(
           job,

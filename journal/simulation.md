@@ -49,6 +49,9 @@ Both were first suspected from reading, and both showed in the first 200 seeds. 
 - **A job queued for ever** (1 seed). A coordinator adopted a job, was itself declared dead, and adopted the job again under its new
   name. It took the old thread, which was about to be fenced, for the job's runner.
 
+Seed 5345 of the first long run found a third, which cost only time: repair held a lock while it called the catalog, and a transfer
+that ended late waited for it. The same seed passed once the lock was let go.
+
 A review of the catalog found one more, which no seed has shown: a copy reported damaged was given up even when its only other
 holders were dead. It found nothing unsound in the rejoin protocol.
 
@@ -62,3 +65,29 @@ between runs, and a worker asked its peers in the order of such a `HashMap`. The
 Then one seed in 2,600 was woken by a thread of the JVM's own, which resumes virtual threads that have waited for a monitor. We
 took it for a meeting with the collector's threads, and did not prove that. A step now waits such a monitor out, and a run in which
 two simulated threads meet at one fails with the stack.
+
+## Can it fail?
+The bugs are `scripts/planted/simulation-*.patch`. For this table each was compiled in front of the build, and run from seed 0.
+
+| Planted bug | Seeds that failed, at first | As it is now |
+|---|---|---|
+| A copy is confirmed before it is synced | 4 of 4 | 4 of 4 |
+| The files of a live attempt are garbage | 10 of 30 | 16 of 30 |
+| A key that is sent again makes a second job | 2 of 6 | 1 of 6 |
+| A catalog member trusts its disk | 1 of 60 | 3 of 100 |
+| REPLACE ignores a change to the table that it read | **0 of 60** | 7 of 100 |
+| Begin verifies no layout | **0 of 60** | 9 of 100 |
+| Commit has no fence | not tried | 3 of 100 |
+| A takeover does not fence, though the heir's Begin does (not kept) | **0 of 60** | **0 of 250** |
+
+We had guessed that enough faults would make races. They did not: a job took 30 ms and its client then thought for up to seconds, so
+jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave no
+wrong answer in 100 seeds, and is caught only because the auditor now compares the versions itself. The last bug needs a commit to
+arrive between a takeover and the Begin that follows it, and the simulation is weak at so narrow a gap.
+
+## The recorded runs
+`scripts/simulate 0 10000 6`, on a 32-core machine with a load average of 60 to 125. The times include the build.
+
+| Commit | | Passed | Jobs published | Running jobs taken over | Commits fenced | Time | Digest of the traces |
+|---|---|---|---|---|---|---|---|
+| 735f20e | Fast links only | 9,999 | 119,692 | 10,341 | 544 | 16 min 38 s | 3031751120 |

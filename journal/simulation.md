@@ -91,3 +91,6 @@ arrive between a takeover and the Begin that follows it, and the simulation is w
 | Commit | | Passed | Jobs published | Running jobs taken over | Commits fenced | Time | Digest of the traces |
 |---|---|---|---|---|---|---|---|
 | 735f20e | Fast links only | 9,999 | 119,692 | 10,341 | 544 | 16 min 38 s | 3031751120 |
+| 3bdec8d | As described above | **10,000** | 123,721 | 11,817 | 912 | 10 min 50 s | 415571257 |
+
+The auditor's check of layout versions came after both. `SimulationTest` runs the first 30 seeds, and three of them twice.

@@ -66,6 +66,9 @@ Then one seed in 2,600 was woken by a thread of the JVM's own, which resumes vir
 took it for a meeting with the collector's threads, and did not prove that. A step now waits such a monitor out, and a run in which
 two simulated threads meet at one fails with the stack.
 
+Repetition is still not perfect. The last 20 seeds of the second long run were run again in a fresh JVM: 19 had the same trace, and
+one passed with another. So a failure may now and then need more than one try to come back.
+
 ## Can it fail?
 The bugs are `scripts/planted/simulation-*.patch`. For this table each was compiled in front of the build, and run from seed 0.
 

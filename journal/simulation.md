@@ -67,7 +67,8 @@ took it for a meeting with the collector's threads, and did not prove that. A st
 two simulated threads meet at one fails with the stack.
 
 Repetition is still not perfect. The last 20 seeds of the second long run were run again in a fresh JVM: 19 had the same trace, and
-one passed with another. So a failure may now and then need more than one try to come back.
+seed 9982 passed with another. Its story is the same line for line, times included, and its trace changes with the JVM's identity
+hashes, so some message probably lists a set in their order. We have not found which. The digests below may differ for that reason.
 
 ## Can it fail?
 The bugs are `scripts/planted/simulation-*.patch`. For this table each was compiled in front of the build, and run from seed 0.

@@ -254,6 +254,11 @@ public final class Replica implements AutoCloseable {
     return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
   }
 
+  /** Whether a majority answers just now. A leader is remembered for a while after it has died. */
+  public boolean reachesMajority() {
+    return rpc.majorityIsNotPast(term());
+  }
+
   @Override
   public void close() throws IOException {
     server.close();

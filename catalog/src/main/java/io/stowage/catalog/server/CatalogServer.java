@@ -76,9 +76,9 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
-  /** Whether this member has caught up, and knows a leader. */
+  /** Whether this member has caught up, knows a leader, and reaches a majority. */
   public boolean isUp() {
-    return clients.status().getUp();
+    return clients.isUp();
   }
 
   @Override

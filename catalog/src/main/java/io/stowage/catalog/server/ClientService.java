@@ -61,6 +61,11 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
     return status.build();
   }
 
+  boolean isUp() {
+    return status().getUp()
+        && living.get().filter(member -> member.replica().reachesMajority()).isPresent();
+  }
+
   @Override
   public void describe(Empty request, StreamObserver<MemberStatus> reply) {
     reply.onNext(status());

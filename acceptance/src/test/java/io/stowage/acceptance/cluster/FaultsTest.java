@@ -1,0 +1,73 @@
+package io.stowage.acceptance.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Short runs of {@code ./stowage bench faults}, whose checker decides. */
+final class FaultsTest {
+  private static final List<String> SMALL = List.of("--scale=0.001", "--analysts=1");
+
+  @TempDir Path folder;
+
+  /** The first 13 faults of any seed are one of each kind. */
+  @Test
+  void thePromisesHoldUnderEachKindOfFault() {
+    Program run =
+        Program.run(
+            Program.STOWAGE,
+            "bench",
+            "faults",
+            SMALL,
+            "--jobs=200",
+            "--faults=13",
+            "--workers=4",
+            "--worker-memory=384m",
+            "--scratch=" + folder);
+    System.out.print(run.err() + run.out());
+
+    assertThat(run.succeeded()).doesNotContain("untried");
+  }
+
+  @Test
+  void aRecordMadeWhileSomeoneElseKillsNodesIsCheckedAfterwards()
+      throws IOException, InterruptedException {
+    Path record = folder.resolve("record");
+    try (RealCluster cluster = new RealCluster("--workers=4", "--coordinators=2")) {
+      String urls = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
+      Process recorder =
+          Program.builder(
+                  Program.STOWAGE,
+                  "bench",
+                  "faults",
+                  "record",
+                  SMALL,
+                  "--seconds=10",
+                  "--url=" + urls,
+                  "--record=" + record)
+              .redirectError(ProcessBuilder.Redirect.INHERIT)
+              .start();
+      try (BufferedReader said = recorder.inputReader()) {
+        assertThat(said.readLine()).startsWith("The night has begun");
+        for (String victim : List.of("worker-0", "coordinator-0")) {
+          cluster.signal("KILL", Objects.requireNonNull(cluster.nodes().get(victim)));
+        }
+        assertThat(recorder.waitFor()).isZero();
+      } finally {
+        recorder.destroy();
+      }
+    }
+
+    assertThat(Program.run(Program.STOWAGE, "bench", "faults", "check", record).succeeded())
+        .contains("08006=")
+        .contains("keeps every promise");
+  }
+}

@@ -15,6 +15,10 @@ import java.util.stream.Stream;
 public final class Sandbox {
   private static final String INSIDE = "stowage.sandboxed";
 
+  /** JVMs name files in that folder by process id, and those of two sandboxes would collide. */
+  private static final String SET_UP =
+      "ip link set lo up && mount --mkdir -t tmpfs none /tmp/hsperfdata_root";
+
   /** The shell stays, as the namespace's first process, to reap the orphans of {@code up}. */
   private static final List<String> UNSHARE =
       List.of(
@@ -27,7 +31,7 @@ public final class Sandbox {
           "--mount-proc",
           "sh",
           "-c",
-          "ip link set lo up && \"$@\"; exit $?",
+          SET_UP + " && \"$@\"; exit $?",
           "sandbox");
 
   private static final String PROBE =

@@ -1,0 +1,89 @@
+# Testing the promises on real processes
+
+`./stowage bench faults` runs a night while nodes fail. All figures below are from one 32-core machine that other work kept at a
+load of 60 to 150. Counts and verdicts stand; times and rates say little.
+
+## The design
+- **Recording and judging are apart.** Clients write every sending and reply as a JSON line, and every table that they read as a
+  CSV file. The checker gets that folder and nothing else. It replays the recorded queries on DuckDB, so `record` can run on one
+  machine and `check` later on another. Its own tests are hand-made histories, each next to a lawful twin.
+- **Lost, doubled and misplaced rows are made visible by the data.** Each INSERT or replacement writes a tagged batch whose count
+  and sum are known. It is read through a join in which every row has a partner, while both tables are re-split and re-laid-out.
+- **Each freight job is run again under `naive`**, and its bytes and its own claimed bound are held against that run's.
+- **Partitions on one address.** Nodes of `stowage up` all use the loopback address, so a packet does not say who sent it. A
+  namespace for each node would have meant a second way to start a cluster. Instead the harness restarts each node under a group id
+  of its own, which nftables can match, and runs in network, mount and process namespaces of its own. (Reasoned; only this was built.)
+- **A fault must show.** The filter's counter, the kernel's process state, ENOSPC, a damaged file that the node discarded.
+- **Within what is promised:** one disk of each role is destroyed at a time, and the next only when `min_copies` is 2 again.
+
+## Runs
+**The long run failed, by one breach that is still open.** `./stowage bench faults --seed 2`: six workers, two coordinators, three
+catalog members, scale 0.005, 38 minutes. It ran 1f91163 as it was before a rebase, so without the two fixes that came from the
+flood, and was checked at cf1de4d.
+
+| | |
+|---|---|
+| Jobs under keys | 20,681, all confirmed: 4,859 INSERTs, 3,897 new tables, 3,725 drops, 3,421 replacements, 2,723 naive runs, 2,056 re-splits and re-layouts |
+| Faults | 201, 15 or 16 of each of the 13 kinds, all seen to fire; 556 re-plans and 6,538 retries |
+| Tables compared with DuckDB | 6,645, none wrong |
+| Lost, partial, doubled, or two outcomes | none |
+| Two machines at confirmation | 12,752 samples, none short |
+| Jobs that shuffled more than their naive run | none of 2,723 |
+| **Jobs whose `naive_bytes` exceeded their naive run** | **1 of 2,723** |
+| Longest planning | 2,846 ms |
+| Disk at the end | 24,394,650 bytes, exactly the live tables' copies |
+
+The one job, a join of ten tables, shuffled 0 bytes and claimed a bound of 1,235,188. Its naive run shuffled 1,216,273. A blackout
+fell between the two, and the naive run was planned while the workers were coming back. The guess is that another topology gave
+another join order, so that the two were not twins. That is not confirmed, and the checker has not been changed to excuse it.
+
+**One of six machines killed** (`faults kill-one --seconds 30 --analysts 8`): none of 1,302 jobs failed. p99 was 796 ms over the
+207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
+
+**Overload misses its target** (`faults overload --workers 3 --seconds 30 --scale 0.01`, with the nodes and 1,500 clients on five
+shared cores). In the last two runs every promise held, and each job was published or refused.
+
+| | Arrivals, against the peak | Completed, against the peak | Memory before, midway, after |
+|---|---|---|---|
+| Before the fixes below, with queues of 1,000 | 3.0x | 37% | 2.5, 3.0, 4.7 GB |
+| As it stands | 4.2x | 55% | 2.6, 2.8, 3.5 GB |
+| 64 refusals in the log at a time, not 4 (not kept) | 10.0x | 45% | 2.6, 2.9, 3.4 GB |
+
+With four at a time, a refusal took about 10 s, so clients gave up after 6 s, logged in again and sent the job again. More at a
+time answered them, but no more jobs got done. How much of the loss is the clients' own use of the same cores was not measured.
+
+## Bugs found in the system
+| Seen | Cause | Fixed in |
+|---|---|---|
+| After a blackout, clients were refused (53000) and then found their tables there | A starting coordinator turned logins away with 53000, which to a client that is resending says that nothing was published. Now 57P03. | 60a81c7 |
+| The catalog stayed down after a byte of one member's `raft-meta` flipped and another member restarted | Ratis reports that with a plain IOException, which was taken for a failing disk and retried for ever. | ae21546 |
+| `planning_ms` of 10.8 s | It included the wait for a catalog that had no leader. That wait now counts as running. | 009ec78 |
+| In a flood, 1,250 jobs that were told 53300 had been published | The same mistake as the first, at the limit on connections. | 38a944f |
+| That limit was reached by 1,500 clients | Each resent key left a session that polled the catalog for a client that had gone. | 98eff9d |
+| `generate_series(CAST(0 AS BIGINT), ...)` was a syntax error | Calcite's grammar takes no call at the start of a table function's arguments. | e47037d |
+
+## Planted bugs
+`scripts/planted-bugs cluster-publish-at-one-copy cluster-begin-unverified cluster-commit-unfenced`, each run once as it now stands.
+
+| Bug | Caught by | Breaches |
+|---|---|---|
+| A job is confirmed at one copy; the others follow moments later | two machines at confirmation | 188 of 388 samples |
+| Begin does not verify layouts | the reference's answers | 2 of 753 tables |
+| Commit accepts an attempt that was taken over | nothing confirmed is lost | 1 of 1,624 checks |
+
+The last two are races, and are caught narrowly. The missing fence was **missed** at first: with overlapping faults both
+coordinators were usually paused together, and 16 pauses led to only two takeovers. It is now run with one pause at a time.
+
+## Where the test was wrong
+- Cutting a catalog follower off from half of the nodes dropped no packet when the leader was in the other half, and the checker
+  failed the run for a fault without effect. The other half is now tried too. A follower makes no calls, so to go unheard it now
+  loses its answers as well. The run was started again with the same seed.
+- A coordinator that is paused while it plans reports the pause as planning (7.3 s and 10.8 s). The limit of 3 s now applies to
+  what is left after the longest pause of a coordinator that overlapped the job. No other fault excuses anything.
+- The first flood kept at most 1,500 jobs in flight against queues of 2,000, so nothing could be refused. Queues are now 200 each.
+
+## What it does not show
+- A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.
+- Flipped bytes that a worker has not found by the end of the fault are mended, since `min_copies` cannot count them out.
+- Coordinators get no disk faults: they keep nothing. Workers are not added or drained. Tables are too small to spill.
+- A plain SELECT fails with 58030 if a worker is lost while its rows are being delivered, as the interface allows.

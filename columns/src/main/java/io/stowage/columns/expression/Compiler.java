@@ -18,6 +18,7 @@ import io.stowage.model.type.Direction;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -152,11 +153,20 @@ final class Compiler {
     return new InList(node(call.argument(0)), call.argument(0).type(), literals);
   }
 
+  /** A filter may stop at a NULL conjunct, but CASE goes on to the next, and so to its errors. */
+  private Condition whenClause(Expr predicate) {
+    boolean connects =
+        predicate instanceof Call call
+            && EnumSet.of(ScalarFunction.AND, ScalarFunction.OR, ScalarFunction.NOT)
+                .contains(call.function());
+    return connects ? Condition.is(node(predicate), true) : condition(predicate, true);
+  }
+
   private Node caseOf(List<Expr> arguments) {
     List<Condition> conditions = new ArrayList<>();
     List<Node> results = new ArrayList<>();
     for (int a = 0; a + 1 < arguments.size(); a += 2) {
-      conditions.add(condition(arguments.get(a), true));
+      conditions.add(whenClause(arguments.get(a)));
       results.add(node(arguments.get(a + 1)));
     }
     results.add(node(arguments.getLast()));

@@ -6,7 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Samples;
 import io.stowage.columns.vector.WideVector;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
@@ -15,10 +17,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 class RandomExpressionTest {
+  @Example
+  void aNullConjunctOfACaseDoesNotHideTheNextOnesError() {
+    computesAndFailsAsTheReferenceDoes(-187434, true);
+  }
+
   @Property(tries = 4000)
   void computesAndFailsAsTheReferenceDoes(@ForAll long seed, @ForAll boolean predicate) {
     Samples samples = new Samples(seed);
@@ -34,9 +43,11 @@ class RandomExpressionTest {
         try {
           expected.add(new Reference(row).evaluate(expr));
           valid.add(row);
-        } catch (StowageException error) {
+        } catch (StowageException _) {
           assertThatThrownBy(() -> projection.apply(Batch.ofRows(types, List.of(row))), "%s", expr)
-              .hasFieldOrPropertyWithValue("state", error.state());
+              .isInstanceOfSatisfying(
+                  StowageException.class,
+                  error -> assertThat(error.state()).isIn(errors(expr, row).toList()));
         }
       }
       Batch batch = samples.batch(types, valid);
@@ -57,6 +68,21 @@ class RandomExpressionTest {
                     .filter(row -> expected.get(row).equals(Value.TRUE))
                     .toArray());
       }
+    }
+  }
+
+  /**
+   * The errors that a row can cause. Where two operands both fail, SQL does not say which does
+   * first.
+   */
+  private static Stream<SqlState> errors(Expr expr, List<Value> row) {
+    try {
+      var _ = new Reference(row).evaluate(expr);
+      return Stream.empty();
+    } catch (StowageException error) {
+      return Stream.concat(
+          Stream.of(error.state()),
+          ((Call) expr).arguments().stream().flatMap(argument -> errors(argument, row)));
     }
   }
 }

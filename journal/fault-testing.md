@@ -37,6 +37,11 @@ The one job, a join of ten tables, shuffled 0 bytes and claimed a bound of 1,235
 fell between the two, and the naive run was planned while the workers were coming back. The guess is that another topology gave
 another join order, so that the two were not twins. That is not confirmed, and the checker has not been changed to excuse it.
 
+A first look did not bear that guess out. In one process, 1,000 freight jobs run under both planners on the same state never claimed
+more than their naive run, and 25 instances of `shipment_dossiers`, the job of ten tables, kept their join order for one to six live
+workers. The next suspect is the search's clock: it stops after 1.5 s, this run saw planning take 2.8 s, and a search that is cut short
+may settle on another order.
+
 **One of six machines killed** (`faults kill-one --seconds 30 --analysts 8`): none of 1,302 jobs failed. p99 was 796 ms over the
 207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
 

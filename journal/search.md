@@ -68,3 +68,21 @@ exponential; the price is that a vote counts readers and not bytes.
 ## The join order depends on the catalog alone
 The byte bound compares with the naive plan of the same join order. If `SET broadcast = off` could change the order, there would
 be two bounds. So the order is always chosen with broadcast on, and the other settings plan that order again.
+
+## The clock had to go
+The search first had a clock as well, which stopped it after 1.5 s. In a run of 20,681 jobs under faults, one job claimed a bound
+1.5% above its naive run. That run had been planned just after a blackout, by a cold process on a busy machine, in 2,462 ms.
+
+Three guesses were tried on 14 instances of the job, a join of ten tables, each in four processes:
+
+| What varied | Instances whose join order changed |
+|---|---|
+| The process, and with it the order of Java's hash sets | 0 |
+| One to six live workers; their memory; trust in the tables' contents | 0 |
+| The search stopped after 1,024, 4,096 or 8,000 recipes | 0 |
+| The search stopped after 256, at the clock's first reading | 14 |
+
+So the clock had given the naive run another join order. A clock of CPU time would survive a pause but not a cold process, so there
+is none now. What it protected is kept by spending less: a job gets a tenth of the budget, and more in proportion to the cost of its
+first plan, up to all of it at four core-seconds. For the same reason the order is now chosen for all registered workers, up or not,
+and with trust in contents, though neither was seen to matter.

@@ -8,20 +8,17 @@ import io.stowage.model.table.Tables;
 import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.search.Budget;
 import java.util.List;
-import java.util.function.LongSupplier;
 
 /** Plans jobs against one state of the catalog. */
 public final class Optimizer {
   private final Tables tables;
   private final Cluster cluster;
   private final Settings settings;
-  private final LongSupplier nanoClock;
 
-  public Optimizer(Tables tables, Cluster cluster, Settings settings, LongSupplier nanoClock) {
+  public Optimizer(Tables tables, Cluster cluster, Settings settings) {
     this.tables = tables;
     this.cluster = cluster;
     this.settings = settings;
-    this.nanoClock = nanoClock;
   }
 
   public CheckedPlan plan(Query query) {
@@ -47,13 +44,12 @@ public final class Optimizer {
   }
 
   /**
-   * The join order, and so the naive plan, depends on the catalog alone and not on a session's
-   * settings.
+   * The join order, and so the naive plan, depends on the catalog alone: not on a session's
+   * settings, nor on how often the job has gone stale.
    */
   private Settings settingsForJoinOrder() {
-    return settings
-        .withBroadcast(true)
-        .with(settings.planner() == Planner.NAIVE ? Planner.AWARE : settings.planner());
+    Planner planner = settings.planner() == Planner.NAIVE ? Planner.AWARE : settings.planner();
+    return new Settings(planner, true, true, settings.widths(), settings.budget());
   }
 
   private CheckedPlan withJoinsAsWritten(Draft draft, Progress progress, Budget budget) {
@@ -75,8 +71,6 @@ public final class Optimizer {
   }
 
   private Budget budget() {
-    long start = nanoClock.getAsLong();
-    return new Budget(
-        settings.budget(), () -> nanoClock.getAsLong() - start > settings.timeLimit().toNanos());
+    return new Budget(settings.budget());
   }
 }

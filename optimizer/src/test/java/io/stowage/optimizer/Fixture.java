@@ -53,7 +53,7 @@ final class Fixture {
   }
 
   static Optimizer optimizer(Settings settings) {
-    return new Optimizer(TABLES, CLUSTER, settings, () -> 0);
+    return new Optimizer(TABLES, CLUSTER, settings);
   }
 
   private static Table table(Matcher line) {

@@ -17,10 +17,8 @@ import io.stowage.optimizer.search.Goal;
 import io.stowage.optimizer.search.Recipe;
 import io.stowage.optimizer.search.Rules;
 import io.stowage.optimizer.search.Step;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -70,7 +68,8 @@ final class SearchTest {
       assertThat(joins(query, Settings.DEFAULT.with(Planner.NAIVE)))
           .as(sql)
           .isEqualTo(joins(query, Settings.DEFAULT))
-          .isEqualTo(joins(query, Settings.DEFAULT.withBroadcast(false)));
+          .isEqualTo(joins(query, Settings.DEFAULT.withBroadcast(false)))
+          .isEqualTo(joins(query, Settings.DEFAULT.distrustingContents()));
     }
   }
 
@@ -92,15 +91,6 @@ final class SearchTest {
     assertThat(thorough.budgetExhausted()).isFalse();
     assertThat(hurried.recipes()).isLessThan(thorough.recipes());
     assertThat(hurried.cost()).isGreaterThanOrEqualTo(thorough.cost());
-
-    AtomicLong clock = new AtomicLong();
-    Optimizer late =
-        new Optimizer(
-            Fixture.TABLES,
-            Fixture.CLUSTER,
-            Settings.DEFAULT.withBudget(Long.MAX_VALUE),
-            () -> clock.addAndGet(Duration.ofSeconds(2).toNanos()));
-    assertThat(late.plan(clique).budgetExhausted()).isTrue();
   }
 
   /** For each join, the columns that it returns. */

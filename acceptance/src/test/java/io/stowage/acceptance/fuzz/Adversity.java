@@ -38,8 +38,7 @@ record Adversity(Dice dice, Testbed testbed) {
     long budget = dice.percent(10) ? dice.between(1, 300) : Settings.DEFAULT.budget();
     return new Conditions(
         pinned,
-        new Settings(
-            Planner.AWARE, true, dice.percent(90), widths, budget, Conditions.NO_TIME_LIMIT),
+        new Settings(Planner.AWARE, true, dice.percent(90), widths, budget),
         new Limits(
             dice.oneOf(3, 20, 1 << 19), 256 << 20, dice.oneOf(1 << 12, 1 << 16, 1 << 30, 1 << 30)),
         Optional.empty());

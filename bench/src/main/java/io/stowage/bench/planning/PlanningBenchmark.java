@@ -41,7 +41,7 @@ public final class PlanningBenchmark {
     shapes = new Shapes(random);
     Tables tables = Warehouse.tables(random);
     binder = new Binder(tables, Warehouse.CLUSTER, Instant.EPOCH);
-    optimizer = new Optimizer(tables, Warehouse.CLUSTER, settings, System::nanoTime);
+    optimizer = new Optimizer(tables, Warehouse.CLUSTER, settings);
   }
 
   /** The report. The warm-up plans other jobs than those that are timed. */

@@ -81,13 +81,14 @@ public record Topology(
   }
 
   /**
-   * What planning needs to know.
+   * What planning needs to know. Workers count whether or not they are up, so that a fault changes
+   * no join order.
    *
    * @param jobsAtOnce how many jobs share a worker's memory
    */
   public Cluster cluster(int jobsAtOnce) {
-    List<Worker> up = up();
-    long memory = up.stream().mapToLong(worker -> worker.spec().memory()).min().orElse(0);
-    return new Cluster(Math.max(1, up.size()), placement.sliceBounds(), memory / jobsAtOnce);
+    long memory =
+        workers.values().stream().mapToLong(worker -> worker.spec().memory()).min().orElse(0);
+    return new Cluster(Math.max(1, workers.size()), placement.sliceBounds(), memory / jobsAtOnce);
   }
 }

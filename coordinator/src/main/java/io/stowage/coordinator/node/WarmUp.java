@@ -35,7 +35,7 @@ final class WarmUp {
     Tables tables = Tables.of(List.of(table("a"), table("b")));
     for (Statement job : StatementParser.parse(JOBS)) {
       Query query = new Binder(tables, CLUSTER, Instant.EPOCH).bind((Statement.Planned) job);
-      new Optimizer(tables, CLUSTER, Settings.DEFAULT, System::nanoTime).plan(query);
+      new Optimizer(tables, CLUSTER, Settings.DEFAULT).plan(query);
     }
   }
 

@@ -105,7 +105,7 @@ final class Replanner {
 
   private void replan(Optional<HotKeys> hot) {
     long start = pacer.nanos();
-    Optimizer optimizer = new Optimizer(tables(), cluster, settings, pacer::nanos);
+    Optimizer optimizer = new Optimizer(tables(), cluster, settings);
     Progress progress = new Progress(measured, unbroadcastable, ordinary, bounds);
     JobPlan next =
         (hot.isPresent()

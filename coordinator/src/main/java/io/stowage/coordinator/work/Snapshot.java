@@ -81,7 +81,7 @@ public record Snapshot(Tables tables, Topology topology, Instant now) {
   Plan plan(Query query, Settings settings) {
     Cluster cluster = cluster();
     return new Plan(
-        new Optimizer(tables, cluster, settings, System::nanoTime).plan(query),
+        new Optimizer(tables, cluster, settings).plan(query),
         settings,
         Limits.of(cluster.workerMemory()));
   }

@@ -97,8 +97,7 @@ final class Rig implements AutoCloseable {
     Query query =
         new Binder(tables, topology.cluster(1), Instant.EPOCH)
             .bind((Statement.Planned) StatementParser.parseOne(sql));
-    JobPlan plan =
-        new Optimizer(tables, topology.cluster(1), settings, System::nanoTime).plan(query).plan();
+    JobPlan plan = new Optimizer(tables, topology.cluster(1), settings).plan(query).plan();
     try (Execution execution = intercepted(engine.open(++attempts))) {
       Run run =
           JobRunner.run(

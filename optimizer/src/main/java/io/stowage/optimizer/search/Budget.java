@@ -1,29 +1,31 @@
 package io.stowage.optimizer.search;
 
-import java.util.function.BooleanSupplier;
-
 /**
- * How long the search may go on improving a plan. It counts recipes, so that the same job gets the
- * same plan on any machine; the clock is only a backstop.
+ * How long the search may go on improving a plan. It counts recipes and reads no clock: the join
+ * order, and with it the byte bound, must not depend on how busy the coordinator was.
  */
 public final class Budget {
-  private static final int RECIPES_BETWEEN_CLOCK_READINGS = 256;
+  /** A job of this cost, four core-seconds, earns the whole budget. */
+  private static final double COST_WORTH_EVERYTHING = 4e9;
+
+  private static final double LEAST_SHARE = 0.1;
 
   private final long recipes;
-  private final BooleanSupplier late;
+  private double costAtStake;
   private long spent;
-  private boolean exhausted;
 
-  /** A budget of so many recipes, which also ends once {@code late} says so. */
-  public Budget(long recipes, BooleanSupplier late) {
+  /** A budget of at most so many recipes. */
+  public Budget(long recipes) {
     this.recipes = recipes;
-    this.late = late;
+  }
+
+  /** Takes note of what a first plan costs. A cheap job is not worth a long search. */
+  void stake(double cost) {
+    costAtStake += cost;
   }
 
   void spend() {
     spent++;
-    exhausted |=
-        spent > recipes || (spent % RECIPES_BETWEEN_CLOCK_READINGS == 0 && late.getAsBoolean());
   }
 
   public long spent() {
@@ -31,6 +33,6 @@ public final class Budget {
   }
 
   public boolean isExhausted() {
-    return exhausted;
+    return spent > recipes * Math.clamp(costAtStake / COST_WORTH_EVERYTHING, LEAST_SHARE, 1);
   }
 }

@@ -38,6 +38,9 @@ public final class Search {
     Optional<Candidate> best = Optional.empty();
     for (int breadth : BREADTHS) {
       best = search.pass(goal, breadth);
+      if (breadth == 1) {
+        best.ifPresent(first -> budget.stake(first.cost()));
+      }
       if (!search.passedOverExpressions || budget.isExhausted()) {
         break;
       }

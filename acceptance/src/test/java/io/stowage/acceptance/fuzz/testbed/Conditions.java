@@ -3,10 +3,7 @@ package io.stowage.acceptance.fuzz.testbed;
 import io.stowage.coordinator.run.Limits;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Tables;
-import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
-import io.stowage.optimizer.cost.Widths;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,16 +14,9 @@ import java.util.Optional;
  */
 public record Conditions(
     Map<String, Manifest> pinned, Settings settings, Limits limits, Optional<Crash> crash) {
-  /** No clock may cut a search short, or a seed would not repeat. */
-  public static final Duration NO_TIME_LIMIT = Duration.ofHours(1);
 
   public static Conditions calm(Map<String, Manifest> pinned) {
-    return new Conditions(
-        pinned,
-        new Settings(
-            Planner.AWARE, true, true, Widths.DEFAULT, Settings.DEFAULT.budget(), NO_TIME_LIMIT),
-        Limits.of(1 << 30),
-        Optional.empty());
+    return new Conditions(pinned, Settings.DEFAULT, Limits.of(1 << 30), Optional.empty());
   }
 
   public Tables tables() {

@@ -46,9 +46,7 @@ public record Jobs(Testbed testbed) {
 
   public JobPlan plan(Query query, Conditions conditions) {
     Cluster cluster = testbed.cluster(conditions.limits().workerMemory());
-    return new Optimizer(conditions.tables(), cluster, conditions.settings(), System::nanoTime)
-        .plan(query)
-        .plan();
+    return new Optimizer(conditions.tables(), cluster, conditions.settings()).plan(query).plan();
   }
 
   /**

@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "run",
     description = {
       "Submits a night of jobs, each as soon as the tables it reads are published.",
-      "The result is that of running them in the order given, except that a job waits for later ones that make a table it lacks. A SET holds to the end of its file."
+      "The result is that of running them in the order given, except that a job waits for later ones that create or replace a table it reads, unless they need its output. A SET holds to the end of its file."
     })
 public final class Run extends Subcommand {
   @Mixin Target target;
@@ -56,8 +56,7 @@ public final class Run extends Subcommand {
     try (Submitter submitter = new Submitter(target.coordinators())) {
       out().printf("Running %d jobs as %s%n", jobs.size(), name);
       List<Night.Ending> endings =
-          new Night(name, submitter, concurrency, out()::println)
-              .run(Precedence.of(jobs, submitter.tables()));
+          new Night(name, submitter, concurrency, out()::println).run(Precedence.of(jobs));
       int done = Collections.frequency(endings, Night.Ending.DONE);
       out()
           .printf(

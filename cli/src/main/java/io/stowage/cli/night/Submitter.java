@@ -7,13 +7,10 @@ import io.stowage.sql.statement.Statement.Select;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.sql.Connection;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
-import java.util.HashSet;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
@@ -34,18 +31,6 @@ public final class Submitter implements AutoCloseable {
   public Submitter(Coordinators coordinators) throws SQLException {
     this.coordinators = coordinators;
     idle.add(coordinators.connect());
-  }
-
-  /** The names of the tables that exist. Ask before submitting anything. */
-  public Set<String> tables() throws SQLException {
-    Set<String> names = new HashSet<>();
-    try (Statement statement = idle.element().createStatement();
-        ResultSet tables = statement.executeQuery("SELECT name FROM system.tables")) {
-      while (tables.next()) {
-        names.add(tables.getString(1));
-      }
-    }
-    return names;
   }
 
   /** Returns the number of rows that the job wrote or returned. */

@@ -3,7 +3,6 @@ package io.stowage.cli.night;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
-import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
@@ -41,9 +40,29 @@ final class PrecedenceTest {
   }
 
   @Test
-  void jobsThatNeedEachOtherDoNotWaitForEver() {
+  void aReaderWaitsForTheJobsThatReplaceItsInput() {
+    assertThat(
+            order(
+                "CREATE OR REPLACE TABLE a AS TABLE base; CREATE OR REPLACE TABLE b AS SELECT * FROM a, base; CREATE OR REPLACE TABLE base AS TABLE raw"))
+        .containsExactly("base [] []", "a [0] []", "b [0, 1] []");
+    assertThat(
+            order(
+                "CREATE TABLE a AS TABLE base; DROP TABLE IF EXISTS base; INSERT INTO raw VALUES (1); CREATE TABLE base AS TABLE raw"))
+        .containsExactly("base [] []", "raw [] []", "base [0, 1] []", "a [2] []");
+  }
+
+  @Test
+  void aTableMadeFromItsOwnRowsIsReadInTheOrderGiven() {
+    assertThat(order("CREATE TABLE a AS TABLE base; CREATE OR REPLACE TABLE base AS TABLE base"))
+        .containsExactly("a [] []", "base [] [0]");
+    assertThat(order("CREATE TABLE a AS TABLE base; DROP TABLE base; CREATE TABLE base AS TABLE a"))
+        .containsExactly("a [] []", "base [] [0]", "base [0, 1] []");
+  }
+
+  @Test
+  void jobsThatNeedEachOtherKeepTheOrderGiven() {
     assertThat(order("CREATE TABLE a AS TABLE b; CREATE TABLE b AS TABLE a"))
-        .containsExactly("b [] []", "a [0] [0]");
+        .containsExactly("a [] []", "b [0] [0]");
   }
 
   @Test
@@ -58,7 +77,7 @@ final class PrecedenceTest {
 
   /** Each step's target, what it needs and what it follows. */
   private static List<String> order(String night) {
-    return Precedence.of(Job.allIn("night.sql", night), Set.of("base")).stream()
+    return Precedence.of(Job.allIn("night.sql", night)).stream()
         .map(
             step ->
                 step.job().statement().writes().orElseThrow()

@@ -38,8 +38,23 @@ while its node is down.
 
 ## Founding
 A flag on the command line would be repeated by any supervisor, and a note in the member's folder is lost with the folder. The right
-to found is a line in the secrets, which expires after a day and is spent by a note beside them. The gap that remains: if within
-that day *all* members lose both their folders and their notes, they found an empty catalog.
+to found is a line in the secrets, which expires after a day and is spent by a note beside them. But if within
+that day *all* members lose both their folders and their notes, they found an empty catalog. It would call every table unknown, and
+as its count of attempts rose, every worker's files garbage.
+
+No rule among the members can close that: their disks are as on the first day. Asking the workers before founding cannot either,
+since nobody knows who they are. So founding stays free, and the nodes that remember get a veto (`Charter`). These were reasoned:
+
+- The origin goes with every call to the catalog and every question about garbage, and not only with a registration. A running node
+  does not register again unless told to, and its incarnation's number may well be valid in the new catalog.
+- Only an *earlier* origin stops a catalog. Otherwise a node that had joined the wrong one would stop the restored one.
+- A coordinator on an empty folder comes up before any worker can object, so it is silent about tables until one has joined.
+
+## The order of a night
+`run` first let a job wait for later ones only if its input was missing. So a reader listed before a `CREATE OR REPLACE` read the new
+table on the first night, and the day before's on every other. Keeping strictly to the order given would be as repeatable, but
+`run night/*.sql` lists files by name. Now the order depends on the files alone. The price: a job cannot read the old rows of a table
+that the same night creates afresh, unless the new table is made from them. Such a job goes in a `run` of its own.
 
 ## Figures
 `up` with three catalog members, a coordinator and four workers took 6 s. The demo, pinned to two cores that it did not have to

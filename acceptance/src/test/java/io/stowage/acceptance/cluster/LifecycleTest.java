@@ -21,6 +21,8 @@ import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Starting, inspecting and stopping clusters. */
 final class LifecycleTest {
@@ -92,6 +94,48 @@ final class LifecycleTest {
       cluster.stowage("up").succeeded();
       assertThat(cluster.rows(SUM)).containsExactly("500500");
       cluster.stowage("catalog", "resume").succeeded();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"catalog", "catalog|coordinator"})
+  void aCatalogFoundedAgainAnswersNothingAndCostsNoFile(String lostRoles) throws Exception {
+    try (RealCluster cluster = new RealCluster("--catalogs", "1", "--workers", "2")) {
+      cluster.execute(CREATE);
+      Path backup = folder.resolve("backup");
+      cluster.stowage("catalog", "backup", backup).succeeded();
+      List<Node> lost =
+          cluster.nodes().values().stream().filter(node -> node.role().matches(lostRoles)).toList();
+      for (Node node : lost) {
+        cluster.signal("KILL", node);
+        ProcessHandle.of(node.pid()).ifPresent(process -> process.onExit().join());
+        empty(node);
+      }
+      try (var notes = Files.newDirectoryStream(cluster.folder(), "secrets.founded-*")) {
+        for (Path note : notes) {
+          Files.delete(note);
+        }
+      }
+      for (Node node : lost) {
+        cluster.stowage("up", "--only", node.name()).succeeded();
+      }
+
+      Instant deadline = Instant.now().plus(Duration.ofMinutes(1));
+      for (String said = ""; !said.contains("stowage catalog restore"); ) {
+        assertThat(Instant.now()).as(said).isBefore(deadline);
+        said = cluster.stowage("sql", "-c", SUM).failed();
+        assertThat(said).doesNotContain("42P01", "not found", "does not exist");
+      }
+
+      cluster.stowage("down").succeeded();
+      empty(node(cluster.nodes(), "catalog-0"));
+      cluster.stowage("catalog", "restore", backup).succeeded();
+      if (lostRoles.contains("coordinator")) {
+        // It has joined the wrong catalog.
+        empty(node(cluster.nodes(), "coordinator-0"));
+      }
+      cluster.stowage("up").succeeded();
+      assertThat(cluster.rows(SUM)).containsExactly("500500");
     }
   }
 

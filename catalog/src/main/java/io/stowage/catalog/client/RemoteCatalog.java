@@ -1,6 +1,5 @@
 package io.stowage.catalog.client;
 
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Status;
@@ -12,13 +11,16 @@ import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.Request;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.RpcErrors;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.CatalogServiceGrpc;
 import io.stowage.protocol.wire.CatalogServiceGrpc.CatalogServiceBlockingStub;
+import io.stowage.protocol.wire.MembershipWire;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -34,6 +36,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 
 /**
  * The catalog's members, as one catalog. It finds the leader, and sends a request again until it is
@@ -55,6 +58,7 @@ public final class RemoteCatalog implements Catalog {
   private final Transport transport;
   private final List<Address> members;
   private final Duration patience;
+  private final Supplier<Optional<Origin>> origin;
   private final Map<Address, MemberStatus> lastHeard = new ConcurrentHashMap<>();
   private volatile Address leader;
 
@@ -63,7 +67,17 @@ public final class RemoteCatalog implements Catalog {
   }
 
   public RemoteCatalog(Transport transport, List<Address> members, Duration patience) {
+    this(transport, members, patience, Optional::empty);
+  }
+
+  /** Once there is an {@code origin}, a catalog of any other rejects every call. */
+  public RemoteCatalog(
+      Transport transport,
+      List<Address> members,
+      Duration patience,
+      Supplier<Optional<Origin>> origin) {
     this.transport = transport;
+    this.origin = origin;
     this.members = List.copyOf(members);
     this.patience = patience;
     leader = members.getFirst();
@@ -71,14 +85,16 @@ public final class RemoteCatalog implements Catalog {
 
   @Override
   public <R> R call(Request<R> request) {
-    BytesValue message = BytesValue.of(UnsafeByteOperations.unsafeWrap(Codec.encode(request)));
+    CatalogCall.Builder call =
+        CatalogCall.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(Codec.encode(request)));
+    origin.get().map(MembershipWire::encode).ifPresent(call::setOrigin);
     SqlState unanswered =
         request instanceof Command
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
     return Codec.decodeReply(
         request,
-        atLeader(unanswered, (member, deadline) -> stub(member, deadline).call(message))
+        atLeader(unanswered, (member, deadline) -> stub(member, deadline).call(call.build()))
             .getAnswer()
             .toByteArray());
   }

@@ -10,6 +10,7 @@ import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
 import java.io.EOFException;
@@ -252,6 +253,11 @@ public final class Replica implements AutoCloseable {
     CatalogState state = machine.state();
     boolean leads = leads() && term() == term;
     return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
+  }
+
+  /** As {@link CatalogState#stemsFrom}, of a state that may be behind. */
+  public boolean stemsFrom(Origin origin) {
+    return machine.state().stemsFrom(origin);
   }
 
   /** Whether a majority answers just now. A leader is remembered for a while after it has died. */

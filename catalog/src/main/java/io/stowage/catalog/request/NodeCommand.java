@@ -5,6 +5,7 @@ import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.util.List;
 
@@ -13,6 +14,13 @@ import java.util.List;
  * catalog what they conclude.
  */
 public sealed interface NodeCommand<R> extends Command<R> {
+  /**
+   * Shows which catalog a node has joined before, and is rejected unless that is this one. If it is
+   * an earlier one, this one should never have been founded, and rejects every request from then
+   * on.
+   */
+  record Present(Origin remembered) implements NodeCommand<Origin> {}
+
   /**
    * Starts a new incarnation, which is joining. The copies and receipts of earlier ones stop
    * counting.

@@ -12,6 +12,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.Origin;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,6 +51,9 @@ public sealed interface Query<R> extends Request<R> {
 
   /** A page of the jobs whose ids come after {@code after}, in order. */
   record ListJobs(long after, int limit, boolean unfinishedOnly) implements Query<List<Job>> {}
+
+  /** Empty until the first coordinator has registered. */
+  record ReadOrigin() implements Query<Optional<Origin>> {}
 
   /** The topology, unless it still has this version. No topology has version 0. */
   record ReadTopology(long knownVersion) implements Query<Optional<Topology>> {}

@@ -33,9 +33,13 @@ public final class CatalogServer implements AutoCloseable {
   private volatile @Nullable Member member;
   private volatile boolean closed;
 
+  /** Ends with the first vote: a folder that is emptied under a running member founds nothing. */
+  private boolean founding;
+
   private CatalogServer(CatalogConfig config, MemberFolder folder) {
     this.config = config;
     this.folder = folder;
+    founding = config.founding();
     clients = new ClientService(config, this::living);
     transport = new Transport(config.secrets());
   }
@@ -132,6 +136,7 @@ public final class CatalogServer implements AutoCloseable {
     try (Member life = load()) {
       member = life;
       life.rejoin();
+      founding &= !life.standing().votes();
       while (!closed && life.replica().isAlive()) {
         Thread.sleep(WATCH_INTERVAL);
       }
@@ -142,7 +147,7 @@ public final class CatalogServer implements AutoCloseable {
 
   private Member load() throws IOException {
     try {
-      return new Member(config.group(), folder, transport, config.founding());
+      return new Member(config.group(), folder, transport, founding);
     } catch (StowageException e) {
       if (e.state() != SqlState.DATA_CORRUPTED || config.seeds().size() == 1 || closed) {
         throw e;

@@ -2,7 +2,6 @@ package io.stowage.catalog.server;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
 import io.grpc.Context;
@@ -12,16 +11,20 @@ import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.disk.ImageFile;
 import io.stowage.catalog.raft.Replica;
 import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.NodeCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.CatalogServiceGrpc;
+import io.stowage.protocol.wire.MembershipWire;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
@@ -89,15 +92,25 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
   }
 
   @Override
-  public void call(BytesValue bytes, StreamObserver<CatalogReply> reply) {
-    Request<?> request = Codec.decode(bytes.getValue().toByteArray(), Request.class);
+  public void call(CatalogCall call, StreamObserver<CatalogReply> reply) {
+    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
     reply.onNext(
         living
             .get()
-            .flatMap(member -> answer(member.replica(), request))
+            .map(Member::replica)
+            .filter(
+                replica ->
+                    !call.hasOrigin() || isMeant(replica, MembershipWire.decode(call.getOrigin())))
+            .flatMap(replica -> answer(replica, request))
             .map(answer -> answered(UnsafeByteOperations.unsafeWrap(answer)))
             .orElseGet(this::declined));
     reply.onCompleted();
+  }
+
+  /** Throws if the caller means another catalog. False if only the leader can say. */
+  private static boolean isMeant(Replica replica, Origin origin) {
+    return replica.stemsFrom(origin)
+        || answer(replica, new NodeCommand.Present(origin)).isPresent();
   }
 
   private static <R> Optional<byte[]> answer(Replica replica, Request<R> request) {

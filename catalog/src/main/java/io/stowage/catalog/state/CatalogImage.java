@@ -23,19 +23,24 @@ import java.util.Map;
 public final class CatalogImage {
   public static final CatalogImage EMPTY =
       new CatalogImage(
-          new Head(1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY),
+          new Head(Charter.BLANK, 1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY),
           List.of(),
           List.of(),
           Map.of());
 
-  private static final int FORMAT = 1;
+  private static final int FORMAT = 2;
 
   /** A restored catalog counts on from its clock times this, which no catalog outruns. */
   private static final long NUMBERS_PER_MS = 1000;
 
   /** The parts that are small enough to be encoded in one piece. */
   record Head(
-      long counter, long clock, long lastJob, Roster.Image roster, CopyRules.Image copies) {}
+      Charter charter,
+      long counter,
+      long clock,
+      long lastJob,
+      Roster.Image roster,
+      CopyRules.Image copies) {}
 
   final Head head;
   final List<Job> jobs;
@@ -68,6 +73,7 @@ public final class CatalogImage {
     var copies = new CopyRules.Image(true, List.of(), Map.of());
     return new CatalogImage(
         new Head(
+            head.charter().restored(),
             skipped,
             Math.max(head.clock(), now),
             Math.max(head.lastJob(), skipped),

@@ -25,6 +25,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.Origin;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -50,6 +51,7 @@ public final class CatalogState {
   private final JobRules jobs;
   private final CopyRules copies;
   private long clock;
+  private volatile Charter charter;
   private @Nullable RepairSurvey survey;
 
   public CatalogState() {
@@ -59,6 +61,7 @@ public final class CatalogState {
   public CatalogState(CatalogImage image) {
     counter = new Counter(image.head.counter());
     clock = image.head.clock();
+    charter = image.head.charter();
     roster = new Roster(image.head.roster(), counter);
     tables = new TableStore(image.lineages);
     book = new JobBook(image.head.lastJob(), image.jobs, image.keys);
@@ -68,7 +71,8 @@ public final class CatalogState {
 
   public synchronized CatalogImage image() {
     var head =
-        new CatalogImage.Head(counter.last(), clock, book.lastId(), roster.image(), copies.image());
+        new CatalogImage.Head(
+            charter, counter.last(), clock, book.lastId(), roster.image(), copies.image());
     return new CatalogImage(head, book.jobs(), book.keyUses(), new TreeMap<>(tables.lineages()));
   }
 
@@ -80,6 +84,7 @@ public final class CatalogState {
    */
   @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
   public synchronized <R> R apply(Command<R> command, long millis) {
+    charter.requireRightful();
     clock = Math.max(clock, millis);
     Object reply =
         switch ((Command<?>) command) {
@@ -92,17 +97,30 @@ public final class CatalogState {
 
   @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
   public <R> R read(Query<R> query) {
+    charter.requireRightful();
     return (R) prepare(query).get();
+  }
+
+  /** Whether this is the catalog of that origin. Once true it stays so, on a follower too. */
+  public boolean stemsFrom(Origin origin) {
+    return charter.origin().equals(Optional.of(origin));
   }
 
   private Object applyToNodes(NodeCommand<?> command) {
     return switch (command) {
+      case NodeCommand.Present(Origin remembered) -> {
+        charter = charter.shown(remembered);
+        yield charter.require(remembered);
+      }
       case NodeCommand.RegisterWorker register -> roster.register(register, clock);
       case NodeCommand.ReportInventory inventory -> admit(inventory);
       case NodeCommand.DeclareWorkerDead dead -> roster.declareDead(dead, clock);
       case NodeCommand.Drain drain -> roster.drain(drain, clock);
       case NodeCommand.Rebalance rebalance -> roster.rebalance(rebalance, clock);
-      case NodeCommand.RegisterCoordinator register -> roster.register(register);
+      case NodeCommand.RegisterCoordinator register -> {
+        charter = charter.founded(new Origin(clock, register.token()));
+        yield roster.register(register);
+      }
       case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> roster.declareDead(id);
     };
   }
@@ -133,6 +151,7 @@ public final class CatalogState {
           ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));
       case Query.ReadTopology(long known) ->
           ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
+      case Query.ReadOrigin() -> ready(charter.origin());
       case Query.CountHoldings() -> ready(tables.holdings());
       case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
       case Query.FindGarbage(WorkerId worker, List<FileId> files) ->

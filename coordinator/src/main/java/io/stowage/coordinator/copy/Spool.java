@@ -12,10 +12,10 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.RandomAccessFile;
 import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
@@ -53,8 +53,13 @@ public final class Spool implements AutoCloseable {
 
   /** Deletes the spools that an earlier run of the coordinator left in a folder. */
   public static void sweep(Path folder) {
-    File[] left = folder.toFile().listFiles((_, name) -> name.endsWith(".spool"));
-    Stream.ofNullable(left).flatMap(Stream::of).forEach(File::delete);
+    try (DirectoryStream<Path> left = Files.newDirectoryStream(folder, "*.spool")) {
+      for (Path spool : left) {
+        Files.delete(spool);
+      }
+    } catch (IOException _) {
+      // The first COPY makes the folder, and reports any trouble with it.
+    }
   }
 
   public void write(ByteBuffer bytes) {

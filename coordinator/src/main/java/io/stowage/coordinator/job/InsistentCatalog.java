@@ -44,6 +44,9 @@ final class InsistentCatalog implements Catalog {
       try {
         return call.get();
       } catch (StowageException e) {
+        if (e.state() == SqlState.CANNOT_CONNECT_NOW) {
+          throw new Silence(e.state(), String.valueOf(e.getMessage()));
+        }
         if (e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN
             && e.state() != SqlState.CONNECTION_FAILURE) {
           throw e;

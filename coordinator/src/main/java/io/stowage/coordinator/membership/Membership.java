@@ -9,6 +9,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.Routine;
 import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.remote.CoordinatorService;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.remote.RemoteWorkers;
@@ -17,6 +18,7 @@ import io.stowage.protocol.rpc.Transport;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** A coordinator's place in the cluster, with the sockets and threads that keep it. */
 public final class Membership implements AutoCloseable {
@@ -30,13 +32,19 @@ public final class Membership implements AutoCloseable {
   private final Routine surveying = new Routine("reading the topology", this::survey);
   private final Routine judging = new Routine("declaring nodes dead", this::judge);
 
-  public Membership(Catalog catalog, Transport transport, String name, String machine) {
+  public Membership(
+      Catalog catalog,
+      Transport transport,
+      String name,
+      String machine,
+      Consumer<Origin> onJoining) {
     view =
         new View(
             catalog,
             () ->
                 new NodeCommand.RegisterCoordinator(
-                    name, advertised.join(), machine, UUID.randomUUID().toString()));
+                    name, advertised.join(), machine, UUID.randomUUID().toString()),
+            onJoining);
     registrar =
         new Registrar(
             catalog,

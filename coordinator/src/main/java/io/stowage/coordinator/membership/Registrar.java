@@ -15,6 +15,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.time.Duration;
 import java.util.List;
@@ -84,6 +85,7 @@ public final class Registrar implements CoordinatorLink {
 
   @Override
   public Member register(Registration said) {
+    said.origin().ifPresent(this::requireOwn);
     WorkerSpec spec =
         new WorkerSpec(
             said.worker(),
@@ -94,7 +96,8 @@ public final class Registrar implements CoordinatorLink {
             said.memory());
     return new Member(
         said.worker(),
-        catalog.call(new NodeCommand.RegisterWorker(spec, said.token())).incarnation());
+        catalog.call(new NodeCommand.RegisterWorker(spec, said.token())).incarnation(),
+        view.origin());
   }
 
   @Override
@@ -119,6 +122,7 @@ public final class Registrar implements CoordinatorLink {
 
   @Override
   public Verdict findGarbage(Member member, long asOf, List<FileId> files) {
+    requireOwn(member.origin());
     Garbage garbage = catalog.call(new Query.FindGarbage(member.worker(), files));
     if (!garbage.unlisted().isEmpty()) {
       Copies found = new Copies(member.worker(), member.incarnation(), asOf, garbage.unlisted());
@@ -129,6 +133,7 @@ public final class Registrar implements CoordinatorLink {
 
   @Override
   public void confirmDiscarded(Member member, long asOf, List<FileId> files) {
+    requireOwn(member.origin());
     catalog.call(
         new CopyCommand.ConfirmDiscarded(
             new Copies(member.worker(), member.incarnation(), asOf, files)));
@@ -148,11 +153,20 @@ public final class Registrar implements CoordinatorLink {
     }
   }
 
+  /** The catalog rejects any other origin than its own, and must learn of it. */
+  private void requireOwn(Origin origin) {
+    if (!origin.equals(view.origin())) {
+      catalog.call(new NodeCommand.Present(origin));
+    }
+  }
+
   /** The copy of the topology may be older than the incarnation, so a no is checked. */
   private boolean isCurrent(Member member) {
     Predicate<Worker> same =
         worker ->
-            worker.incarnation() == member.incarnation() && worker.state() != WorkerState.DEAD;
+            member.origin().equals(view.origin())
+                && worker.incarnation() == member.incarnation()
+                && worker.state() != WorkerState.DEAD;
     return view.topology().worker(member.worker()).filter(same).isPresent()
         || view.refresh().worker(member.worker()).filter(same).isPresent();
   }

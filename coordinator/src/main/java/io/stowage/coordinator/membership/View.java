@@ -10,12 +10,14 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Directory;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,18 +25,30 @@ import org.jspecify.annotations.Nullable;
 public final class View implements Directory {
   private final Catalog catalog;
   private final Supplier<NodeCommand.RegisterCoordinator> registrations;
+  private final Consumer<Origin> onJoining;
   private final AtomicLong requests = new AtomicLong();
   private final Lock reading = new ReentrantLock();
   private long served;
   private NodeCommand.@Nullable RegisterCoordinator unanswered;
   private volatile @Nullable Known known;
 
-  private record Known(CoordinatorId self, Topology topology) {}
+  private record Known(Origin origin, CoordinatorId self, Topology topology) {}
 
-  /** Each of the {@code registrations} must have a new token. The first refresh registers. */
-  public View(Catalog catalog, Supplier<NodeCommand.RegisterCoordinator> registrations) {
+  /**
+   * Each of the {@code registrations} must have a new token. The first refresh registers, and tells
+   * {@code onJoining} with which catalog.
+   */
+  public View(
+      Catalog catalog,
+      Supplier<NodeCommand.RegisterCoordinator> registrations,
+      Consumer<Origin> onJoining) {
     this.catalog = catalog;
+    this.onJoining = onJoining;
     this.registrations = registrations;
+  }
+
+  public Origin origin() {
+    return known().origin();
   }
 
   public CoordinatorId self() {
@@ -81,12 +95,14 @@ public final class View implements Directory {
               .orElse(before.topology());
       if (topology.coordinators().stream()
           .anyMatch(each -> each.alive() && each.id().equals(before.self()))) {
-        return new Known(before.self(), topology);
+        return new Known(before.origin(), before.self(), topology);
       }
     }
     unanswered = Objects.requireNonNullElseGet(unanswered, registrations);
     CoordinatorId self = catalog.call(unanswered);
-    Known after = new Known(self, catalog.topology());
+    Origin origin = catalog.call(new Query.ReadOrigin()).orElseThrow();
+    onJoining.accept(origin);
+    Known after = new Known(origin, self, catalog.topology());
     unanswered = null;
     return after;
   }

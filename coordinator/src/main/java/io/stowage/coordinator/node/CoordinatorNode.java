@@ -4,6 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.job.JobOptions;
 import io.stowage.coordinator.job.Jobs;
+import io.stowage.coordinator.membership.CorroboratedCatalog;
 import io.stowage.coordinator.membership.Membership;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.repair.Upkeep;
@@ -13,6 +14,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.protocol.link.Routine;
+import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
 import java.time.Duration;
@@ -45,9 +47,13 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private CoordinatorNode(CoordinatorConfig config) {
+    OriginFile joined = OriginFile.in(config.data(), config.secrets().clusterId());
     transport = new Transport(config.secrets());
-    catalog = new RemoteCatalog(transport, config.seeds());
-    membership = new Membership(catalog, transport, config.name(), config.machine());
+    catalog =
+        new RemoteCatalog(
+            transport, config.seeds(), RemoteCatalog.DEFAULT_PATIENCE, joined::origin);
+    membership =
+        new Membership(catalog, transport, config.name(), config.machine(), joined::remember);
     try {
       address = transport.serve(config.listen(), membership.service());
     } catch (StowageException e) {
@@ -111,7 +117,7 @@ public final class CoordinatorNode implements AutoCloseable {
     engines.put(Terms.NATIVE, engine);
     Jobs jobs =
         new Jobs(
-            catalog,
+            new CorroboratedCatalog(catalog, membership.view()),
             membership.view(),
             engines,
             new JobOptions(

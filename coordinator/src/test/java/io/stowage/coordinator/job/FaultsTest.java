@@ -197,7 +197,7 @@ class FaultsTest extends OnCluster {
     List<FileId> shown = List.of(file.id());
     WorkerId holder = file.holders().getFirst();
     long incarnation = cluster.catalog().topology().worker(holder).orElseThrow().incarnation();
-    var member = new CoordinatorLink.Member(holder, incarnation);
+    var member = new CoordinatorLink.Member(holder, incarnation, cluster.first().view.origin());
     var registrar =
         new Registrar(
             cluster.catalog(),

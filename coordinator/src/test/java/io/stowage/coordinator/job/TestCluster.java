@@ -65,7 +65,8 @@ public final class TestCluster implements AutoCloseable {
               this,
               () ->
                   new NodeCommand.RegisterCoordinator(
-                      name, Address.loopback(1), name, UUID.randomUUID().toString()));
+                      name, Address.loopback(1), name, UUID.randomUUID().toString()),
+              _ -> {});
       view.refresh();
       jobs =
           new Jobs(

@@ -17,6 +17,7 @@ import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -40,7 +41,8 @@ class RegistrarTest {
         catalog,
         () ->
             new NodeCommand.RegisterCoordinator(
-                name, Address.loopback(port), "m", UUID.randomUUID().toString()));
+                name, Address.loopback(port), "m", UUID.randomUUID().toString()),
+        _ -> {});
   }
 
   private Registrar registrar(View view, int port) {
@@ -63,7 +65,8 @@ class RegistrarTest {
                 "",
                 1,
                 1,
-                UUID.randomUUID().toString()));
+                UUID.randomUUID().toString(),
+                Optional.empty()));
     assertThat(a.reportInventory(member, List.of()).current()).isTrue();
     return member;
   }

@@ -74,7 +74,7 @@ class UpkeepTest {
   private final Secrets secrets = Secrets.generate();
   private final Catalog catalog = new InMemoryCatalog(InstantSource.system());
   private final Transport transport = new Transport(secrets);
-  private final Membership membership = new Membership(catalog, transport, "c", "m");
+  private final Membership membership = new Membership(catalog, transport, "c", "m", _ -> {});
   private final Address address = transport.serve(Address.loopback(0), membership.service());
   private final NativeEngine engine = new NativeEngine(membership.workers());
   private final Map<WorkerId, WorkerNode> nodes = new HashMap<>();

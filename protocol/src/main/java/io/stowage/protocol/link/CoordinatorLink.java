@@ -3,9 +3,11 @@ package io.stowage.protocol.link;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -21,6 +23,7 @@ public interface CoordinatorLink {
    * What a worker says of itself.
    *
    * @param token unique to one registration, and the same when that is sent again
+   * @param origin that of the catalog which it has joined before
    */
   record Registration(
       WorkerId worker,
@@ -29,10 +32,11 @@ public interface CoordinatorLink {
       String rack,
       int cores,
       long memory,
-      String token) {}
+      String token,
+      Optional<Origin> origin) {}
 
-  /** One incarnation of a worker. */
-  record Member(WorkerId worker, long incarnation) {}
+  /** One incarnation of a worker, as numbered by the catalog of this origin. */
+  record Member(WorkerId worker, long incarnation, Origin origin) {}
 
   /**
    * Where a worker stands.

@@ -1,5 +1,7 @@
 package io.stowage.protocol.link;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -33,22 +35,21 @@ public final class Routine implements AutoCloseable {
     alarm.release();
   }
 
-  /** Only the first of a run of failures is logged. */
+  /** Only the first of a run of like failures is logged. */
   private void repeat() {
-    boolean failing = false;
+    SqlState failing = null;
     while (!closed) {
       Duration pause = AFTER_FAILURE;
       try {
         pause = step.get();
-        failing = false;
+        failing = null;
       } catch (RuntimeException | OutOfMemoryError e) {
-        if (!failing && !closed) {
+        StowageException failure = Failures.explain(e);
+        if (failure.state() != failing && !closed) {
           System.getLogger(Routine.class.getName())
-              .log(
-                  System.Logger.Level.WARNING,
-                  name + " is held up: " + Failures.explain(e).getMessage());
+              .log(System.Logger.Level.WARNING, name + " is held up: " + failure.getMessage());
         }
-        failing = true;
+        failing = failure.state();
       }
       try {
         if (alarm.tryAcquire(pause.toNanos(), TimeUnit.NANOSECONDS)) {

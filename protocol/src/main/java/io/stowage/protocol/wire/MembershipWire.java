@@ -9,8 +9,10 @@ import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.link.CoordinatorLink.Standing;
 import io.stowage.protocol.link.CoordinatorLink.Testimony;
 import io.stowage.protocol.link.CoordinatorLink.Verdict;
+import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 
 /** What workers and coordinators say of who is there, to and from messages. */
@@ -18,15 +20,17 @@ public final class MembershipWire {
   private MembershipWire() {}
 
   public static MembershipProto.Registration encode(Registration registration) {
-    return MembershipProto.Registration.newBuilder()
-        .setWorker(registration.worker().name())
-        .setAddress(registration.address().toString())
-        .setMachine(registration.machine())
-        .setRack(registration.rack())
-        .setCores(registration.cores())
-        .setMemory(registration.memory())
-        .setToken(registration.token())
-        .build();
+    var message =
+        MembershipProto.Registration.newBuilder()
+            .setWorker(registration.worker().name())
+            .setAddress(registration.address().toString())
+            .setMachine(registration.machine())
+            .setRack(registration.rack())
+            .setCores(registration.cores())
+            .setMemory(registration.memory())
+            .setToken(registration.token());
+    registration.origin().map(MembershipWire::encode).ifPresent(message::setOrigin);
+    return message.build();
   }
 
   public static Registration decode(MembershipProto.Registration message) {
@@ -37,18 +41,32 @@ public final class MembershipWire {
         message.getRack(),
         message.getCores(),
         message.getMemory(),
-        message.getToken());
+        message.getToken(),
+        message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty());
+  }
+
+  public static MembershipProto.Origin encode(Origin origin) {
+    return MembershipProto.Origin.newBuilder()
+        .setFoundedAtMillis(origin.foundedAtMillis())
+        .setToken(origin.token())
+        .build();
+  }
+
+  public static Origin decode(MembershipProto.Origin message) {
+    return new Origin(message.getFoundedAtMillis(), message.getToken());
   }
 
   public static MembershipProto.Member encode(Member member) {
     return MembershipProto.Member.newBuilder()
         .setWorker(member.worker().name())
         .setIncarnation(member.incarnation())
+        .setOrigin(encode(member.origin()))
         .build();
   }
 
   public static Member decode(MembershipProto.Member message) {
-    return new Member(new WorkerId(message.getWorker()), message.getIncarnation());
+    return new Member(
+        new WorkerId(message.getWorker()), message.getIncarnation(), decode(message.getOrigin()));
   }
 
   public static MembershipProto.DatedFiles encode(Member member, long asOf, List<FileId> files) {

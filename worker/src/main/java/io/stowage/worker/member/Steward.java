@@ -3,6 +3,7 @@ package io.stowage.worker.member;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.origin.OriginFile;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.store.StoredFile;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.function.Supplier;
  */
 public final class Steward {
   private final FileStore store;
+  private final OriginFile joined;
   private final Coordinators coordinators;
   private final Supplier<Registration> registrations;
   private volatile Phase phase;
@@ -33,8 +35,13 @@ public final class Steward {
   private record Serving(Member member, GarbageCollector collector) implements Phase {}
 
   /** Each of the {@code registrations} must have a new token. */
-  public Steward(FileStore store, Coordinators coordinators, Supplier<Registration> registrations) {
+  public Steward(
+      FileStore store,
+      OriginFile joined,
+      Coordinators coordinators,
+      Supplier<Registration> registrations) {
     this.store = store;
+    this.joined = joined;
     this.coordinators = coordinators;
     this.registrations = registrations;
     this.phase = new Registering(registrations.get());
@@ -64,8 +71,11 @@ public final class Steward {
   /** Does what is due, and returns how long to pause. After a failure, call it again. */
   public Duration step() {
     switch (phase) {
-      case Registering(Registration registration) ->
-          phase = new Reporting(coordinators.ask(link -> link.register(registration)));
+      case Registering(Registration registration) -> {
+        Member member = coordinators.ask(link -> link.register(registration));
+        joined.remember(member.origin());
+        phase = new Reporting(member);
+      }
       case Reporting(Member member) -> report(member);
       case Serving(Member member, GarbageCollector collector) -> {
         if (member.incarnation() != oustedIncarnation) {

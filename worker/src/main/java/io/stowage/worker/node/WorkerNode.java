@@ -5,6 +5,7 @@ import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.link.Routine;
+import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.AddressBook;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.remote.RemoteWorkers;
@@ -29,6 +30,7 @@ public final class WorkerNode implements AutoCloseable {
 
   private final WorkerConfig config;
   private final Transport transport;
+  private final OriginFile joined;
   private final RemoteWorkers peers;
   private final Worker worker;
   private final Coordinators coordinators;
@@ -42,6 +44,7 @@ public final class WorkerNode implements AutoCloseable {
     AddressBook book = new AddressBook();
     this.config = config;
     this.transport = transport;
+    joined = OriginFile.in(config.data(), config.secrets().clusterId());
     coordinators =
         new Coordinators(
             config.coordinators(), at -> new RemoteCoordinator(transport, at), id.hashCode());
@@ -64,7 +67,7 @@ public final class WorkerNode implements AutoCloseable {
     try {
       WorkerNode node = new WorkerNode(config, transport);
       node.steward.complete(
-          new Steward(node.worker.store(), node.coordinators, node::registration));
+          new Steward(node.worker.store(), node.joined, node.coordinators, node::registration));
       node.stewardship.start(Thread.ofPlatform().daemon(false));
       node.heart.start();
       return node;
@@ -101,7 +104,8 @@ public final class WorkerNode implements AutoCloseable {
         config.rack(),
         config.cores(),
         config.memory(),
-        UUID.randomUUID().toString());
+        UUID.randomUUID().toString(),
+        joined.origin());
   }
 
   private Duration beat() {

@@ -11,6 +11,8 @@ import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.link.CoordinatorLink.Standing;
 import io.stowage.protocol.link.CoordinatorLink.Verdict;
+import io.stowage.protocol.origin.Origin;
+import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.storage.store.FileStore;
 import java.lang.reflect.Proxy;
@@ -19,13 +21,15 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A steward before a coordinator whose answers the test writes. */
 class StewardTest {
-  private static final Member FIRST = new Member(new WorkerId("w"), 1);
+  private static final Member FIRST = new Member(new WorkerId("w"), 1, new Origin(1, "o"));
   private static final Standing CURRENT = new Standing(true, 0, List.of());
   private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
 
@@ -54,10 +58,18 @@ class StewardTest {
     AtomicInteger count = new AtomicInteger();
     return new Steward(
         store,
+        OriginFile.in(folder, new UUID(0, 0)),
         new Coordinators(List.of(Address.loopback(1)), _ -> scripted, 0),
         () ->
             new Registration(
-                FIRST.worker(), Address.loopback(2), "m", "", 1, 1, "t" + count.incrementAndGet()));
+                FIRST.worker(),
+                Address.loopback(2),
+                "m",
+                "",
+                1,
+                1,
+                "t" + count.incrementAndGet(),
+                Optional.empty()));
   }
 
   private void follow(Steward steward, Object... script) {
@@ -80,7 +92,7 @@ class StewardTest {
     assertThat(steward.admitted()).isDone();
 
     steward.oust(FIRST);
-    follow(steward, new Member(FIRST.worker(), 2));
+    follow(steward, new Member(FIRST.worker(), 2, FIRST.origin()));
     assertThat(steward.admitted()).isNotDone();
     assertThat(tokens).containsExactly("t1", "t1", "t2");
   }

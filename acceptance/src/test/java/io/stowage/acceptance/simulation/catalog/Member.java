@@ -1,7 +1,6 @@
 package io.stowage.acceptance.simulation.catalog;
 
 import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import io.grpc.stub.StreamObserver;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
@@ -13,6 +12,7 @@ import io.stowage.catalog.rejoin.Rejoin;
 import io.stowage.catalog.rejoin.Report;
 import io.stowage.catalog.rejoin.Standing;
 import io.stowage.catalog.request.Request;
+import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.CatalogServiceGrpc;
@@ -79,13 +79,13 @@ final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
 
   /** Reads go through the log too, which is how they are known not to be stale. */
   @Override
-  public void call(BytesValue bytes, StreamObserver<CatalogReply> out) {
+  public void call(CatalogCall call, StreamObserver<CatalogReply> out) {
     if (!raft.leads()) {
       out.onNext(CatalogReply.newBuilder().setDeclined(MemberStatus.getDefaultInstance()).build());
       out.onCompleted();
       return;
     }
-    Request<?> request = Codec.decode(bytes.getValue().toByteArray(), Request.class);
+    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
     long millis = world.instant().toEpochMilli();
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     raft.propose(() -> answer.completeAsync(() -> group.apply(request, millis), Runnable::run));

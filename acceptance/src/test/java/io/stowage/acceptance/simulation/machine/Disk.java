@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A worker's disk, in memory. A file's bytes are safe once it has been forced, and its name, or its
+ * A node's disk, in memory. A file's bytes are safe once it has been forced, and its name, or its
  * absence, once its folder has. Whatever is not safe may or may not outlast a power cut.
  */
 public final class Disk {
@@ -45,6 +45,10 @@ public final class Disk {
   private SortedMap<String, byte[]> named = new TreeMap<>();
 
   private SortedMap<String, byte[]> safe = new TreeMap<>();
+
+  /** The files beside the store. They are written once, and last until the disk is emptied. */
+  private final Map<String, byte[]> papers = new TreeMap<>();
+
   private Consumer<String> onDelete = _ -> {};
   private Runnable beforeForce = () -> {};
   private long fullUntil;
@@ -89,6 +93,11 @@ public final class Disk {
     return new TreeMap<>(safe);
   }
 
+  public void empty() {
+    papers.clear();
+    replaceWith(Map.of());
+  }
+
   public void replaceWith(Map<String, byte[]> image) {
     fileSystem = Jimfs.newFileSystem(SMALL_FILES);
     forced.clear();
@@ -96,6 +105,9 @@ public final class Disk {
     safe = new TreeMap<>(image);
     try {
       Files.createDirectories(store());
+      for (var paper : papers.entrySet()) {
+        Files.write(root().resolve(paper.getKey()), paper.getValue());
+      }
       for (var file : image.entrySet()) {
         Files.write(store().resolve(file.getKey()), file.getValue());
       }
@@ -181,8 +193,10 @@ public final class Disk {
 
   /** A file that was never forced gets a name but no bytes. */
   public Path move(Path from, Path to, CopyOption... options) throws IOException {
-    named.put(
-        to.getFileName().toString(), Objects.requireNonNullElse(forced.remove(from), new byte[0]));
+    (root().equals(to.getParent()) ? papers : named)
+        .put(
+            to.getFileName().toString(),
+            Objects.requireNonNullElse(forced.remove(from), new byte[0]));
     return Files.move(from, to, options);
   }
 

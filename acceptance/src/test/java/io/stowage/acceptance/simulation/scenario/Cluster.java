@@ -15,7 +15,6 @@ import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -48,6 +47,7 @@ final class Cluster {
   final List<String> coordinators;
   private final World world;
   private final Map<String, Door> doors = new TreeMap<>();
+  private final Map<String, Disk> coordinatorDisks = new TreeMap<>();
   private final Map<WorkerId, Node> workers = new TreeMap<>();
 
   Cluster(World world) {
@@ -63,19 +63,13 @@ final class Cluster {
   }
 
   void startCoordinator(String name) {
+    Disk disk = coordinatorDisks.computeIfAbsent(name, _ -> new Disk(world));
     Door door =
-        new Door(new Node(world, network, name, Optional.empty()), new CompletableFuture<>());
+        new Door(new Node(world, network, name, Optional.of(disk)), new CompletableFuture<>());
     List<Address> seeds = catalog.nodes().stream().map(node -> address(node.name())).toList();
     var config =
         new CoordinatorConfig(
-            name,
-            address(name),
-            address(name),
-            seeds,
-            name,
-            Path.of("no-spools"),
-            SECRETS,
-            MAX_QUEUED);
+            name, address(name), address(name), seeds, name, disk.root(), SECRETS, MAX_QUEUED);
     doors.put(name, door);
     door.node().start(() -> door.coordinator().complete(CoordinatorNode.start(config)));
   }

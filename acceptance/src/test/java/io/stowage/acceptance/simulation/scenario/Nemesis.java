@@ -53,7 +53,7 @@ final class Nemesis {
                 new Fault("coordinator paused", () -> anyCoordinator().pause(aWhile())),
                 new Fault("partition", () -> isolate(world.anyOf(cluster.nodes()), true, true)),
                 new Fault("one-way partition", this::partitionOneWay),
-                new Fault("worker on an empty disk", () -> replaceDisk(anyUnlucky(), Map.of())),
+                new Fault("worker on an empty disk", () -> stop(anyUnlucky(), Disk::empty)),
                 new Fault("worker on an old disk", this::rollBack),
                 new Fault("bit flipped", this::flipBits),
                 new Fault("disk full", () -> anyHost().disk().fill(aWhile())),

@@ -1,0 +1,40 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Request;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+
+/**
+ * A catalog that is not believed about tables until a worker has joined it. To a coordinator with
+ * an empty folder, one that was founded again looks new, and only the workers know better.
+ */
+public record CorroboratedCatalog(Catalog catalog, View view) implements Catalog {
+  @Override
+  public <R> R call(Request<R> request) {
+    if (concernsTables(request)
+        && view.topology().workers().isEmpty()
+        && view.refresh().workers().isEmpty()) {
+      throw new StowageException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "no worker has joined this cluster yet; start one, and try again");
+    }
+    return catalog.call(request);
+  }
+
+  @Override
+  public List<CatalogMember> members() {
+    return catalog.members();
+  }
+
+  private static boolean concernsTables(Request<?> request) {
+    return request instanceof JobCommand.Submit
+        || request instanceof Query.ListTables
+        || request instanceof Query.ListPartitions
+        || (request instanceof Query.ReadTables(List<String> names) && !names.isEmpty());
+  }
+}

@@ -6,10 +6,11 @@ import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.link.WorkerLink;
 import io.stowage.protocol.link.Workers;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -37,9 +38,12 @@ public final class NativeEngine implements Engine, AutoCloseable {
     return execution;
   }
 
-  /** One message for each worker, however many attempts it has a part in. */
+  /**
+   * One message for each worker, however many attempts it has a part in. Sorted, since the
+   * executions come in no repeatable order.
+   */
   private void renewLeases() {
-    Map<WorkerId, List<Long>> attempts = new HashMap<>();
+    Map<WorkerId, List<Long>> attempts = new TreeMap<>();
     for (NativeExecution execution : executions) {
       for (WorkerId worker : execution.involved()) {
         attempts.computeIfAbsent(worker, _ -> new ArrayList<>()).add(execution.attempt());
@@ -47,6 +51,7 @@ public final class NativeEngine implements Engine, AutoCloseable {
     }
     attempts.forEach(
         (worker, numbers) -> {
+          Collections.sort(numbers);
           var _ = workers.link(worker).renew(numbers);
         });
   }

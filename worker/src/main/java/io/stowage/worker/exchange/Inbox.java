@@ -164,10 +164,20 @@ final class Inbox implements Resource {
       reservedBytes = arrived;
     }
     return site.isBroadcast() && deliveries.values().stream().anyMatch(this::isStillAway)
-        ? CompletableFuture.runAsync(
-            () -> deliveries.replaceAll((_, each) -> isStillAway(each) ? bringHere(each) : each),
-            Thread::startVirtualThread)
+        ? CompletableFuture.runAsync(this::bringAllHere, Thread::startVirtualThread)
         : CompletableFuture.completedFuture(null);
+  }
+
+  /** In the order wanted: a want's hash differs from one JVM to the next. */
+  private void bringAllHere() {
+    for (List<Want> wants : wantsByTask.values()) {
+      for (Want want : wants) {
+        Delivery delivery = deliveries.get(want);
+        if (delivery != null && isStillAway(delivery)) {
+          deliveries.put(want, bringHere(delivery));
+        }
+      }
+    }
   }
 
   private boolean isStillAway(Delivery delivery) {

@@ -44,6 +44,7 @@ class SimulationTest {
             "bit flipped",
             "write to a full disk",
             "running job taken over",
+            "commit delivered just after a takeover",
             "commit conflict",
             "commit shortofcopies",
             "surplus or damaged copy deleted");

@@ -4,7 +4,9 @@ import io.stowage.acceptance.simulation.machine.Network;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.job.Job;
 import io.stowage.catalog.request.Command;
+import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
 import io.stowage.catalog.state.CatalogImage;
@@ -41,6 +43,7 @@ public final class Group {
   private final Map<Integer, List<Folder>> backups = new HashMap<>();
   private final Set<Integer> emptied = new HashSet<>();
   private final Set<Integer> rolledBack = new HashSet<>();
+  private final Ambush ambush;
   private Observer observer = (_, _) -> {};
   private CatalogState state = new CatalogState();
   private Entry committed = Entry.NONE;
@@ -49,6 +52,7 @@ public final class Group {
     this.world = world;
     this.network = network;
     this.size = size;
+    ambush = new Ambush(world);
     for (int number = 0; number < size; number++) {
       backups.put(number, new ArrayList<>(List.of(Folder.FOUNDED)));
       start(number, Folder.FOUNDED);
@@ -66,6 +70,10 @@ public final class Group {
   public boolean isWhole() {
     return members.values().stream()
         .allMatch(member -> member.node().isAlive() && member.standing().votes());
+  }
+
+  public Ambush ambush() {
+    return ambush;
   }
 
   public void observe(Observer next) {
@@ -127,6 +135,9 @@ public final class Group {
         };
     if (request instanceof Command<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));
+    }
+    if (request instanceof JobCommand.TakeOver && reply instanceof List<?> jobs) {
+      jobs.forEach(job -> ambush.takenOver(((Job) job).id()));
     }
     return Codec.encodeReply(request, reply);
   }

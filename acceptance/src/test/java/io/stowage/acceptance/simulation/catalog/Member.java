@@ -77,15 +77,20 @@ final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
     return rejoin.standing();
   }
 
-  /** Reads go through the log too, which is how they are known not to be stale. */
   @Override
   public void call(CatalogCall call, StreamObserver<CatalogReply> out) {
+    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
+    group.ambush().pass(request, () -> node.after(Duration.ZERO, () -> serve(request, out)));
+  }
+
+  /** Reads go through the log too, which is how they are known not to be stale. */
+  private void serve(Request<?> request, StreamObserver<CatalogReply> out) {
     if (!raft.leads()) {
       out.onNext(CatalogReply.newBuilder().setDeclined(MemberStatus.getDefaultInstance()).build());
       out.onCompleted();
       return;
     }
-    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
+
     long millis = world.instant().toEpochMilli();
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     raft.propose(() -> answer.completeAsync(() -> group.apply(request, millis), Runnable::run));

@@ -43,6 +43,9 @@ final class Nemesis {
     this.faults =
         Stream.of(
                 new Fault("coordinator killed", () -> kill(world.anyOf(cluster.coordinators))),
+                new Fault(
+                    "coordinator killed with a commit under way",
+                    () -> cluster.catalog.ambush().lay(this::killOwner)),
                 new Fault("worker killed", () -> stop(anyHost(), _ -> {})),
                 new Fault("power cut of a machine", () -> cutPower(anyHost().machine())),
                 new Fault("power cut during a sync", this::cutPowerDuringSync),
@@ -81,6 +84,10 @@ final class Nemesis {
       node.crash();
       world.after(aWhile(), () -> cluster.startCoordinator(coordinator));
     }
+  }
+
+  private void killOwner(long job) {
+    cluster.catalog.peek(new Query.ReadJob(job)).ifPresent(found -> kill(found.owner().name()));
   }
 
   private void stop(Cluster.Host host, Consumer<Disk> harm) {

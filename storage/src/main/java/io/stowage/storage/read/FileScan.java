@@ -81,7 +81,7 @@ public final class FileScan implements AutoCloseable {
     List<Integer> fields = spec.scan().fields();
     Function<Column, Bounds> bounds =
         column -> group.fields().get(fields.get(spec.positionOf(column)));
-    if (!Outcomes.of(spec.scan().filter(), bounds).mayBeTrue()) {
+    if (!spec.mayPass(bounds)) {
       return;
     }
     if (fields.isEmpty()) {
@@ -104,10 +104,7 @@ public final class FileScan implements AutoCloseable {
     blankRows -= batch.rows();
     scannedRows += batch.rows();
     int[] passed = spec.space().selection(batch.rows());
-    return spec.conditions().stream()
-            .allMatch(condition -> condition.filter().select(batch, passed) > 0)
-        ? batch
-        : null;
+    return spec.sieves().stream().allMatch(sieve -> sieve.select(batch, passed) > 0) ? batch : null;
   }
 
   /** The rows so far that their bounds did not rule out. */

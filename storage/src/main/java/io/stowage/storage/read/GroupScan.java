@@ -2,14 +2,15 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Column;
+import io.stowage.storage.format.Bounds;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans one row group, page by page. Each condition is first put to a page's bounds, and a column
- * is decoded only when a condition needs it or some row has passed them all.
+ * Scans one row group, page by page. Each sieve is first put to a page's bounds, and a column is
+ * decoded only when a sieve needs it or some row has passed them all.
  */
 final class GroupScan {
   private final ScanSpec spec;
@@ -27,7 +28,7 @@ final class GroupScan {
   /** Moves to the next page that may have rows for the filter; false if there is none. */
   boolean advance() {
     while (++page < chunks.getFirst().pages().size()) {
-      if (outcomes(spec.scan().filter()).mayBeTrue()) {
+      if (spec.mayPass(this::bounds)) {
         return true;
       }
     }
@@ -50,12 +51,13 @@ final class GroupScan {
   private @Nullable Batch filter() {
     int rows = pageRows();
     int[] survivors = null;
-    for (ScanSpec.Condition condition : spec.conditions()) {
-      if (outcomes(condition.expression()).alwaysTrue()) {
+    for (Sieve sieve : spec.sieves()) {
+      if (sieve.allPass(this::bounds)) {
         continue;
       }
-      Batch inputs = Batch.of(rows, condition.inputs().stream().map(this::column).toList());
-      survivors = narrow(condition, inputs, survivors);
+      Batch inputs =
+          Batch.of(rows, sieve.inputs().stream().map(spec::positionOf).map(this::column).toList());
+      survivors = narrow(sieve, inputs, survivors);
       if (survivors != null && survivors.length == 0) {
         return null;
       }
@@ -66,12 +68,11 @@ final class GroupScan {
     return survivors == null ? all : all.select(survivors, survivors.length);
   }
 
-  /** Those of the {@code candidates} that meet a condition, where null stands for all rows. */
-  private int @Nullable [] narrow(
-      ScanSpec.Condition condition, Batch inputs, int @Nullable [] candidates) {
+  /** Those of the {@code candidates} that pass a sieve, where null stands for all rows. */
+  private int @Nullable [] narrow(Sieve sieve, Batch inputs, int @Nullable [] candidates) {
     Batch tried = candidates == null ? inputs : inputs.select(candidates, candidates.length);
     int[] passed = spec.space().selection(tried.rows());
-    int count = condition.filter().select(tried, passed);
+    int count = sieve.select(tried, passed);
     if (count == tried.rows()) {
       return candidates;
     }
@@ -91,9 +92,8 @@ final class GroupScan {
     return vector;
   }
 
-  private Outcomes outcomes(Expr condition) {
-    return Outcomes.of(
-        condition, column -> chunks.get(spec.positionOf(column)).pages().get(page).bounds());
+  private Bounds bounds(Column column) {
+    return chunks.get(spec.positionOf(column)).pages().get(page).bounds();
   }
 
   long retainedBytes() {

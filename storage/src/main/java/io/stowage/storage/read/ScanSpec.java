@@ -1,48 +1,41 @@
 package io.stowage.storage.read;
 
-import io.stowage.columns.expression.RowFilter;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
+import io.stowage.storage.format.Bounds;
 import io.stowage.storage.format.FileIndex;
 import io.stowage.storage.format.Stamp;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** What to read from a table's files, prepared once for all of them. For one thread. */
 public final class ScanSpec {
   private final Scan scan;
   private final Stamp stamp;
   private final Map<Column, Integer> positions = new HashMap<>();
-  private final List<Condition> conditions;
+  private final List<Sieve> sieves;
   private final DecodeSpace space = new DecodeSpace();
 
-  /**
-   * One conjunct of the filter.
-   *
-   * @param inputs the positions, among the scan's columns, of those that {@code filter} takes
-   */
-  record Condition(Expr expression, List<Integer> inputs, RowFilter filter) {}
-
   public ScanSpec(Stage.Shape shape, Scan scan) {
+    this(shape, scan, List.of());
+  }
+
+  /** Rows that pass the scan's filter must then pass each of {@code further}, in turn. */
+  public ScanSpec(Stage.Shape shape, Scan scan, List<Sieve> further) {
     this.scan = scan;
     this.stamp = Stamp.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
-    this.conditions = scan.filter().conjuncts().stream().map(this::compile).toList();
-  }
-
-  private Condition compile(Expr conjunct) {
-    List<Column> inputs = conjunct.columns().distinct().toList();
-    return new Condition(
-        conjunct,
-        inputs.stream().map(this::positionOf).toList(),
-        RowFilter.compile(conjunct, inputs));
+    this.sieves =
+        Stream.concat(scan.filter().conjuncts().stream().map(Conjunct::of), further.stream())
+            .toList();
   }
 
   int positionOf(Column column) {
@@ -54,9 +47,18 @@ public final class ScanSpec {
     return scan;
   }
 
-  /** The filter's conjuncts, in the order in which they must be tried. */
-  List<Condition> conditions() {
-    return conditions;
+  /** In the order in which they must be tried. */
+  List<Sieve> sieves() {
+    return sieves;
+  }
+
+  boolean mayPass(Function<Column, Bounds> bounds) {
+    for (Sieve sieve : sieves) {
+      if (!sieve.mayPass(bounds)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   DecodeSpace space() {

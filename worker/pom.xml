@@ -32,5 +32,10 @@
       <groupId>io.stowage</groupId>
       <artifactId>stowage-protocol</artifactId>
     </dependency>
+    <dependency>
+      <groupId>org.mockito</groupId>
+      <artifactId>mockito-core</artifactId>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 </project>

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.coordinator.tiling.Unavailable;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -73,6 +75,28 @@ final class RecoveryTest {
 
     assertThat(ran.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
     assertThat(ran.run().figures().retries()).isEqualTo(2);
+  }
+
+  @Test
+  void workMovesOffAFullDiskAndFailsSayingSoIfAllAreFull() throws InterruptedException {
+    fillDisks(new WorkerId("w2")::equals);
+    Rig.Ran ran = rig.run(THREE_STAGES);
+    assertThat(ran.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(ran.run().figures().retries()).isPositive();
+
+    fillDisks(_ -> true);
+    assertThatThrownBy(() -> rig.run(THREE_STAGES))
+        .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
+  }
+
+  private void fillDisks(Predicate<WorkerId> full) {
+    TaskOutcome declined =
+        new TaskOutcome.Failed(new Fault.Declined(SqlState.DISK_FULL, "the disk is full"));
+    rig.interceptor =
+        (_, tasks, send) ->
+            full.test(tasks.getFirst().worker())
+                ? CompletableFuture.completedFuture(Collections.nCopies(tasks.size(), declined))
+                : send.get();
   }
 
   @Test

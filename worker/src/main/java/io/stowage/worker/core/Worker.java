@@ -53,7 +53,7 @@ import java.util.function.Supplier;
  */
 public final class Worker implements WorkerLink, AutoCloseable {
   /** New work is declined while so many tasks are unfinished. One message may bring more. */
-  private static final int MAX_UNFINISHED_TASKS = 16_384;
+  static final int MAX_UNFINISHED_TASKS = 16_384;
 
   /** A load keeps its text in memory while it waits, and so counts as many tasks. */
   private static final int LOAD_BYTES_PER_TASK = 4096;

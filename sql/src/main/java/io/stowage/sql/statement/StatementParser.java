@@ -31,6 +31,18 @@ public final class StatementParser {
 
   /** The statements of a text, at least one. Errors give line and column within that text. */
   public static List<Statement> parse(String text) {
+    List<Statement> statements = skim(text);
+    statements.forEach(StatementParser::check);
+    return statements;
+  }
+
+  /** Throws if the syntax of a skimmed statement's query is unsound. */
+  public static void check(Statement statement) {
+    var _ = statement.reads();
+  }
+
+  /** As {@link #parse}, but much cheaper: a query is left unparsed until it is first used. */
+  public static List<Statement> skim(String text) {
     Tokens script = Tokens.of(text);
     List<Statement> statements = new ArrayList<>();
     do {
@@ -106,7 +118,7 @@ public final class StatementParser {
 
   private Statement copy() {
     if (tokens.accept("(")) {
-      QueryText query = QueryText.parse(tokens.takeBalancedUntil(Set.of()));
+      QueryText query = new QueryText(tokens.takeBalancedUntil(Set.of()));
       tokens.expect(")");
       return copyOut(query);
     }
@@ -139,7 +151,7 @@ public final class StatementParser {
     }
     query.add(at.standIn(Token.Kind.WORD, "from"));
     query.addAll(table);
-    return QueryText.parse(query);
+    return new QueryText(query);
   }
 
   private void expectClient(String stream) {
@@ -237,7 +249,7 @@ public final class StatementParser {
   }
 
   private QueryText query() {
-    return QueryText.parse(tokens.takeUntil(_ -> false));
+    return new QueryText(tokens.takeUntil(_ -> false));
   }
 
   private QueryText queryWithData() {
@@ -250,6 +262,6 @@ public final class StatementParser {
       throw query.get(end - 3).unsupported("WITH NO DATA", "end the query with LIMIT 0");
     }
     boolean withData = end > 2 && query.get(end - 1).is("data") && query.get(end - 2).is("with");
-    return QueryText.parse(withData ? query.subList(0, end - 1) : query);
+    return new QueryText(withData ? query.subList(0, end - 1) : query);
   }
 }

@@ -18,15 +18,26 @@ import java.util.Optional;
 
 /** The steps of a job's life. */
 public sealed interface JobCommand<R> extends Command<R> {
+  /** The first that the catalog hears of a job. */
+  sealed interface Arrival extends JobCommand<Admission> {
+    Submission submission();
+  }
+
   /**
    * Records a job. A key that its user sent in the last 24 hours with another text is an error.
    *
    * @param intent if present, also begins the job, as turn 0, in the same log entry
    */
-  record Submit(Submission submission, Optional<Intent> intent) implements JobCommand<Admission> {}
+  record Submit(Submission submission, Optional<Intent> intent) implements Arrival {}
 
   /** Records a job as refused, in one log entry, unless its key already has a job. */
-  record Refuse(Submission submission, Failure reason) implements JobCommand<Admission> {}
+  record Refuse(Submission submission, Failure reason) implements Arrival {}
+
+  /**
+   * Many arrivals in one log entry. Each gets the answer that it would get by itself, or none if it
+   * would be rejected.
+   */
+  record Arrivals(List<Arrival> arrivals) implements JobCommand<List<Optional<Admission>>> {}
 
   /**
    * Verifies a plan's assumptions, pins its inputs together, and fences the job's earlier attempts.

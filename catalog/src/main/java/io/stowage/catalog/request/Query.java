@@ -46,6 +46,9 @@ public sealed interface Query<R> extends Request<R> {
   /** Finds a job that is unfinished or still in the history. */
   record ReadJob(long id) implements Query<Optional<Job>> {}
 
+  /** Those of these jobs that have ended, each with its record if the history still has it. */
+  record FindEnded(List<Long> ids) implements Query<Map<Long, Optional<Job>>> {}
+
   /** The latest page of the jobs that any user sent under this key, refused ones included. */
   record FindJobs(String key) implements Query<List<Job>> {}
 

@@ -146,6 +146,7 @@ public final class CatalogState {
       case Query.ListPartitions(String name) -> partitions(name);
       case Query.FindAlike(Layout layout) -> alike(layout);
       case Query.ReadJob(long id) -> ready(book.find(id));
+      case Query.FindEnded(List<Long> ids) -> ready(book.endedAmong(ids));
       case Query.FindJobs(String key) -> ready(book.sentUnder(key, Query.MAX_PAGE));
       case Query.ListJobs(long after, int limit, boolean unfinishedOnly) ->
           ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));

@@ -19,6 +19,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The unfinished jobs, a bounded history of the others, and the keys of the last 24 hours. */
@@ -83,6 +84,13 @@ final class JobBook {
                 new StowageException(
                     SqlState.UNDEFINED_OBJECT,
                     "job %d is not in the catalog's history".formatted(id)));
+  }
+
+  Map<Long, Optional<Job>> endedAmong(List<Long> ids) {
+    return ids.stream()
+        .filter(id -> !unfinished.containsKey(id))
+        .distinct()
+        .collect(Collectors.toMap(id -> id, this::find));
   }
 
   List<Job> page(long after, int limit, boolean unfinishedOnly) {

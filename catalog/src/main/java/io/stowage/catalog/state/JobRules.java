@@ -57,35 +57,47 @@ final class JobRules {
 
   Object apply(JobCommand<?> command, long now) {
     return switch (command) {
-      case JobCommand.Submit(Submission submission, Optional<Intent> intent) ->
-          admit(
-              submission,
-              now,
-              job -> {
-                Optional<Beginning> beginning =
-                    intent.map(
-                        plan ->
-                            begin(
-                                new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),
-                                now));
-                return new Admission.Recorded(book.get(job.id()), beginning);
-              });
-      case JobCommand.Refuse(Submission submission, Failure reason) ->
-          admit(
-              submission,
-              now,
-              job ->
-                  new Admission.Recorded(
-                      end(
-                          job,
-                          new Outcome(JobState.REFUSED, now, Optional.of(reason), Figures.NONE)),
-                      Optional.empty()));
+      case JobCommand.Arrival arrival -> arrive(arrival, now);
+      case JobCommand.Arrivals(List<JobCommand.Arrival> arrivals) ->
+          arrivals.stream().map(arrival -> arriveAmongOthers(arrival, now)).toList();
       case JobCommand.Begin begin -> begin(begin, now);
       case JobCommand.Commit commit -> commit(commit, now);
       case JobCommand.Finish finish -> finish(finish, now);
       case JobCommand.Abort abort -> abort(abort, now);
       case JobCommand.TakeOver takeOver -> takeOver(takeOver);
     };
+  }
+
+  private Admission arrive(JobCommand.Arrival arrival, long now) {
+    return admit(
+        arrival.submission(),
+        now,
+        job ->
+            switch (arrival) {
+              case JobCommand.Submit(Submission submission, Optional<Intent> intent) -> {
+                Optional<Beginning> beginning =
+                    intent.map(
+                        plan ->
+                            begin(
+                                new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),
+                                now));
+                yield new Admission.Recorded(book.get(job.id()), beginning);
+              }
+              case JobCommand.Refuse(Submission _, Failure reason) ->
+                  new Admission.Recorded(
+                      end(
+                          job,
+                          new Outcome(JobState.REFUSED, now, Optional.of(reason), Figures.NONE)),
+                      Optional.empty());
+            });
+  }
+
+  private Optional<Admission> arriveAmongOthers(JobCommand.Arrival arrival, long now) {
+    try {
+      return Optional.of(arrive(arrival, now));
+    } catch (StowageException _) {
+      return Optional.empty();
+    }
   }
 
   private Admission admit(Submission submission, long now, Function<Job, Admission> then) {

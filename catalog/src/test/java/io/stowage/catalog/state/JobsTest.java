@@ -23,6 +23,7 @@ import io.stowage.catalog.request.Query;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
@@ -50,6 +51,31 @@ class JobsTest {
         recorded(catalog.call(new JobCommand.Refuse(s.submission("a", Optional.of("k")), FAILURE)));
     assertThat(refused.state()).isEqualTo(JobState.REFUSED);
     assertThat(recorded(submit("a", "k")).state()).isEqualTo(JobState.QUEUED);
+  }
+
+  @Test
+  void refusalsInOneEntryAreEachAnsweredAsIfAlone() {
+    Job holder = recorded(submit("a", "held"));
+    List<Optional<Admission>> answers =
+        catalog.call(
+            new JobCommand.Arrivals(
+                List.of(
+                    new JobCommand.Refuse(s.submission("a", Optional.of("held")), FAILURE),
+                    new JobCommand.Refuse(s.submission("other", Optional.of("held")), FAILURE),
+                    new JobCommand.Refuse(s.submission("a", Optional.of("free")), FAILURE))));
+    assertThat(answers.get(0)).contains(new Admission.Repeated(holder));
+    assertThat(answers.get(1)).isEmpty();
+    assertThat(recorded(answers.get(2).orElseThrow()).state()).isEqualTo(JobState.REFUSED);
+  }
+
+  @Test
+  void thoseWhoWaitHearOnlyOfJobsThatHaveEnded() {
+    long waiting = recorded(submit("a", "k")).id();
+    Job ended =
+        catalog.call(
+            new JobCommand.Finish(recorded(submit("b", "l")).id(), s.coordinator, Figures.NONE));
+    assertThat(catalog.call(new Query.FindEnded(List.of(waiting, ended.id(), ended.id(), -1L))))
+        .isEqualTo(Map.of(ended.id(), Optional.of(ended), -1L, Optional.empty()));
   }
 
   @Test

@@ -62,6 +62,12 @@ final class Auditor implements Group.Observer {
             .ifPresent(
                 beginning -> began(recorded.job().id(), submit.intent().orElseThrow(), beginning));
       }
+      case JobCommand.Arrivals(List<JobCommand.Arrival> arrivals) -> {
+        for (int i = 0; i < arrivals.size(); i++) {
+          JobCommand.Arrival arrival = arrivals.get(i);
+          ((Optional<?>) ((List<?>) reply).get(i)).ifPresent(own -> applied(arrival, own));
+        }
+      }
       case JobCommand.Begin begin -> began(begin.job(), begin.intent(), (Beginning) reply);
       case JobCommand.Commit commit when reply instanceof Publication.Published _ ->
           published(commit);

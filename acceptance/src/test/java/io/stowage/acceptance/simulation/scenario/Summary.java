@@ -9,6 +9,7 @@ import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
 import java.util.List;
+import java.util.Optional;
 
 /** A command and its answer in one line, for whoever reads the story of a seed. */
 final class Summary {
@@ -31,7 +32,7 @@ final class Summary {
                       .map(file -> file.id() + "" + file.holders())
                       .toList());
       case JobCommand.Abort abort -> "Abort " + abort.failure();
-      case JobCommand.Finish _, JobCommand.Refuse _, Publication _ ->
+      case JobCommand.Finish _, JobCommand.Refuse _, JobCommand.Arrivals _, Publication _ ->
           value.getClass().getSimpleName();
       case Admission.Recorded recorded ->
           brief(recorded.job()) + " " + recorded.beginning().map(Summary::brief).orElse("");
@@ -42,6 +43,7 @@ final class Summary {
       case NodeCommand.RegisterWorker _ -> "RegisterWorker";
       case Worker worker -> "%s#%d %s".formatted(worker.id(), worker.incarnation(), worker.state());
       case List<?> list -> list.stream().map(Summary::brief).toList().toString();
+      case Optional<?> maybe -> maybe.map(Summary::brief).orElse("none");
       default -> value.toString();
     };
   }

@@ -19,6 +19,8 @@ public final class Gate {
   /** How much of the running average each new job's time makes up. */
   private static final double RECENT_WEIGHT = 0.1;
 
+  private static final double LONG_WAIT_NANOS = 1e9;
+
   private final int maxQueued;
   private final LongSupplier nanoClock;
   private final Map<String, Line> lines = new HashMap<>();
@@ -70,6 +72,13 @@ public final class Gate {
       }
     }
 
+    /** Whether its user's other waiting jobs alone should take a second or more. */
+    public boolean isFarBack() {
+      synchronized (Gate.this) {
+        return takeLong(line.waiting.size() - 1);
+      }
+    }
+
     /** Returns when the job may run, and throws 53000 if it loses its place. */
     public Place await() throws InterruptedException {
       decided.await();
@@ -91,7 +100,7 @@ public final class Gate {
    * A place, unless the queue is full and this user has a fair share of it: then it throws 53000.
    */
   public synchronized Place enter(String user) {
-    if (running >= capacity && queued >= maxQueued) {
+    if (isFull()) {
       Line own = lines.get(user);
       int share = own == null ? 1 : own.waiting.size() + 1;
       Line longest =
@@ -106,6 +115,19 @@ public final class Gate {
     queued++;
     admit();
     return place;
+  }
+
+  /** Whether a job that came now would probably wait long, or be refused. */
+  public synchronized boolean isCrowded() {
+    return isFull() || takeLong(queued);
+  }
+
+  private boolean isFull() {
+    return running >= capacity && queued >= maxQueued;
+  }
+
+  private boolean takeLong(int jobs) {
+    return typicalNanos * jobs / capacity >= LONG_WAIT_NANOS;
   }
 
   /** A place among the running, room or not, for a job that was admitted once already. */

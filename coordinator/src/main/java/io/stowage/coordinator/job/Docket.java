@@ -13,11 +13,9 @@ import io.stowage.catalog.reply.Admission;
 import io.stowage.catalog.reply.Beginning;
 import io.stowage.catalog.reply.Publication;
 import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,15 +24,9 @@ import java.util.function.Function;
 /** One job's dealings with the catalog. Whichever of them comes first submits the job. */
 final class Docket {
   private static final int MOST_INCARNATIONS = 3;
-  private static final Duration FIRST_POLL = Duration.ofMillis(4);
-  private static final Duration LONGEST_POLL = Duration.ofMillis(250);
-
-  /** Every job in a full queue may have an impatient client waiting for it somewhere else. */
-  private static final Duration LONGEST_POLL_IN_QUEUE = Duration.ofSeconds(4);
-
-  private static final Duration LONGEST_WAIT = Duration.ofHours(24);
 
   private final Catalog catalog;
+  private final Errands errands;
   private final Standing standing;
   private Submission submission;
   private CoordinatorId owner;
@@ -42,16 +34,17 @@ final class Docket {
   private boolean sent;
   private int turn;
 
-  Docket(Submission submission, Catalog catalog, Standing standing) {
-    this.catalog = catalog;
-    this.standing = standing;
+  Docket(Submission submission, Office office) {
+    this.catalog = office.catalog();
+    this.errands = office.errands();
+    this.standing = office.standing();
     this.submission = submission;
     this.owner = submission.coordinator();
   }
 
   /** The docket of a job that this coordinator has taken over. */
-  static Docket adopting(Job job, Catalog catalog, Standing standing) {
-    Docket docket = new Docket(job.submission(), catalog, standing);
+  static Docket adopting(Job job, Office office) {
+    Docket docket = new Docket(job.submission(), office);
     docket.owner = job.owner();
     docket.id = OptionalLong.of(job.id());
     docket.sent = true;
@@ -64,14 +57,28 @@ final class Docket {
     return sent;
   }
 
+  /** Whether this coordinator, or one before it, has tried to begin the job. */
+  boolean hasBegun() {
+    return turn > 0;
+  }
+
   /**
    * Has the job recorded, if it is not yet. Returns the job that answers for it if it is not to be
    * run.
    */
   Optional<Job> submit() {
+    return submit(catalog::call);
+  }
+
+  /** The same, for a job that has time to share a log entry. */
+  Optional<Job> submitAtLeisure() {
+    return submit(errands::record);
+  }
+
+  private Optional<Job> submit(Function<JobCommand.Arrival, Admission> route) {
     return id.isPresent()
         ? Optional.empty()
-        : answering(send(own -> new JobCommand.Submit(own, Optional.empty())));
+        : answering(send(own -> new JobCommand.Submit(own, Optional.empty()), route));
   }
 
   /** One log entry, even for a job that was not yet recorded. */
@@ -83,7 +90,8 @@ final class Docket {
               () -> catalog.call(new JobCommand.Begin(id.orElseThrow(), owner, turn++, intent)));
     }
     turn++;
-    Admission admission = send(own -> new JobCommand.Submit(own, Optional.of(intent)));
+    Admission admission =
+        send(own -> new JobCommand.Submit(own, Optional.of(intent)), catalog::call);
     return answering(admission)
         .<Beginning>map(Beginning.Superseded::new)
         .orElseGet(() -> ((Admission.Recorded) admission).beginning().orElseThrow());
@@ -103,7 +111,8 @@ final class Docket {
     Failure failure = Failure.of(reason);
     JobState state = stateAfter(reason.state());
     if (state == JobState.REFUSED && !sent) {
-      return answering(send(own -> new JobCommand.Refuse(own, failure))).orElseThrow();
+      return answering(send(own -> new JobCommand.Refuse(own, failure), errands::record))
+          .orElseThrow();
     }
     return submit()
         .orElseGet(
@@ -118,36 +127,24 @@ final class Docket {
    * cancel that job.
    */
   Job await(Job job, Cancellation cancellation) {
-    Backoff polls = new Backoff(FIRST_POLL, LONGEST_POLL, LONGEST_WAIT);
-    Backoff rarePolls = new Backoff(LONGEST_POLL, LONGEST_POLL_IN_QUEUE, LONGEST_WAIT);
-    Job latest = job;
     try {
-      while (!latest.ended()
-          && !cancellation.isDeserted()
-          && (latest.state() == JobState.QUEUED ? rarePolls : polls).pause(cancellation)) {
-        latest =
-            catalog
-                .call(new Query.ReadJob(job.id()))
-                .orElseThrow(
-                    () ->
-                        new Silence(
-                            SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                            "job %d has left the history".formatted(job.id())));
-      }
+      return job.ended()
+          ? job
+          : errands
+              .awaitEnd(job.id(), cancellation)
+              .orElseThrow(
+                  () ->
+                      new Silence(
+                          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                          "job %d was not seen to end".formatted(job.id())));
     } catch (StowageException e) {
       if (e.state() != SqlState.QUERY_CANCELED) {
         throw e;
       }
-      latest =
-          catalog.call(
-              new JobCommand.Abort(
-                  job.id(), Optional.empty(), JobState.CANCELLED, Failure.of(e), Figures.NONE));
+      return catalog.call(
+          new JobCommand.Abort(
+              job.id(), Optional.empty(), JobState.CANCELLED, Failure.of(e), Figures.NONE));
     }
-    if (!latest.ended()) {
-      throw new Silence(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN, "job %d is still running".formatted(job.id()));
-    }
-    return latest;
   }
 
   /** A refusal frees the job's key, so whatever is for want of resources counts as one. */
@@ -158,15 +155,17 @@ final class Docket {
     return error == SqlState.QUERY_CANCELED ? JobState.CANCELLED : JobState.FAILED;
   }
 
-  private Admission send(Function<Submission, JobCommand<Admission>> command) {
+  private Admission send(
+      Function<Submission, JobCommand.Arrival> command,
+      Function<JobCommand.Arrival, Admission> route) {
     sent = true;
-    Admission admission = catalog.call(command.apply(submission));
+    Admission admission = route.apply(command.apply(submission));
     for (int tries = 1;
         admission instanceof Admission.Disowned && tries < MOST_INCARNATIONS;
         tries++) {
       owner = standing.successor();
       submission = submission.through(owner);
-      admission = catalog.call(command.apply(submission));
+      admission = route.apply(command.apply(submission));
     }
     return admission;
   }

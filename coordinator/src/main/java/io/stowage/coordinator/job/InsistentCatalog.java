@@ -28,7 +28,7 @@ final class InsistentCatalog implements Catalog {
     return insist(
         () -> {
           if (hungUp) {
-            throw new Silence(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+            throw Silence.ofShutdown();
           }
           return catalog.call(request);
         });

@@ -6,6 +6,7 @@ import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.Submission;
 import io.stowage.coordinator.admission.Capacity;
 import io.stowage.coordinator.admission.Gate;
+import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.membership.View;
 import io.stowage.coordinator.order.Backend;
@@ -28,7 +29,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
 /** Takes a coordinator's orders, and turns each into a job and its outcome into a reply. */
@@ -36,37 +36,38 @@ public final class Jobs implements Backend, AutoCloseable {
   private static final int MOST_LOOKUPS = 8;
   private static final int MOST_WAITING_LOOKUPS = 1000;
 
-  /** A flood waits here to be told no, and leaves the log to the jobs that were let in. */
-  private static final int MOST_REFUSALS_AT_ONCE = 4;
-
   private final InsistentCatalog catalog;
   private final Office office;
   private final Path spools;
   private final Gate gate;
   private final Gate lookups = new Gate(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
-  private final Semaphore refusals = new Semaphore(MOST_REFUSALS_AT_ONCE, true);
   private final Recovery recovery;
 
   /** {@code engines} go by the names that {@code SET engine} takes. */
   public Jobs(Catalog catalog, View view, Map<String, Engine> engines, JobOptions options) {
     Standing standing = new Standing(view);
+    Capacity capacity = Capacity.of(standing.topology());
     this.catalog = new InsistentCatalog(catalog);
     this.office =
         new Office(
             this.catalog,
             standing,
             Map.copyOf(engines),
+            new Room(capacity),
+            new Errands(this.catalog),
             new CopyReports(this.catalog),
             options.patience());
     this.spools = options.spools();
-    this.gate = new Gate(Capacity.of(standing.topology()), options.maxQueued(), System::nanoTime);
+    this.gate = new Gate(capacity.jobs(), options.maxQueued(), System::nanoTime);
     this.recovery = new Recovery(office, gate);
     Spool.sweep(spools);
   }
 
   /** Follows the topology: to be called a few times a second, by one thread. */
   public void tend() {
-    gate.resize(Capacity.of(office.standing().topology()));
+    Capacity capacity = Capacity.of(office.standing().topology());
+    gate.resize(capacity.jobs());
+    office.room().resize(capacity);
     recovery.adoptOrphans();
   }
 
@@ -110,6 +111,11 @@ public final class Jobs implements Backend, AutoCloseable {
   }
 
   @Override
+  public boolean isCrowded() {
+    return gate.isCrowded();
+  }
+
+  @Override
   public void recordFailure(Terms terms, String text, StowageException failure) {
     record(Submissions.of(terms, text, office.standing().self()), failure);
   }
@@ -124,19 +130,10 @@ public final class Jobs implements Backend, AutoCloseable {
           try {
             place = gate.enter(order.terms().user());
           } catch (StowageException refusal) {
-            return refuse(life, refusal);
+            return life.fail(refusal);
           }
           return life.live(place);
         });
-  }
-
-  private Step.Last refuse(Life life, StowageException refusal) {
-    refusals.acquireUninterruptibly();
-    try {
-      return life.fail(refusal);
-    } finally {
-      refusals.release();
-    }
   }
 
   /** Sees a job to its outcome, wherever that is decided. */
@@ -147,7 +144,7 @@ public final class Jobs implements Backend, AutoCloseable {
       Function<Life, Step.Last> course) {
     Instant now = Instant.now();
     Submission submission = Submissions.of(order, office.standing().self());
-    Docket docket = new Docket(submission, catalog, office.standing());
+    Docket docket = new Docket(submission, office);
     Step.Last last =
         course.apply(
             new Life(
@@ -186,7 +183,7 @@ public final class Jobs implements Backend, AutoCloseable {
 
   /** The client hears of the failure itself, whether or not it can be recorded. */
   private void record(Submission submission, StowageException failure) {
-    Docket docket = new Docket(submission, catalog, office.standing());
+    Docket docket = new Docket(submission, office);
     try {
       docket.abort(failure, Figures.NONE);
     } catch (Silence _) {
@@ -200,6 +197,7 @@ public final class Jobs implements Backend, AutoCloseable {
   @Override
   public void close() {
     catalog.hangUp();
+    office.errands().close();
     recovery.close();
     office.reports().close();
   }

@@ -5,6 +5,7 @@ import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.reply.Beginning;
 import io.stowage.coordinator.admission.Gate;
+import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
@@ -56,7 +57,7 @@ final class Life {
   Step.Last live(Gate.Place place) {
     try (place) {
       if (!place.mayRun()) {
-        Optional<Job> first = docket.submit();
+        Optional<Job> first = place.isFarBack() ? docket.submitAtLeisure() : docket.submit();
         if (first.isPresent()) {
           return new Step.Settled(first.get());
         }
@@ -101,6 +102,23 @@ final class Life {
       // Before it waits, the job must be on record, where its key may have an outcome already.
       return new Step.Settled(docket.submit().orElseThrow(() -> e));
     }
+    // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
+    try (Room.Claim memory =
+        docket.hasBegun()
+            ? office.room().seize(work.footprint())
+            : office.room().claim(work.footprint())) {
+      if (!memory.isGranted()) {
+        Optional<Job> first = docket.submit();
+        if (first.isPresent()) {
+          return new Step.Settled(first.get());
+        }
+        tally.queueing(() -> cancellation.during(memory::await));
+      }
+      return begin(work);
+    }
+  }
+
+  private Step begin(Work work) {
     return switch (docket.begin(work.intent())) {
       case Beginning.Begun begun -> run(work, begun);
       case Beginning.Stale(List<String> tables) -> new Step.Stale(tables);

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.job;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.order.Terms;
@@ -25,6 +26,8 @@ record Office(
     Catalog catalog,
     Standing standing,
     Map<String, Engine> engines,
+    Room room,
+    Errands errands,
     CopyReports reports,
     Duration patience) {
   Snapshot snapshot(Statement statement, Instant now) {
@@ -32,6 +35,8 @@ record Office(
   }
 
   Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings, Tally tally) {
+    // A statement that was only skimmed is parsed here.
+    var _ = tally.planning(order.statement()::reads);
     Preparation preparation =
         new Preparation(tally.offTheClock(catalog), snapshot(order.statement(), now), settings);
     return tally.planning(() -> preparation.of(order, input));

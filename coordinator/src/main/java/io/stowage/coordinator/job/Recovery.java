@@ -70,7 +70,7 @@ final class Recovery implements AutoCloseable {
       Adoption adoption = new Adoption(job.id(), self);
       if (adopted.add(adoption)) {
         taken++;
-        Docket docket = Docket.adopting(job, office.catalog(), office.standing());
+        Docket docket = Docket.adopting(job, office);
         persist(
             () -> resume(job.submission(), docket, Instant.ofEpochMilli(job.submittedAt())),
             () -> adopted.remove(adoption));

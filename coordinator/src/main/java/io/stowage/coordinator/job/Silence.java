@@ -12,4 +12,8 @@ final class Silence extends StowageException {
         state,
         "the outcome is unknown, because %s; send the job again under its key".formatted(reason));
   }
+
+  static Silence ofShutdown() {
+    return new Silence(SqlState.ADMIN_SHUTDOWN, "the coordinator is shutting down");
+  }
 }

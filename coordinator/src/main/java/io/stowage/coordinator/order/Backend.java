@@ -14,6 +14,9 @@ public interface Backend {
 
   Reply execute(Order order, Cancellation cancellation);
 
+  /** Whether a job that came just now would probably wait long, or be refused. */
+  boolean isCrowded();
+
   /** Records as a failed job a text that never got as far as being executed. */
   void recordFailure(Terms terms, String text, StowageException failure);
 }

@@ -54,7 +54,9 @@ public final class Submissions {
     for (int n = 1; settings.containsKey("$" + n); n++) {
       parameters.add(decode(settings.getOrDefault("$" + n, "")));
     }
-    return new Order(terms, StatementParser.parseOne(submission.text()), parameters, Duration.ZERO);
+    // An unsound query must fail in an attempt, where failures are recorded.
+    return new Order(
+        terms, StatementParser.skim(submission.text()).getFirst(), parameters, Duration.ZERO);
   }
 
   private static Submission submission(

@@ -61,13 +61,26 @@ public final class Session implements AutoCloseable {
   public List<Statement> parse(String text) {
     try {
       long start = System.nanoTime();
-      List<Statement> statements = StatementParser.parse(text);
+      List<Statement> statements = StatementParser.skim(text);
+      if (!(isOneWrite(statements) && backend.isCrowded())) {
+        statements.forEach(StatementParser::check);
+      }
       parsing = Duration.ofNanos(System.nanoTime() - start);
       return statements;
     } catch (StowageException e) {
       backend.recordFailure(settings.take(user, true), text, e);
       throw e;
     }
+  }
+
+  /**
+   * Such a text need not be checked before it is let in, and checking is most of a refusal's cost.
+   * If its query is unsound, nothing but settings has been done by the time that its job fails.
+   */
+  private static boolean isOneWrite(List<Statement> statements) {
+    return statements.getLast().writes().isPresent()
+        && statements.subList(0, statements.size() - 1).stream()
+            .allMatch(Statement.SetSetting.class::isInstance);
   }
 
   /**

@@ -38,6 +38,16 @@ public final class Tally {
     admittedAt = OptionalLong.of(nanoClock.getAsLong());
   }
 
+  /** A wait after admission that counts as time in the queue all the same. */
+  public void queueing(Runnable wait) {
+    long start = nanoClock.getAsLong();
+    try {
+      wait.run();
+    } finally {
+      admittedAt = OptionalLong.of(admittedAt.orElse(start) + nanoClock.getAsLong() - start);
+    }
+  }
+
   public <T> T planning(Supplier<T> planning) {
     long start = nanoClock.getAsLong();
     long waitedBefore = catalogNanos;

@@ -66,6 +66,20 @@ class GateTest {
   }
 
   @Test
+  void aQueueIsLongByItsTimeAndAPlaceFarBackOnlyBehindItsOwnUsersJobs() {
+    Gate gate = gate(1, 100);
+    Gate.Place first = gate.enter("a");
+    nanos += Duration.ofSeconds(6).toNanos();
+    first.close();
+    List<Gate.Place> places = Stream.generate(() -> gate.enter("a")).limit(2).toList();
+    assertThat(List.of(gate.isCrowded(), places.getLast().isFarBack())).containsOnly(false);
+    gate.enter("a");
+    assertThat(gate.enter("a").isFarBack()).isTrue();
+    assertThat(gate.isCrowded()).isTrue();
+    assertThat(gate.enter("b").isFarBack()).isFalse();
+  }
+
+  @Test
   void capacityFollowsTheClusterAndAPlaceGivenUpIsFree() {
     Gate gate = gate(1, 1);
     gate.enter("a");

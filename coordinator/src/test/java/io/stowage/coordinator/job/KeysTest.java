@@ -49,7 +49,7 @@ class KeysTest extends OnCluster {
       client.session().close();
       TestCluster.Node other = cluster.addCoordinator(0);
       AtomicBoolean waiting = new AtomicBoolean();
-      other.before(Query.ReadJob.class, () -> waiting.set(true));
+      other.before(Query.FindEnded.class, () -> waiting.set(true));
       second = other.connect("ann").start(KEYED);
       TestCluster.eventually(waiting::get);
     }
@@ -66,7 +66,7 @@ class KeysTest extends OnCluster {
       hold.awaitArrival();
       TestCluster.Node other = cluster.addCoordinator(0);
       AtomicBoolean waiting = new AtomicBoolean();
-      other.before(Query.ReadJob.class, () -> waiting.set(true));
+      other.before(Query.FindEnded.class, () -> waiting.set(true));
       Client impatient = other.connect("ann");
       var second = impatient.start(KEYED);
       TestCluster.eventually(waiting::get);
@@ -106,7 +106,7 @@ class KeysTest extends OnCluster {
   void overloadIsRefusedOnRecordAndTheKeyMayBeSentAgain() {
     makeT("");
     TestCluster.Node small = cluster.addCoordinator(1);
-    int capacity = Capacity.of(small.view.topology());
+    int capacity = Capacity.of(small.view.topology()).jobs();
     List<CompletableFuture<String>> admitted = new ArrayList<>();
     Client late = small.connect("ann");
     try (var hold = cluster.holdTasks()) {

@@ -106,6 +106,11 @@ final class Stagehand implements Backend, AutoCloseable {
   }
 
   @Override
+  public boolean isCrowded() {
+    return false;
+  }
+
+  @Override
   public void recordFailure(Terms terms, String text, StowageException failure) {}
 
   @Override

@@ -1,0 +1,78 @@
+package io.stowage.coordinator.admission;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Result;
+import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
+
+/** Estimates how much of one worker's memory a plan would fill if it never spilled. */
+public record Footprint(int workers) {
+  public long of(JobPlan plan) {
+    double held =
+        plan.held().values().stream()
+            .mapToDouble(shared -> Math.max(share(shared), heaviestPath(shared)))
+            .sum();
+    // A wild estimate saturates here, where a sum of longs would wrap.
+    return (long) (held + heaviestPath(plan.root()));
+  }
+
+  /** An operator keeps its rows while those below it work, but its inputs take turns. */
+  private double heaviestPath(PhysicalPlan node) {
+    return kept(node) + node.inputs().stream().mapToDouble(this::heaviestPath).max().orElse(0);
+  }
+
+  private double kept(PhysicalPlan node) {
+    return switch (node.operator()) {
+      case HashJoin join -> share(join.build().of(node.inputs()));
+      case HashAggregate _, TopN _, TopNPerGroup _ -> share(node);
+      case Sort sort -> sort.presorted() == 0 ? share(node) : 0;
+      case Exchange _, Result _ -> share(node.input());
+      case TableScan _,
+          HeldScan _,
+          Values _,
+          Series _,
+          Filter _,
+          Project _,
+          Expand _,
+          MergeJoin _,
+          StreamAggregate _,
+          PartialAggregate _,
+          Window _,
+          Limit _,
+          PartialLimit _,
+          UnionAll _,
+          TableWrite _ ->
+          0;
+    };
+  }
+
+  /** One worker's part of a node's output. */
+  private double share(PhysicalPlan node) {
+    double bytes = (double) node.estimate().bytes();
+    return switch (node.distribution()) {
+      case Distribution.Single _, Distribution.Replicated _ -> bytes;
+      case Distribution.Scattered _, Distribution.Partitioned _ -> bytes / workers;
+    };
+  }
+}

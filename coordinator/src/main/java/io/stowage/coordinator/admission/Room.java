@@ -1,0 +1,97 @@
+package io.stowage.coordinator.admission;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.CountDownLatch;
+
+/**
+ * Shares a worker's memory among the jobs that the {@link Gate} has let in, which bounds their
+ * number. A light job, one that needs no more than an equal share, never waits. Heavy jobs start in
+ * the order that they came, each when it fits or no other heavy one runs. So none starves, and one
+ * that is too large for the whole memory runs without the others, and spills.
+ */
+public final class Room {
+  private final Deque<Claim> waiting = new ArrayDeque<>();
+  private Capacity capacity;
+  private long taken;
+  private int heavyJobs;
+
+  public Room(Capacity capacity) {
+    this.capacity = capacity;
+  }
+
+  /** One attempt's part of the memory. */
+  public final class Claim implements AutoCloseable {
+    private final long bytes;
+    private final boolean heavy;
+    private final CountDownLatch granted = new CountDownLatch(1);
+    private boolean closed;
+
+    private Claim(long footprint) {
+      bytes = Math.min(footprint, capacity.memory());
+      heavy = footprint > capacity.memory() / capacity.jobs();
+    }
+
+    public boolean isGranted() {
+      return granted.getCount() == 0;
+    }
+
+    public Claim await() throws InterruptedException {
+      granted.await();
+      return this;
+    }
+
+    @Override
+    public void close() {
+      release(this);
+    }
+  }
+
+  /** Asks for a job's {@link Footprint}. */
+  public synchronized Claim claim(long footprint) {
+    Claim claim = new Claim(footprint);
+    if (claim.heavy) {
+      waiting.add(claim);
+      grantInTurn();
+    } else {
+      grant(claim);
+    }
+    return claim;
+  }
+
+  /** Takes it whether it fits or not. */
+  public synchronized Claim seize(long footprint) {
+    Claim claim = new Claim(footprint);
+    grant(claim);
+    return claim;
+  }
+
+  public synchronized void resize(Capacity current) {
+    capacity = current;
+    grantInTurn();
+  }
+
+  private void grantInTurn() {
+    while (!waiting.isEmpty()
+        && (heavyJobs == 0 || taken + waiting.element().bytes <= capacity.memory())) {
+      grant(waiting.remove());
+    }
+  }
+
+  private void grant(Claim claim) {
+    taken += claim.bytes;
+    heavyJobs += claim.heavy ? 1 : 0;
+    claim.granted.countDown();
+  }
+
+  private synchronized void release(Claim claim) {
+    if (!claim.isGranted()) {
+      waiting.remove(claim);
+    } else if (!claim.closed) {
+      taken -= claim.bytes;
+      heavyJobs -= claim.heavy ? 1 : 0;
+    }
+    claim.closed = true;
+    grantInTurn();
+  }
+}

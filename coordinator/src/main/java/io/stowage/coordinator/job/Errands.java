@@ -1,0 +1,98 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.reply.Admission;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.Query;
+import io.stowage.coordinator.order.Cancellation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * The catalog's business for jobs that do not run here: refused, far back in the queue, or awaited
+ * from afar. A flood multiplies it, and no worker waits for it, so it shares a few calls a second
+ * and leaves the catalog to the jobs that run.
+ */
+final class Errands implements AutoCloseable {
+  /** Keeps a shared log entry to a few megabytes. A longer text makes its own. */
+  private static final int MOST_SHARED_CHARS = 8 << 10;
+
+  private static final Duration BETWEEN_LOOKS_AT_CLIENT = Duration.ofSeconds(2);
+
+  private final Catalog catalog;
+  private final Shuttle<JobCommand.Arrival, Optional<Admission>> arrivals;
+  private final Shuttle<Long, Optional<Job>> endings;
+
+  Errands(Catalog catalog) {
+    this.catalog = catalog;
+    arrivals = new Shuttle<>("arrivals", this::recordAll);
+    endings = new Shuttle<>("endings", ids -> catalog.call(new Query.FindEnded(ids)));
+  }
+
+  /** One that the catalog rejects among others is sent by itself, to be told why. */
+  Admission record(JobCommand.Arrival arrival) {
+    Optional<Admission> shared =
+        charsOf(arrival.submission()) <= MOST_SHARED_CHARS
+            ? answerOf(arrivals.ask(arrival))
+            : Optional.empty();
+    return shared.orElseGet(() -> catalog.call(arrival));
+  }
+
+  private Map<JobCommand.Arrival, Optional<Admission>> recordAll(List<JobCommand.Arrival> all) {
+    List<Optional<Admission>> answers = catalog.call(new JobCommand.Arrivals(all));
+    return IntStream.range(0, all.size()).boxed().collect(Collectors.toMap(all::get, answers::get));
+  }
+
+  /** The job once it has ended, unless its client goes first or the history forgets it. */
+  Optional<Job> awaitEnd(long id, Cancellation cancellation) {
+    CompletableFuture<Optional<Job>> end = endings.ask(id);
+    try {
+      while (!end.isDone() && !cancellation.isDeserted()) {
+        cancellation.during(() -> waitBriefly(end));
+      }
+      return end.isDone() ? answerOf(end) : Optional.empty();
+    } finally {
+      end.cancel(false);
+    }
+  }
+
+  private static boolean waitBriefly(CompletableFuture<?> answer) throws InterruptedException {
+    try {
+      answer.get(BETWEEN_LOOKS_AT_CLIENT.toMillis(), TimeUnit.MILLISECONDS);
+      return true;
+    } catch (ExecutionException | TimeoutException _) {
+      return false;
+    }
+  }
+
+  private static <A> A answerOf(CompletableFuture<A> answer) {
+    try {
+      return answer.join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
+
+  private static long charsOf(Submission submission) {
+    return submission.text().length()
+        + submission.key().orElse("").length()
+        + submission.settings().values().stream().mapToLong(String::length).sum();
+  }
+
+  @Override
+  public void close() {
+    arrivals.close();
+    endings.close();
+  }
+}

@@ -20,6 +20,10 @@ public record Jvm(Path java, Path build) {
   /** With less than this a process is one of many, and is tuned to be small. */
   private static final Size ROOMY = new Size(512);
 
+  /** A kernel is called once a batch. Inlined, it is compiled again in every caller for nothing. */
+  private static final List<String> MODEST_INLINING =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
   /** The JVM and the build that this process runs on. */
   public static Jvm current() {
     String build =
@@ -56,9 +60,12 @@ public record Jvm(Path java, Path build) {
     flags.addAll(
         switch (node.role()) {
           case WORKER -> workerFlags(node, heap);
-          // A long pause would cost an election, or look like a death.
-          case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
+          // A long pause would cost an election, or look like a death. Their code is wide and
+          // lukewarm, so the optimizing compiler would cost more than it saves.
+          case CATALOG, COORDINATOR ->
+              List.of("-XX:+UseG1GC", "-Xms64m", "-XX:TieredStopAtLevel=1");
         });
+    flags.addAll(MODEST_INLINING);
     return flags;
   }
 

@@ -58,16 +58,20 @@ public final class Stowage {
   boolean help;
 
   public static void main(String[] args) {
-    System.exit(
-        new CommandLine(new Stowage())
-            .setOut(new PrintWriter(System.out, true, UTF_8))
-            .setErr(new PrintWriter(System.err, true, UTF_8))
-            .setExpandAtFiles(false)
-            .setCaseInsensitiveEnumValuesAllowed(true)
-            .registerConverter(Address.class, Address::parse)
-            .registerConverter(Size.class, Size::parse)
-            .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
-            .execute(args));
+    System.exit(execute(args));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int execute(String... args) {
+    return new CommandLine(new Stowage())
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(Address.class, Address::parse)
+        .registerConverter(Size.class, Size::parse)
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
+        .execute(args);
   }
 
   private static int report(Exception failure, CommandLine command) throws Exception {

@@ -36,6 +36,8 @@ public record Jvm(Path java, Path build) {
     List<String> command = new ArrayList<>(List.of("env", "CLASSPATH=" + classPath(node.role())));
     command.add("MALLOC_ARENA_MAX=" + (isSmall(node) ? 1 : 2 * node.cores()));
     command.add(java.toString());
+    command.add("@" + build.resolve("jvm.options"));
+    command.addAll(cacheFlags(node));
     command.addAll(flags(node));
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
     Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
@@ -44,17 +46,24 @@ public record Jvm(Path java, Path build) {
     return command;
   }
 
+  /**
+   * A role's cache holds its classes, loaded and linked, and the profiles of its hot methods. The
+   * first node of the role makes it in training. The JVM ignores one that does not fit.
+   */
+  private List<String> cacheFlags(NodeSpec node) {
+    Path cache = build.resolve(node.role() + ".aot");
+    if (Boolean.getBoolean("stowage.training") && node.name().equals(node.role() + "-0")) {
+      return List.of("-XX:AOTCacheOutput=" + cache);
+    }
+    return Files.exists(cache) ? List.of("-XX:AOTCache=" + cache) : List.of();
+  }
+
   private static List<String> flags(NodeSpec node) {
     Size heap = new Budget(node.memory()).heap();
     List<String> flags =
         new ArrayList<>(
             List.of(
-                "--enable-native-access=ALL-UNNAMED",
-                "--sun-misc-unsafe-memory-access=allow",
-                "-XX:+UseCompactObjectHeaders",
                 "-XX:+ExitOnOutOfMemoryError",
-                // Its counters are a mapped file, and a busy disk would stall every safepoint.
-                "-XX:+PerfDisableSharedMem",
                 "-XX:ActiveProcessorCount=" + node.cores(),
                 "-Xmx" + heap));
     flags.addAll(

@@ -1,0 +1,77 @@
+package io.stowage.cli.training;
+
+import io.stowage.cli.Stowage;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Uses a small cluster as people do, so that its processes, and this one, learn which classes they
+ * need and how their hot code behaves. Each writes that to a cache as it ends.
+ */
+public final class Training {
+  private static final Duration PATIENCE = Duration.ofMinutes(3);
+
+  private final Path scratch;
+
+  private Training(Path scratch) {
+    this.scratch = scratch;
+  }
+
+  /** Takes an empty folder to work in. */
+  public static void main(String[] args) {
+    Training training = new Training(Path.of(args[0]));
+    try {
+      CompletableFuture.runAsync(training::rehearse)
+          .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
+          .join();
+    } finally {
+      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    }
+    System.exit(0);
+  }
+
+  private void rehearse() {
+    stowage("up", "--catalogs=1", "--workers=2", "--worker-cores=2", "--worker-memory=1g");
+    stowage("status", "--json");
+    stowage("run", script("tables.sql"));
+    stowage("export", "members", "--to=" + scratch);
+    stowage("import", "imported", scratch.resolve("members.parquet").toString());
+    stowage("run", script("jobs.sql"));
+    stowage("sql", "-c", "SELECT * FROM system.jobs", "-c", "DROP TABLE imported");
+    endNodes();
+    stowage("down");
+  }
+
+  /** {@code down} would kill them before they have written their caches. */
+  private static void endNodes() {
+    List<ProcessHandle> nodes = ProcessHandle.current().children().toList();
+    nodes.forEach(ProcessHandle::destroy);
+    nodes.forEach(node -> node.onExit().join());
+  }
+
+  private void stowage(String... words) {
+    Stream<String> cluster = Stream.of("--dir=" + scratch.resolve("cluster"));
+    if (Stowage.execute(Stream.concat(Stream.of(words), cluster).toArray(String[]::new)) != 0) {
+      throw new IllegalStateException("stowage " + String.join(" ", words) + " failed");
+    }
+  }
+
+  private String script(String name) {
+    Path file = scratch.resolve(name);
+    try (InputStream text = Objects.requireNonNull(Training.class.getResourceAsStream(name))) {
+      Files.copy(text, file);
+      return file.toString();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

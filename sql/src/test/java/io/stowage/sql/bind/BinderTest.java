@@ -139,6 +139,9 @@ class BinderTest {
             "SELECT " + repeated(5000, "k", " + ") + " FROM t",
             "SELECT 1 FROM " + repeated(5000, "t t%d", " CROSS JOIN "),
             "SELECT k FROM t WHERE k NOT IN (".repeat(40) + "SELECT k FROM t" + ")".repeat(40),
+            "SELECT k FROM t WHERE k = 1 OR k NOT IN (".repeat(12)
+                + "SELECT k FROM t"
+                + ")".repeat(12),
             "SELECT " + "nullif(".repeat(60) + "k" + ", 1)".repeat(60) + " FROM t",
             "SELECT "
                 + "CASE ".repeat(60)

@@ -3,6 +3,8 @@ package io.stowage.sql.rewrite.draft;
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
@@ -36,8 +38,12 @@ import java.util.stream.Stream;
  * Turns a query's plans into drafts. A shared subplan with one reader takes that reader's place.
  */
 public final class Drafting {
+  /** NOT IN reads its subquery twice, so nesting it doubles the plan at every level. */
+  private static final int MOST_OPERATORS = 10_000;
+
   private final Query query;
   private final Map<Integer, Integer> readers = new HashMap<>();
+  private int operators;
 
   public Drafting(Query query) {
     this.query = query;
@@ -77,6 +83,12 @@ public final class Drafting {
   }
 
   private void countReaders(LogicalPlan plan) {
+    if (++operators > MOST_OPERATORS) {
+      throw new StowageException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the query's plan has more than %d operators; split it into several jobs"
+              .formatted(MOST_OPERATORS));
+    }
     if (plan.operator() instanceof HeldScan scan
         && readers.merge(scan.held(), 1, Integer::sum) == 1) {
       countReaders(shared(scan));

@@ -82,6 +82,10 @@ final class Facts {
     return variables;
   }
 
+  int size() {
+    return dependencies.size();
+  }
+
   BitSet identity() {
     return just(identity);
   }

@@ -2,6 +2,8 @@ package io.stowage.optimizer.check;
 
 import static java.util.stream.Collectors.toSet;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Operand;
 import io.stowage.model.layout.Scheme;
@@ -17,8 +19,16 @@ import java.util.function.UnaryOperator;
 
 /** The held plans checked so far, and what a reader of one gets. */
 final class HeldOutputs {
+  /**
+   * Each reader gets its own copy of the facts, so they double with every step that joins the one
+   * before to itself, and their memory grows with the square of their number.
+   */
+  private static final int MOST_COPIED_FACTS = 1 << 15;
+
   private final Map<Integer, Rows> outputs = new HashMap<>();
   private final Map<Integer, Integer> readers = new HashMap<>();
+
+  private int copiedFacts;
 
   HeldOutputs(JobPlan plan) {
     if (!plan.held().isEmpty()) {
@@ -41,6 +51,12 @@ final class HeldOutputs {
     Rows held = outputs.get(scan.held());
     if (held == null) {
       throw new Rejection("it reads a plan that does not come before it");
+    }
+    copiedFacts += held.facts().size();
+    if (copiedFacts > MOST_COPIED_FACTS) {
+      throw new StowageException(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the query's plan is too large to check; make tables of some of its WITH queries");
     }
     Rows rows = renamed(held, scan);
     rows.requireSortable(claim.order());

@@ -5,7 +5,10 @@ import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.LESS;
 import static io.stowage.model.expr.ScalarFunction.LESS_OR_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Call;
@@ -315,6 +318,31 @@ class PlanCheckerTest {
         CLAIM,
         p.join(JoinKind.INNER, "av = bv", "scattered sorted(ak, bk)", a, p.move("replicated", b)));
     p.rejects("HeldScan", CLAIM, p.hold(shared, "a", "hash(aj)/4"));
+  }
+
+  @Test
+  void selfJoinsThatWouldFillTheHeapWithFactsAreRefused() {
+    p.accepts(selfJoins(8));
+    assertThatThrownBy(() -> p.accepts(selfJoins(30)))
+        .isInstanceOfSatisfying(
+            StowageException.class,
+            e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
+  }
+
+  private PhysicalPlan selfJoins(int steps) {
+    PhysicalPlan plan = scan("keyed", "s");
+    for (int step = 0; step < steps; step++) {
+      String a = "a" + step;
+      String b = "b" + step;
+      plan =
+          p.join(
+              JoinKind.INNER,
+              "%sk = %sk".formatted(a, b),
+              "hash(%sk)/8".formatted(a),
+              p.hold(step, plan, a, "hash(%sk)/8".formatted(a)),
+              p.hold(step, plan, b, "hash(%sk)/8".formatted(b)));
+    }
+    return plan;
   }
 
   @Test

@@ -277,9 +277,13 @@ final class Plans {
   }
 
   PhysicalPlan hold(PhysicalPlan plan, String alias, String claim) {
-    held.put(0, plan);
+    return hold(0, plan, alias, claim);
+  }
+
+  PhysicalPlan hold(int id, PhysicalPlan plan, String alias, String claim) {
+    held.put(id, plan);
     return node(
-        HeldScan.whole(0, FIELDS.stream().map(field -> column(alias + field.name())).toList()),
+        HeldScan.whole(id, FIELDS.stream().map(field -> column(alias + field.name())).toList()),
         claim);
   }
 

@@ -10,10 +10,13 @@ import io.stowage.model.expr.Operand;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.Point;
 import io.stowage.model.notation.Notation;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Side;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Metering;
 import io.stowage.model.stage.Stage;
@@ -26,6 +29,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -139,7 +143,7 @@ public final class Claims implements Observers {
     void compareWith(Witness other) {
       if (plan.distribution() instanceof Distribution.Single
           && Metering.hasNaiveTwin(plan.operator())
-          && plan.inputs().stream().noneMatch(Inputs::isReplicated)) {
+          && !joinsEachRowAlone()) {
         breach("returned rows in tasks %d and %d".formatted(task.id(), other.task.id()));
       }
       if (plan.distribution() instanceof Distribution.Replicated
@@ -147,6 +151,20 @@ public final class Claims implements Observers {
           && readsToTheEnd()) {
         breach("returned %d rows in one task, and %d in another".formatted(rows, other.rows));
       }
+    }
+
+    /** Whether this is a join with a whole copy of one side, whose matches it need not track. */
+    private boolean joinsEachRowAlone() {
+      return (plan.operator() instanceof HashJoin hash && hasUntrackedCopy(hash.join()))
+          || (plan.operator() instanceof MergeJoin merge && hasUntrackedCopy(merge.join()));
+    }
+
+    private boolean hasUntrackedCopy(Join join) {
+      return Stream.of(Side.values())
+          .anyMatch(
+              side ->
+                  Inputs.isReplicated(side.of(plan.inputs()))
+                      && !join.kind().tracksMatchesOf(side));
     }
 
     private boolean readsToTheEnd() {

@@ -27,18 +27,20 @@ final class Client {
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
-  /** The errors that faults and races may cause. Any other is a wrong answer. */
+  /** The errors that faults and races may cause at any time. Most others are wrong answers. */
   private static final Set<SqlState> EXCUSES =
       EnumSet.of(
           SqlState.IO_ERROR,
-          SqlState.UNDEFINED_FILE,
           SqlState.DISK_FULL,
           SqlState.DATA_CORRUPTED,
           SqlState.SERIALIZATION_FAILURE,
           SqlState.QUERY_CANCELED);
 
-  /** A partition of one key, or of a replicated table, rightly stays as it is. */
-  private static final String UNSPLITTABLE = "cannot be split";
+  /** The workload splits only first partitions, and every other layout has room in those. */
+  private static final String UNSPLITTABLE = "cannot be split: a replicated table";
+
+  /** What a job waits for the holders of a file before it may say that none can be read. */
+  private static final Duration WAIT_FOR_HOLDERS = Duration.ofSeconds(15);
 
   private final World world;
   private final Cluster cluster;
@@ -58,9 +60,10 @@ final class Client {
    */
   boolean write(String sql) throws InterruptedException {
     Optional<String> key = Optional.of(user + "-" + keys++);
-    Answer outcome = insist(key, sql);
+    long since = world.nanos();
+    Answer outcome = insist(key, sql, since);
     if (world.chance(0.2)) {
-      Answer again = insist(key, sql);
+      Answer again = insist(key, sql, since);
       world.check(
           again.getClass().equals(outcome.getClass()),
           "a key had two outcomes",
@@ -71,14 +74,15 @@ final class Client {
 
   /** Sends a statement once, without a key. */
   Answer ask(String sql) throws InterruptedException {
-    return await(send(Optional.empty(), sql));
+    long since = world.nanos();
+    return await(send(Optional.empty(), sql), since);
   }
 
   void pause() throws InterruptedException {
     TimeTwins.sleep(world.between(SHORTEST_PAUSE, LONGEST_PAUSE));
   }
 
-  private Answer insist(Optional<String> key, String sql) throws InterruptedException {
+  private Answer insist(Optional<String> key, String sql, long since) throws InterruptedException {
     while (true) {
       CompletableFuture<Answer> answer = send(key, sql);
       if (!world.isCalm() && world.chance(0.15)) {
@@ -87,7 +91,7 @@ final class Client {
             TimeTwins.completeOnTimeout(
                 answer, new Answer.Unknown(), patience, TimeUnit.NANOSECONDS);
       }
-      switch (await(answer)) {
+      switch (await(answer, since)) {
         case Answer.Done _, Answer.Failed _ -> {
           return answer.resultNow();
         }
@@ -96,17 +100,23 @@ final class Client {
     }
   }
 
-  private Answer await(CompletableFuture<Answer> pending) {
+  private Answer await(CompletableFuture<Answer> pending, long since) {
     Answer answer = pending.join();
     world.note(() -> user + " is told " + answer);
     world.count("answer " + answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
     if (answer instanceof Answer.Failed failed) {
       world.check(
-          EXCUSES.contains(failed.state()) || failed.message().contains(UNSPLITTABLE),
+          isExcused(failed, Duration.ofNanos(world.nanos() - since)),
           "a job failed without an excuse",
           failed);
     }
     return answer;
+  }
+
+  private static boolean isExcused(Answer.Failed failed, Duration waited) {
+    return EXCUSES.contains(failed.state())
+        || failed.message().contains(UNSPLITTABLE)
+        || (failed.state() == SqlState.UNDEFINED_FILE && waited.compareTo(WAIT_FOR_HOLDERS) >= 0);
   }
 
   private CompletableFuture<Answer> send(Optional<String> key, String sql) {

@@ -27,7 +27,7 @@ final class Shape {
       names = "--max-queued",
       paramLabel = "N",
       description = "Jobs that may wait at each coordinator.")
-  int maxQueued = 200;
+  int maxQueued = 1_000;
 
   @Option(
       names = "--launcher",

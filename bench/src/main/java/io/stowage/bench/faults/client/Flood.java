@@ -17,8 +17,8 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /** Freight jobs that read no other job's output, sent as fast as asked, whatever the replies. */
 public final class Flood implements AutoCloseable {
-  /** Far more than the coordinators queue. An arrival beyond it waits, which the report shows. */
-  private static final int MOST_IN_FLIGHT = 1_500;
+  /** More than two coordinators queue. An arrival beyond it waits, which the report shows. */
+  private static final int MOST_IN_FLIGHT = 3_000;
 
   private static final int JOBS_DEALT = 400;
 

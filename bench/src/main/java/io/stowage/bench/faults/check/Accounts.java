@@ -49,8 +49,9 @@ record Accounts(History history, Verdict verdict) {
   }
 
   /**
-   * The longest pause of a coordinator that can have fallen into the job's planning, which the wall
-   * clock would count. Ids rise, so a job without a key is placed in time by its neighbours.
+   * The longest pause of the job's own coordinator that can have fallen into its planning. The wall
+   * clock counts all of a pause or none of it. Ids rise, so a job without a key is placed in time
+   * by its neighbours.
    */
   private long pausedMs(Event.JobRow row, NavigableMap<Long, Span> sentAround) {
     Map.Entry<Long, Span> before = sentAround.floorEntry(row.id());
@@ -62,11 +63,12 @@ record Accounts(History history, Verdict verdict) {
         row.key().isEmpty()
             ? new Span(before.getValue().from() - row.planningMs(), after.getValue().to())
             : before.getValue();
-    return history.all(Event.Fault.class).stream()
-        .filter(fault -> fault.kind().equals("pause") && fault.victim().startsWith("coordinator"))
-        .map(Event.Fault::span)
+    return history.all(Event.Pause.class).stream()
+        .filter(pause -> pause.node().equals(row.coordinator()))
+        .map(Event.Pause::span)
         .filter(life::overlaps)
         .mapToLong(Span::millis)
+        .filter(millis -> millis <= row.planningMs())
         .max()
         .orElse(0);
   }

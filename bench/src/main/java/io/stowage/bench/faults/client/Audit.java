@@ -37,7 +37,7 @@ public final class Audit implements AutoCloseable {
     Clients clients = client.clients();
     String jobs =
         """
-      SELECT id, job_key, state, planning_ms, shuffled_bytes, naive_bytes, replans, retries
+      SELECT id, job_key, state, coordinator, planning_ms, shuffled_bytes, naive_bytes, replans, retries
       FROM system.jobs WHERE job_key IS NULL OR job_key LIKE '%s%%'"""
             .formatted(clients.keyPrefix());
     for (List<@Nullable Object> row : client.lookUp(jobs).values()) {
@@ -48,11 +48,12 @@ public final class Audit implements AutoCloseable {
                   number(row.get(0)),
                   Objects.toString(row.get(1), ""),
                   String.valueOf(row.get(2)),
-                  number(row.get(3)),
+                  String.valueOf(row.get(3)),
                   number(row.get(4)),
                   number(row.get(5)),
                   number(row.get(6)),
-                  number(row.get(7))));
+                  number(row.get(7)),
+                  number(row.get(8))));
     }
   }
 

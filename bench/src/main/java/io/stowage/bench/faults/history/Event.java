@@ -61,6 +61,9 @@ public sealed interface Event {
   record Fault(Span span, String kind, String victim, List<String> workers, String observed)
       implements Event {}
 
+  /** A node's process stood still for all of this span, and hardly longer. */
+  record Pause(Span span, String node) implements Event {}
+
   /** Something went wrong that a client could not have seen, or that ended the run. */
   record Mishap(long at, String what) implements Event {}
 
@@ -69,6 +72,7 @@ public sealed interface Event {
       long id,
       String key,
       String state,
+      String coordinator,
       long planningMs,
       long shuffledBytes,
       long naiveBytes,

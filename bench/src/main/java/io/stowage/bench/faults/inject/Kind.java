@@ -16,8 +16,8 @@ public enum Kind {
   /** No call to or from it gets through. */
   CUT_OFF,
   /**
-   * Its calls are lost, while calls to it get through. A catalog member, which as a follower makes
-   * none, loses its answers too.
+   * Its calls are lost, while calls to it get through. A catalog follower, which makes none, loses
+   * its answers instead.
    */
   UNHEARD,
   /** Calls to it are lost, while its own are answered. */

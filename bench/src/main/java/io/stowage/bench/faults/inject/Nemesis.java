@@ -28,7 +28,7 @@ public final class Nemesis {
     this.rig = rig;
     this.audit = audit;
     this.recorder = recorder;
-    strikes = new Strikes(rig);
+    strikes = new Strikes(rig, recorder);
   }
 
   /** Records the faults, even if the cluster does not recover from them, and returns them. */

@@ -1,6 +1,9 @@
 package io.stowage.bench.faults.inject;
 
 import com.google.common.collect.Lists;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.Recorder;
+import io.stowage.bench.faults.history.Span;
 import io.stowage.bench.faults.inject.Network.Calls;
 import io.stowage.bench.systems.Commands;
 import java.io.IOException;
@@ -24,14 +27,16 @@ final class Strikes {
   private static final Duration TO_NOTICE = Duration.ofSeconds(90);
 
   private final Rig rig;
+  private final Recorder recorder;
   private final Optional<Network> network;
 
   /** Files that the night keeps reading and never drops: if one goes, it was found damaged. */
   private final Set<Path> inputFiles = new HashSet<>();
 
   /** The cluster must hold the night's inputs, and nothing else yet. */
-  Strikes(Rig rig) throws IOException {
+  Strikes(Rig rig, Recorder recorder) throws IOException {
     this.rig = rig;
+    this.recorder = recorder;
     network = Sandbox.inside() ? Optional.of(new Network(rig.nodes())) : Optional.empty();
     for (Node worker : rig.nodes(Role.WORKER)) {
       worker.disk().files().keySet().stream()
@@ -53,10 +58,7 @@ final class Strikes {
       case RESTART -> startAfter(Duration.ZERO, it, victim.terminate());
       case PAUSE -> pause(victim, length);
       case CUT_OFF -> cut(victim, length, new Calls(it, others), new Calls(others, it));
-      case UNHEARD ->
-          victim.role() == Role.CATALOG
-              ? cut(victim, length, new Calls(it, others), new Network.Answers(victim))
-              : cut(victim, length, new Calls(it, others));
+      case UNHEARD -> silence(victim, new Calls(it, others), length);
       case UNREACHABLE -> cut(victim, length, new Calls(others, it));
       case HALF_CUT -> cutFromHalf(victim, others, length);
       case EMPTY_DISK -> startAfter(length, it, both(victim.kill(), empty(victim)));
@@ -81,18 +83,32 @@ final class Strikes {
     return observed;
   }
 
-  private static String pause(Node victim, Duration length)
-      throws IOException, InterruptedException {
+  private String pause(Node victim, Duration length) throws IOException, InterruptedException {
     victim.pause();
+    long from = Span.now();
     Thread.sleep(length);
     boolean paused = victim.isPaused();
+    Span stopped = Span.since(from);
     victim.resume();
+    recorder.add(new Event.Pause(stopped, victim.name()));
     return paused ? "the kernel had it stopped" : "";
   }
 
   private String cut(Node victim, Duration length, Network.Loss... lost)
       throws IOException, InterruptedException {
     return network.orElseThrow().cut(victim, List.of(lost), length);
+  }
+
+  /**
+   * A leader must go on answering, which is when it could serve a stale read. A follower makes no
+   * calls, so it has only answers to lose.
+   */
+  private String silence(Node victim, Calls calls, Duration length)
+      throws IOException, InterruptedException {
+    String observed = cut(victim, length, calls);
+    return observed.isEmpty() && victim.role() == Role.CATALOG
+        ? cut(victim, length, calls, new Network.Answers(victim))
+        : observed;
   }
 
   /** A follower talks to its leader alone, who may be in the other half. */

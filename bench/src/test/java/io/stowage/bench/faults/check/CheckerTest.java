@@ -168,23 +168,21 @@ final class CheckerTest {
 
   @Test
   void planningAndDiskHaveLimits() throws Exception {
-    assertThat(story().add(new Event.JobRow(1, "", "done", 3000, 0, 0, 0, 0)).broken())
+    assertThat(story().add(new Event.JobRow(1, "", "done", "c0", 3000, 0, 0, 0, 0)).broken())
         .containsExactly(QUICK_PLANNING);
     assertThat(story().add(new Event.DiskUse(300, 300)).broken()).isEmpty();
     assertThat(story().add(new Event.DiskUse(301, 300)).broken()).containsExactly(NO_GARBAGE);
   }
 
   @Test
-  void onlyThePauseOfACoordinatorIsTakenOffThePlanningTime() throws Exception {
+  void onlyAWholePauseOfItsOwnCoordinatorIsTakenOffAJobsPlanningTime() throws Exception {
     Span during = new Span(0, 5000);
-    assertThat(plannedDespite(7999, during, "pause", "coordinator-0")).isEmpty();
-    assertThat(plannedDespite(8000, during, "pause", "coordinator-0"))
-        .containsExactly(QUICK_PLANNING);
-    assertThat(plannedDespite(3000, during, "pause", "catalog-0")).containsExactly(QUICK_PLANNING);
-    assertThat(plannedDespite(3000, during, "cut_off", "coordinator-0"))
-        .containsExactly(QUICK_PLANNING);
-    assertThat(plannedDespite(3000, new Span(100, 5000), "pause", "coordinator-0"))
-        .containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(5000, during, "c0")).isEmpty();
+    assertThat(plannedDespite(7999, during, "c0")).isEmpty();
+    assertThat(plannedDespite(8000, during, "c0")).containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(4999, during, "c0")).containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(5000, during, "c1")).containsExactly(QUICK_PLANNING);
+    assertThat(plannedDespite(5000, new Span(100, 5000), "c0")).containsExactly(QUICK_PLANNING);
   }
 
   @Test
@@ -238,11 +236,10 @@ final class CheckerTest {
     return story;
   }
 
-  private Set<Rule> plannedDespite(long planningMs, Span span, String kind, String victim)
-      throws Exception {
+  private Set<Rule> plannedDespite(long planningMs, Span pause, String node) throws Exception {
     return told("00000")
-        .add(new Event.JobRow(1, "a", "done", planningMs, 0, 0, 0, 0))
-        .add(new Event.Fault(span, kind, victim, List.of(), "it fired"))
+        .add(new Event.JobRow(1, "a", "done", "c0", planningMs, 0, 0, 0, 0))
+        .add(new Event.Pause(pause, node))
         .broken();
   }
 

@@ -45,7 +45,7 @@ final class Story {
   }
 
   Story row(String key, String state, long shuffled, long naive) throws IOException {
-    return add(new Event.JobRow(clock, key, state, 1, shuffled, naive, 0, 0));
+    return add(new Event.JobRow(clock, key, state, "c0", 1, shuffled, naive, 0, 0));
   }
 
   Story confirmed(String key, String table, Effect effect) throws IOException {

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Execution(ExecutionMode.CONCURRENT)
 class CatalogServerTest {
@@ -135,8 +137,9 @@ class CatalogServerTest {
     }
   }
 
-  @Test
-  void fiveMembersComeBackWithOneMissingAndOneOld() throws IOException {
+  @ParameterizedTest
+  @ValueSource(strings = {"old", "empty", "missing", "old and missing", "empty and missing"})
+  void fiveMembersComeBackFromAFullStopWithBadDisks(String disks) throws IOException {
     try (LocalGroup group = new LocalGroup(root, 5).found()) {
       Scenario s = new Scenario(group.catalog, 2);
       group.stop(1);
@@ -146,9 +149,13 @@ class CatalogServerTest {
       group.stop(3, 4);
       s.write("t", w(0), w(1));
       group.stop(0, 1, 2);
-      group.rollBack(1);
+      if (disks.contains("old")) {
+        group.rollBack(1);
+      } else if (disks.contains("empty")) {
+        group.wipe(1);
+      }
 
-      group.start(1, 2, 3, 4);
+      group.start(disks.contains("missing") ? new int[] {1, 2, 3, 4} : new int[] {0, 1, 2, 3, 4});
       assertThat(names(group)).containsExactly("t");
       group.awaitUp();
     }

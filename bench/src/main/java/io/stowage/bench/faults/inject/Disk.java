@@ -52,6 +52,15 @@ public record Disk(Path folder) {
     return files().values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /**
+   * All but the one small file in which a node remembers its catalog, whatever tables there are.
+   */
+  long bytesBesideOrigin() throws IOException {
+    SortedMap<Path, Long> sizes = files();
+    sizes.remove(Path.of("origin"));
+    return sizes.values().stream().mapToLong(Long::longValue).sum();
+  }
+
   /** How many files only one of the two has, or both with different contents. */
   long filesUnlike(Disk other) throws IOException {
     Set<Path> all = new HashSet<>(files().keySet());

@@ -104,7 +104,7 @@ public final class Rig implements AutoCloseable {
   private long workersBytes() throws IOException {
     long bytes = 0;
     for (Node worker : nodes(Role.WORKER)) {
-      bytes += worker.disk().bytes();
+      bytes += worker.disk().bytesBesideOrigin();
     }
     return bytes;
   }

@@ -124,7 +124,7 @@ public final class Gateway implements AutoCloseable {
     try (Session session = sessionFor.apply(login.user())) {
       login.settings().forEach(session::set);
       long key = sessions.add(session);
-      Inbox inbox = Inbox.of(in, session::close);
+      Inbox inbox = Inbox.of(in, () -> sessions.disconnect(key));
       try (inbox) {
         out.cancelKey(key);
         new Conversation(new Client(session, inbox, out)).run();

@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * What clients may take of a gateway.
  *
- * @param sessions connections that have logged in
+ * @param sessions connections that have logged in; as many sessions again may outlive their clients
  * @param handshakes those that have not; when there is one more, the oldest is closed, so that idle
  *     strangers cannot keep a user or a cancellation out
  */

@@ -1,7 +1,9 @@
 package io.stowage.catalog.codec;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
 import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -26,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * everywhere else.
  *
  * <p>The log and snapshots hold these bytes, so the names of commands and of their components are
- * part of the format.
+ * part of the format. A list may be added: where it is missing, it reads as empty.
  */
 public final class Codec {
   private static final ObjectMapper MAPPER =
@@ -35,6 +37,9 @@ public final class Codec {
           .addModules(new Jdk8Module(), new ModelAsProtobuf())
           .visibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE)
           .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
+          .withConfigOverride(
+              List.class,
+              lists -> lists.setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY)))
           .build();
 
   private static final ClassValue<JavaType> REPLY_TYPES =

@@ -13,5 +13,11 @@ import java.util.List;
  * @param unlisted live files of which the catalog does not know that this worker has them. It
  *     should report those that it still has as copies, so that they count, or else are found to be
  *     surplus.
+ * @param suspects attempts whose files may have died lately, and are worth asking about next
  */
-public record Garbage(long asOf, List<FileId> dead, List<FileId> givenUp, List<FileId> unlisted) {}
+public record Garbage(
+    long asOf,
+    List<FileId> dead,
+    List<FileId> givenUp,
+    List<FileId> unlisted,
+    List<Long> suspects) {}

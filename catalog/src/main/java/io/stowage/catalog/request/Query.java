@@ -67,8 +67,12 @@ public sealed interface Query<R> extends Request<R> {
   /** Up to {@code limit} files to repair, of current tables and pinned snapshots alike. */
   record FindRepairs(int limit) implements Query<Repairs> {}
 
-  /** Which of these files the worker may delete. Nothing, while collection is suspended. */
-  record FindGarbage(WorkerId worker, List<FileId> files) implements Query<Garbage> {}
+  /**
+   * Which of these files the worker may delete. Nothing, while collection is suspended.
+   *
+   * @param since the {@code asOf} of its last answer
+   */
+  record FindGarbage(WorkerId worker, long since, List<FileId> files) implements Query<Garbage> {}
 
   /** Tells which attempts' exchange data may go. */
   record ListLiveAttempts() implements Query<LiveAttempts> {}

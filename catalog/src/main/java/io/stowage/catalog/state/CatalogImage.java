@@ -23,7 +23,7 @@ import java.util.Map;
 public final class CatalogImage {
   public static final CatalogImage EMPTY =
       new CatalogImage(
-          new Head(Charter.BLANK, 1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY),
+          new Head(Charter.BLANK, 1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY, List.of()),
           List.of(),
           List.of(),
           Map.of());
@@ -40,7 +40,8 @@ public final class CatalogImage {
       long clock,
       long lastJob,
       Roster.Image roster,
-      CopyRules.Image copies) {}
+      CopyRules.Image copies,
+      List<Losses.Loss> losses) {}
 
   final Head head;
   final List<Job> jobs;
@@ -78,7 +79,8 @@ public final class CatalogImage {
             Math.max(head.clock(), now),
             Math.max(head.lastJob(), skipped),
             absent,
-            copies),
+            copies,
+            List.of()),
         jobs,
         keys,
         lineages);

@@ -50,6 +50,7 @@ public final class CatalogState {
   private final JobBook book;
   private final JobRules jobs;
   private final CopyRules copies;
+  private final Losses losses;
   private long clock;
   private volatile Charter charter;
   private @Nullable RepairSurvey survey;
@@ -63,16 +64,23 @@ public final class CatalogState {
     clock = image.head.clock();
     charter = image.head.charter();
     roster = new Roster(image.head.roster(), counter);
-    tables = new TableStore(image.lineages);
+    losses = new Losses(image.head.losses(), counter);
+    tables = new TableStore(image.lineages, losses::add);
     book = new JobBook(image.head.lastJob(), image.jobs, image.keys);
-    jobs = new JobRules(counter, roster, tables, book);
+    jobs = new JobRules(counter, roster, tables, book, losses);
     copies = new CopyRules(image.head.copies(), counter, roster, tables, jobs.liveAttempts());
   }
 
   public synchronized CatalogImage image() {
     var head =
         new CatalogImage.Head(
-            charter, counter.last(), clock, book.lastId(), roster.image(), copies.image());
+            charter,
+            counter.last(),
+            clock,
+            book.lastId(),
+            roster.image(),
+            copies.image(),
+            losses.image());
     return new CatalogImage(head, book.jobs(), book.keyUses(), new TreeMap<>(tables.lineages()));
   }
 
@@ -155,8 +163,8 @@ public final class CatalogState {
       case Query.ReadOrigin() -> ready(charter.origin());
       case Query.CountHoldings() -> ready(tables.holdings());
       case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
-      case Query.FindGarbage(WorkerId worker, List<FileId> files) ->
-          ready(copies.garbage(worker, files));
+      case Query.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
+          ready(copies.garbage(worker, files, losses.since(since)));
       case Query.ListLiveAttempts() ->
           ready(new LiveAttempts(counter.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
     };

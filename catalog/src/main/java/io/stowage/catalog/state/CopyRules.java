@@ -9,12 +9,14 @@ import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.table.TableStore;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -103,25 +105,25 @@ final class CopyRules {
     tables.changeHolders(tables.missingFrom(worker, present), holders -> without(worker, holders));
   }
 
-  Garbage garbage(WorkerId worker, List<FileId> files) {
-    List<FileId> unlisted =
-        files.stream()
-            .filter(
-                file ->
-                    tables.holders(file).filter(holders -> !holders.contains(worker)).isPresent()
-                        && !givenUpBy(worker).containsKey(file))
-            .toList();
-    if (suspended) {
-      return new Garbage(counter.last(), List.of(), List.of(), unlisted);
+  Garbage garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
+    Map<FileId, GivenUp> barred = givenUpBy(worker);
+    List<FileId> unlisted = new ArrayList<>();
+    List<FileId> dead = new ArrayList<>();
+    for (FileId file : files) {
+      Optional<List<WorkerId>> holders = tables.holders(file);
+      if (holders.isEmpty()
+          && file.attempt() <= counter.last()
+          && !liveAttempts.containsKey(file.attempt())) {
+        dead.add(file);
+      } else if (holders.isPresent()
+          && !holders.get().contains(worker)
+          && !barred.containsKey(file)) {
+        unlisted.add(file);
+      }
     }
-    List<FileId> dead =
-        files.stream()
-            .filter(
-                file ->
-                    file.attempt() <= counter.last()
-                        && !liveAttempts.containsKey(file.attempt())
-                        && tables.tableOf(file).isEmpty())
-            .toList();
+    if (suspended) {
+      return new Garbage(counter.last(), List.of(), List.of(), unlisted, List.of());
+    }
     Map<String, Long> oldestReader = new HashMap<>();
     liveAttempts
         .values()
@@ -132,7 +134,7 @@ final class CopyRules {
                     .forEach(input -> oldestReader.putIfAbsent(input.table(), attempt.number())));
     // An attempt that began before a copy was given up may still be sent to read it.
     List<FileId> unread =
-        givenUpBy(worker).values().stream()
+        barred.values().stream()
             .filter(
                 copy ->
                     tables
@@ -142,7 +144,7 @@ final class CopyRules {
                         .isEmpty())
             .map(GivenUp::file)
             .toList();
-    return new Garbage(counter.last(), dead, unread, unlisted);
+    return new Garbage(counter.last(), dead, unread, unlisted, suspects);
   }
 
   /** Whether a worker has yet to discard a file, as of now. Safe to use without the lock. */

@@ -40,9 +40,11 @@ final class JobRules {
   private final Roster roster;
   private final TableStore tables;
   private final JobBook book;
+  private final Losses losses;
   private final SortedMap<Long, Attempt> liveAttempts = new TreeMap<>();
 
-  JobRules(Counter counter, Roster roster, TableStore tables, JobBook book) {
+  JobRules(Counter counter, Roster roster, TableStore tables, JobBook book, Losses losses) {
+    this.losses = losses;
     this.counter = counter;
     this.roster = roster;
     this.tables = tables;
@@ -316,6 +318,9 @@ final class JobRules {
 
   private void close(Attempt attempt) {
     liveAttempts.remove(attempt.number());
+    if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
+      losses.add(attempt.number());
+    }
     attempt.inputs().forEach(input -> tables.unpin(input.table(), input.dataVersion()));
   }
 }

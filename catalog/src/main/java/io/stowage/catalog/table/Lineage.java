@@ -2,6 +2,7 @@ package io.stowage.catalog.table;
 
 import io.stowage.model.layout.Spread;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
 import java.util.BitSet;
@@ -68,6 +69,13 @@ public final class Lineage {
 
   List<Version> retired() {
     return retired;
+  }
+
+  /** Empty unless some version has this file, which must be of one of its attempts. */
+  Optional<List<WorkerId>> holders(FileId file) {
+    FileGroup group = group(file.attempt());
+    int index = group.indexOf(file);
+    return needs(file.attempt(), index) ? Optional.of(group.holders(index)) : Optional.empty();
   }
 
   boolean needs(long attempt, int index) {

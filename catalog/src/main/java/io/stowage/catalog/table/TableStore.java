@@ -19,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -33,7 +34,11 @@ public final class TableStore {
   private final Multiset<Long> pins = HashMultiset.create();
   private final Multiset<WorkerId> holdings = HashMultiset.create();
 
-  public TableStore(Map<String, Lineage> stored) {
+  private final LongConsumer onLoss;
+
+  /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
+  public TableStore(Map<String, Lineage> stored, LongConsumer onLoss) {
+    this.onLoss = onLoss;
     stored.forEach(this::store);
   }
 
@@ -99,21 +104,20 @@ public final class TableStore {
     store(name, lineage(name).succeededBy(Optional.empty()).pruned(this::isPinned));
   }
 
+  public boolean hasFilesOf(long attempt) {
+    return tableOfAttempt.containsKey(attempt);
+  }
+
   /** The table that a live file belongs to. */
   public Optional<String> tableOf(FileId file) {
     return Optional.ofNullable(tableOfAttempt.get(file.attempt()))
-        .filter(
-            name -> {
-              Lineage lineage = lineage(name);
-              return lineage.needs(file.attempt(), lineage.group(file.attempt()).indexOf(file));
-            });
+        .filter(name -> lineage(name).holders(file).isPresent());
   }
 
   /** Empty unless the file is live. */
   public Optional<List<WorkerId>> holders(FileId file) {
-    return tableOf(file)
-        .map(name -> lineage(name).group(file.attempt()))
-        .map(group -> group.holders(group.indexOf(file)));
+    return Optional.ofNullable(tableOfAttempt.get(file.attempt()))
+        .flatMap(name -> lineage(name).holders(file));
   }
 
   /** How many live files each worker holds. */
@@ -195,6 +199,7 @@ public final class TableStore {
     before.forEach(
         (attempt, group) -> {
           if (!group.equals(next.groups().get(attempt))) {
+            onLoss.accept(attempt);
             tableOfAttempt.remove(attempt);
             IntStream.range(0, group.size())
                 .forEach(i -> group.holders(i).forEach(holdings::remove));

@@ -214,7 +214,7 @@ class CatalogServerTest {
       s.write("saved", w(0), w(1));
       Path backup = root.resolve("backup");
       group.catalog.backUp(backup);
-      var later = new Query.FindGarbage(w(0), List.of(s.write("later", w(0), w(1))));
+      var later = new Query.FindGarbage(w(0), 0, List.of(s.write("later", w(0), w(1))));
       group.stop(0, 1, 2);
       assertThatThrownBy(() -> CatalogServer.restore(backup, group.config(1, true)))
           .hasMessageContaining("already holds a catalog");

@@ -167,7 +167,7 @@ class CommitTest {
         .containsExactly(0L, 10L, 10L);
     assertThat(
             catalog
-                .call(new Query.FindGarbage(w(0), old.stream().map(DataFile::id).toList()))
+                .call(new Query.FindGarbage(w(0), 0, old.stream().map(DataFile::id).toList()))
                 .dead())
         .containsExactly(old.getFirst().id());
     assertThat(catalog.call(new Query.CountHoldings()))

@@ -46,6 +46,22 @@ class CopiesTest {
   }
 
   @Test
+  void workersArePointedToTheFilesThatHaveJustDied() {
+    s.write("old", w(0), w(1));
+    s.write("old", w(0), w(1));
+    FileId replaced = s.write("t", w(0), w(1));
+    Scenario.Running reader = s.start("out", "t");
+    s.write("t", w(0), w(1));
+    var question = new Query.FindGarbage(w(0), garbage(w(0), List.of()).asOf(), List.of());
+    assertThat(catalog.call(question).suspects()).isEmpty();
+
+    s.cancel(reader.job());
+
+    assertThat(catalog.call(question).suspects())
+        .containsExactly(replaced.attempt(), reader.attempt());
+  }
+
+  @Test
   void aRestoredCatalogCollectsNothingAndReusesNoNumber() {
     CatalogImage backup = catalog.state.image();
     FileId forgotten = s.write("t", w(0), w(1));
@@ -175,7 +191,7 @@ class CopiesTest {
   }
 
   private Garbage garbage(WorkerId worker, List<FileId> files) {
-    return catalog.call(new Query.FindGarbage(worker, files));
+    return catalog.call(new Query.FindGarbage(worker, 0, files));
   }
 
   private List<WorkerId> holders(String table) {

@@ -123,12 +123,12 @@ public final class Registrar implements CoordinatorLink {
   @Override
   public Verdict findGarbage(Member member, long asOf, List<FileId> files) {
     requireOwn(member.origin());
-    Garbage garbage = catalog.call(new Query.FindGarbage(member.worker(), files));
+    Garbage garbage = catalog.call(new Query.FindGarbage(member.worker(), asOf, files));
     if (!garbage.unlisted().isEmpty()) {
       Copies found = new Copies(member.worker(), member.incarnation(), asOf, garbage.unlisted());
       catalog.call(new CopyCommand.AddCopies(List.of(found)));
     }
-    return new Verdict(garbage.asOf(), garbage.dead(), garbage.givenUp());
+    return new Verdict(garbage.asOf(), garbage.dead(), garbage.givenUp(), garbage.suspects());
   }
 
   @Override

@@ -52,8 +52,9 @@ public interface CoordinatorLink {
    *
    * @param dead files that nothing will ever need again
    * @param givenUp copies whose deletion must be confirmed, quoting {@code asOf}
+   * @param suspects attempts whose files may have died since the last verdict
    */
-  record Verdict(long asOf, List<FileId> dead, List<FileId> givenUp) {}
+  record Verdict(long asOf, List<FileId> dead, List<FileId> givenUp, List<Long> suspects) {}
 
   /** The incarnations of which a coordinator has heard nothing for too long. */
   record Testimony(long coordinator, Set<Long> silent) {}

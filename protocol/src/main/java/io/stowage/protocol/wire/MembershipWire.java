@@ -103,6 +103,7 @@ public final class MembershipWire {
         .setAsOf(verdict.asOf())
         .setDead(FileWire.encodeIds(verdict.dead()))
         .setGivenUp(FileWire.encodeIds(verdict.givenUp()))
+        .addAllSuspects(verdict.suspects())
         .build();
   }
 
@@ -110,7 +111,8 @@ public final class MembershipWire {
     return new Verdict(
         message.getAsOf(),
         FileWire.decode(message.getDead()),
-        FileWire.decode(message.getGivenUp()));
+        FileWire.decode(message.getGivenUp()),
+        message.getSuspectsList());
   }
 
   public static MembershipProto.Testimony encode(Testimony testimony) {

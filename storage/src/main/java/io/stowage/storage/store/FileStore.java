@@ -193,27 +193,15 @@ public final class FileStore {
   /** Every complete file, in no order. One that is added or deleted meanwhile may be left out. */
   public List<StoredFile> inventory() {
     Map<FileId, StoredFile> found = new HashMap<>();
-    for (Draft draft : unsynced.values()) {
-      describe(draft.id(), draft.path()).ifPresent(file -> found.put(file.id(), file));
-    }
+    unsynced.keySet().forEach(id -> found.put(id, new StoredFile(id, false)));
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
       for (Path path : paths) {
-        idOf(path).flatMap(id -> describe(id, path)).ifPresent(file -> found.put(file.id(), file));
+        idOf(path).ifPresent(id -> found.put(id, new StoredFile(id, !unsynced.containsKey(id))));
       }
     } catch (IOException e) {
       throw DiskErrors.of("list the files in " + folder, e);
     }
     return List.copyOf(found.values());
-  }
-
-  private Optional<StoredFile> describe(FileId id, Path path) {
-    try {
-      return Optional.of(new StoredFile(id, Files.size(path), !unsynced.containsKey(id)));
-    } catch (NoSuchFileException _) {
-      return Optional.empty();
-    } catch (IOException e) {
-      throw DiskErrors.of("list file " + id, e);
-    }
   }
 
   /** Deletes a file if it is there. A power cut may bring it back, whole. */

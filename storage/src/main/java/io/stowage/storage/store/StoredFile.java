@@ -5,4 +5,4 @@ import io.stowage.model.table.FileId;
 /**
  * One line of a store's inventory. A file that is not {@code synced} will not survive a restart.
  */
-public record StoredFile(FileId id, long size, boolean synced) {}
+public record StoredFile(FileId id, boolean synced) {}

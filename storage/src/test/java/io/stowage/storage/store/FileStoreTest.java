@@ -42,11 +42,11 @@ class FileStoreTest {
       store.verify(unsynced);
       assertThat(store.inventory())
           .containsExactlyInAnyOrder(
-              new StoredFile(ID, SIZE, true), new StoredFile(unsynced.id(), SIZE, false));
+              new StoredFile(ID, true), new StoredFile(unsynced.id(), false));
 
       FileStore restarted = FileStore.in(folder);
       restarted.verify(synced);
-      assertThat(restarted.inventory()).containsExactly(new StoredFile(ID, SIZE, true));
+      assertThat(restarted.inventory()).containsExactly(new StoredFile(ID, true));
       assertThat(folder.toFile().list()).hasSize(1);
     }
   }

@@ -3,52 +3,69 @@ package io.stowage.worker.member;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Verdict;
-import io.stowage.storage.store.FileStore;
-import io.stowage.storage.store.StoredFile;
-import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Shows the catalog a worker's files, a page at a time, and deletes those that it names. */
+/**
+ * Shows the catalog a worker's files, and deletes those that it names. It shows those that the
+ * catalog suspects, and sweeps slowly through the rest: what a cluster asks of its catalog then
+ * follows what it drops, and not what it stores.
+ */
 final class GarbageCollector {
-  private static final int PAGE_FILES = 4000;
+  private static final int PAGE_FILES = 500;
+  private static final int MOST_SUSPECTED_FILES = 10_000;
   private static final Duration PAUSE = Duration.ofSeconds(4);
 
-  private final FileStore store;
+  private final Shelf shelf;
   private final Coordinators coordinators;
   private final Member member;
   private List<FileId> unshown = List.of();
+  private Set<Long> suspects = Set.of();
   private long asOf;
   private @Nullable Verdict unconfirmed;
 
-  GarbageCollector(FileStore store, Coordinators coordinators, Member member) {
-    this.store = store;
+  GarbageCollector(Shelf shelf, Coordinators coordinators, Member member) {
+    this.shelf = shelf;
     this.coordinators = coordinators;
     this.member = member;
     this.asOf = member.incarnation();
   }
 
-  /** Returns how long to pause: not at all amid much garbage. */
+  /** Returns how long to pause: not at all while the sweep finds much garbage. */
   Duration step() {
     confirm();
+    List<FileId> listing = unshown.isEmpty() || !suspects.isEmpty() ? shelf.list() : List.of();
     if (unshown.isEmpty()) {
-      unshown = store.inventory().stream().filter(StoredFile::synced).map(StoredFile::id).toList();
+      unshown = listing;
     }
     int count = Math.min(PAGE_FILES, unshown.size());
     // The catalog credits the worker with what it shows, and the listing may be old.
+    List<FileId> swept = unshown.stream().limit(count).filter(shelf::has).toList();
     List<FileId> page =
-        unshown.stream().limit(count).filter(file -> Files.exists(store.pathOf(file))).toList();
+        Stream.concat(
+                swept.stream(),
+                listing.stream()
+                    .filter(file -> suspects.contains(file.attempt()))
+                    .limit(MOST_SUSPECTED_FILES))
+            .distinct()
+            .toList();
     Verdict verdict = coordinators.ask(link -> link.findGarbage(member, asOf, page));
     asOf = verdict.asOf();
-    unshown = List.copyOf(unshown.subList(count, unshown.size()));
-    verdict.dead().forEach(store::delete);
-    verdict.givenUp().forEach(store::delete);
+    unshown = unshown.subList(count, unshown.size());
+    boolean missedMuch =
+        verdict.dead().stream().filter(file -> !suspects.contains(file.attempt())).count()
+            > PAGE_FILES / 10;
+    suspects = Set.copyOf(verdict.suspects());
+    verdict.dead().forEach(shelf::delete);
+    verdict.givenUp().forEach(shelf::delete);
     if (!verdict.givenUp().isEmpty()) {
       unconfirmed = verdict;
       confirm();
     }
-    return verdict.dead().size() > PAGE_FILES / 10 ? Duration.ZERO : PAUSE;
+    return missedMuch ? Duration.ZERO : PAUSE;
   }
 
   /**

@@ -4,8 +4,6 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.origin.OriginFile;
-import io.stowage.storage.store.FileStore;
-import io.stowage.storage.store.StoredFile;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +16,7 @@ import java.util.function.Supplier;
  * after a newer inventory has been taken.
  */
 public final class Steward {
-  private final FileStore store;
+  private final Shelf shelf;
   private final OriginFile joined;
   private final Coordinators coordinators;
   private final Supplier<Registration> registrations;
@@ -36,11 +34,11 @@ public final class Steward {
 
   /** Each of the {@code registrations} must have a new token. */
   public Steward(
-      FileStore store,
+      Shelf shelf,
       OriginFile joined,
       Coordinators coordinators,
       Supplier<Registration> registrations) {
-    this.store = store;
+    this.shelf = shelf;
     this.joined = joined;
     this.coordinators = coordinators;
     this.registrations = registrations;
@@ -89,10 +87,9 @@ public final class Steward {
   }
 
   private void report(Member member) {
-    List<FileId> files =
-        store.inventory().stream().filter(StoredFile::synced).map(StoredFile::id).toList();
+    List<FileId> files = shelf.list();
     if (coordinators.ask(link -> link.reportInventory(member, files)).current()) {
-      phase = new Serving(member, new GarbageCollector(store, coordinators, member));
+      phase = new Serving(member, new GarbageCollector(shelf, coordinators, member));
       admitted.complete(null);
     } else {
       phase = new Registering(registrations.get());

@@ -1,13 +1,8 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.CoordinatorLink;
-import io.stowage.protocol.link.CoordinatorLink.Member;
-import io.stowage.protocol.link.CoordinatorLink.Registration;
-import io.stowage.protocol.link.Routine;
 import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.AddressBook;
-import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.remote.RemoteWorkers;
 import io.stowage.protocol.remote.WorkerService;
 import io.stowage.protocol.rpc.Address;
@@ -15,12 +10,8 @@ import io.stowage.protocol.rpc.Transport;
 import io.stowage.worker.core.Equipment;
 import io.stowage.worker.core.Observers;
 import io.stowage.worker.core.Worker;
-import io.stowage.worker.member.Coordinators;
-import io.stowage.worker.member.Steward;
-import java.time.Duration;
+import io.stowage.worker.member.Shelf;
 import java.time.InstantSource;
-import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /** A worker with its sockets. It keeps the process alive until it is closed. */
@@ -28,26 +19,18 @@ public final class WorkerNode implements AutoCloseable {
   /** Work may overtake the news of the worker's own admission, so it waits this long for that. */
   private static final long ADMISSION_MILLIS = 1000;
 
-  private final WorkerConfig config;
   private final Transport transport;
-  private final OriginFile joined;
   private final RemoteWorkers peers;
   private final Worker worker;
-  private final Coordinators coordinators;
+  private final Presence presence;
   private final Address address;
-  private final CompletableFuture<Steward> steward = new CompletableFuture<>();
-  private final Routine stewardship = new Routine("membership", () -> steward.join().step());
-  private final Routine heart = new Routine("heartbeat", this::beat);
 
   private WorkerNode(WorkerConfig config, Transport transport) {
     WorkerId id = new WorkerId(config.name());
     AddressBook book = new AddressBook();
-    this.config = config;
     this.transport = transport;
-    joined = OriginFile.in(config.data(), config.secrets().clusterId());
-    coordinators =
-        new Coordinators(
-            config.coordinators(), at -> new RemoteCoordinator(transport, at), id.hashCode());
+    OriginFile joined = OriginFile.in(config.data(), config.secrets().clusterId());
+
     peers = new RemoteWorkers(transport, book);
     worker =
         new Worker(
@@ -55,6 +38,7 @@ public final class WorkerNode implements AutoCloseable {
             peers,
             InstantSource.system(),
             Observers.NONE);
+    presence = new Presence(config, transport, joined, Shelf.of(worker.store()));
     Address bound =
         transport.serve(config.listen(), WorkerService.of(id, worker, book, this::awaitAdmission));
     Address advertised = config.advertise();
@@ -66,10 +50,7 @@ public final class WorkerNode implements AutoCloseable {
     Transport transport = new Transport(config.secrets());
     try {
       WorkerNode node = new WorkerNode(config, transport);
-      node.steward.complete(
-          new Steward(node.worker.store(), node.joined, node.coordinators, node::registration));
-      node.stewardship.start(Thread.ofPlatform().daemon(false));
-      node.heart.start();
+      node.presence.start(node.address, Thread.ofPlatform().daemon(false));
       return node;
     } catch (RuntimeException e) {
       transport.close();
@@ -84,47 +65,21 @@ public final class WorkerNode implements AutoCloseable {
 
   /** Whether it has reported its inventory, and has not been declared dead since. */
   public boolean isUp() {
-    return steward.isDone() && steward.join().admitted().isDone();
+    return presence.admitted().isDone();
   }
 
   private boolean awaitAdmission() {
     return isUp()
-        || steward
-            .thenCompose(Steward::admitted)
+        || presence
+            .admitted()
             .thenApply(_ -> true)
             .completeOnTimeout(false, ADMISSION_MILLIS, TimeUnit.MILLISECONDS)
             .join();
   }
 
-  private Registration registration() {
-    return new Registration(
-        new WorkerId(config.name()),
-        address,
-        config.machine(),
-        config.rack(),
-        config.cores(),
-        config.memory(),
-        UUID.randomUUID().toString(),
-        joined.origin());
-  }
-
-  private Duration beat() {
-    steward
-        .join()
-        .member()
-        .ifPresent(member -> coordinators.beat(member, Thread::startVirtualThread, this::rejoin));
-    return CoordinatorLink.HEARTBEAT;
-  }
-
-  private void rejoin(Member ousted) {
-    steward.join().oust(ousted);
-    stewardship.wake();
-  }
-
   @Override
   public void close() {
-    heart.close();
-    stewardship.close();
+    presence.close();
     transport.close();
     peers.close();
     worker.close();

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -35,10 +36,11 @@ class StewardTest {
 
   private final Deque<Object> answers = new ArrayDeque<>();
   private final List<String> calls = new ArrayList<>();
+  private final List<List<Object>> pages = new ArrayList<>();
   private final List<String> tokens = new ArrayList<>();
   @TempDir Path folder;
 
-  private Steward steward(FileStore store) {
+  private Steward steward(Shelf shelf) {
     CoordinatorLink scripted =
         (CoordinatorLink)
             Proxy.newProxyInstance(
@@ -49,6 +51,9 @@ class StewardTest {
                   if (arguments[0] instanceof Registration registration) {
                     tokens.add(registration.token());
                   }
+                  if (method.getName().equals("findGarbage")) {
+                    pages.add(List.copyOf((List<?>) arguments[2]));
+                  }
                   Object answer = answers.removeFirst();
                   if (answer instanceof SqlState state) {
                     throw new StowageException(state, "no answer");
@@ -57,7 +62,7 @@ class StewardTest {
                 });
     AtomicInteger count = new AtomicInteger();
     return new Steward(
-        store,
+        shelf,
         OriginFile.in(folder, new UUID(0, 0)),
         new Coordinators(List.of(Address.loopback(1)), _ -> scripted, 0),
         () ->
@@ -85,7 +90,7 @@ class StewardTest {
 
   @Test
   void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenOusted() {
-    Steward steward = steward(FileStore.in(folder));
+    Steward steward = steward(Shelf.of(FileStore.in(folder)));
     follow(steward, SILENCE, FIRST, SILENCE);
     assertThat(steward.admitted()).isNotDone();
     follow(steward, CURRENT);
@@ -98,17 +103,50 @@ class StewardTest {
   }
 
   @Test
-  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
-    Verdict givenUp = new Verdict(5, List.of(), List.of(new FileId(1, 0, 0)));
+  void showsSuspectsAtOnceAndTheRestAPageAtATime() {
+    List<FileId> files =
+        LongStream.range(0, 5000).mapToObj(attempt -> new FileId(attempt, 0, 0)).toList();
+    Shelf shelf =
+        new Shelf() {
+          @Override
+          public List<FileId> list() {
+            return files;
+          }
+
+          @Override
+          public boolean has(FileId file) {
+            return true;
+          }
+
+          @Override
+          public void delete(FileId file) {}
+        };
+    Verdict quiet = new Verdict(6, List.of(), List.of(), List.of());
+
     follow(
-        steward(FileStore.in(folder)),
+        steward(shelf),
+        FIRST,
+        CURRENT,
+        new Verdict(5, List.of(), List.of(), List.of(4999L)),
+        quiet,
+        quiet);
+
+    assertThat(pages).extracting(List::size).containsExactly(500, 501, 500);
+    assertThat(pages.get(1)).contains(files.get(500), files.getLast());
+  }
+
+  @Test
+  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
+    Verdict givenUp = new Verdict(5, List.of(), List.of(new FileId(1, 0, 0)), List.of());
+    follow(
+        steward(Shelf.of(FileStore.in(folder))),
         FIRST,
         CURRENT,
         givenUp,
         SILENCE,
         SILENCE,
         "confirmed",
-        new Verdict(6, List.of(), List.of()));
+        new Verdict(6, List.of(), List.of(), List.of()));
     assertThat(calls)
         .endsWith(
             "findGarbage",

@@ -1,0 +1,84 @@
+package io.stowage.worker.node;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.link.Routine;
+import io.stowage.protocol.origin.OriginFile;
+import io.stowage.protocol.remote.RemoteCoordinator;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.worker.member.Coordinators;
+import io.stowage.worker.member.Shelf;
+import io.stowage.worker.member.Steward;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A worker's place in the cluster, with the threads that keep it: it joins, beats and tidies up.
+ */
+public final class Presence implements AutoCloseable {
+  private final WorkerConfig config;
+  private final Shelf shelf;
+  private final OriginFile joined;
+  private final Coordinators coordinators;
+  private final CompletableFuture<Steward> steward = new CompletableFuture<>();
+  private final Routine stewardship = new Routine("membership", () -> steward.join().step());
+  private final Routine heart = new Routine("heartbeat", this::beat);
+
+  public Presence(WorkerConfig config, Transport transport, OriginFile joined, Shelf shelf) {
+    this.config = config;
+    this.shelf = shelf;
+    this.joined = joined;
+    coordinators =
+        new Coordinators(
+            config.coordinators(),
+            at -> new RemoteCoordinator(transport, at),
+            new WorkerId(config.name()).hashCode());
+  }
+
+  /** Joins in the background, as the worker at this address. */
+  public void start(Address address, Thread.Builder thread) {
+    steward.complete(new Steward(shelf, joined, coordinators, () -> registration(address)));
+    stewardship.start(thread);
+    heart.start();
+  }
+
+  /** Done when it has reported its inventory, and has not been declared dead since. */
+  public CompletableFuture<Void> admitted() {
+    return steward.thenCompose(Steward::admitted);
+  }
+
+  private Registration registration(Address address) {
+    return new Registration(
+        new WorkerId(config.name()),
+        address,
+        config.machine(),
+        config.rack(),
+        config.cores(),
+        config.memory(),
+        UUID.randomUUID().toString(),
+        joined.origin());
+  }
+
+  private Duration beat() {
+    steward
+        .join()
+        .member()
+        .ifPresent(member -> coordinators.beat(member, Thread::startVirtualThread, this::rejoin));
+    return CoordinatorLink.HEARTBEAT;
+  }
+
+  private void rejoin(Member ousted) {
+    steward.join().oust(ousted);
+    stewardship.wake();
+  }
+
+  @Override
+  public void close() {
+    heart.close();
+    stewardship.close();
+  }
+}

@@ -1,5 +1,7 @@
 package io.stowage.bench;
 
+import io.stowage.bench.control.Headroom;
+import io.stowage.bench.control.Latency;
 import io.stowage.bench.faults.Faults;
 import io.stowage.bench.freight.Freight;
 import io.stowage.bench.kernels.KernelBenchmarks;
@@ -19,7 +21,7 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
-    subcommands = {Faults.class, KernelBenchmarks.class})
+    subcommands = {Faults.class, Headroom.class, Latency.class, KernelBenchmarks.class})
 public final class Bench {
   @Option(
       names = {"-h", "--help"},

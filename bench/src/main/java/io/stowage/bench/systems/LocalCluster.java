@@ -23,11 +23,20 @@ public final class LocalCluster implements AutoCloseable {
   /** Starts the nodes with the options of {@code stowage up}. Only then does closing stop them. */
   public void start(List<String> options) throws IOException {
     Runtime.getRuntime().addShutdownHook(stopOnExit);
+    grow(options);
+  }
+
+  /** Starts the nodes that these options add to a running cluster. */
+  public void grow(List<String> options) throws IOException {
     stowage("up", options);
   }
 
+  public Path secrets() {
+    return folder.resolve("secrets");
+  }
+
   /** A node as {@code stowage status} lists it. */
-  public record Node(String name, String role, long pid, Path dir, String state) {}
+  public record Node(String name, String role, String address, long pid, Path dir, String state) {}
 
   public List<Node> nodes() throws IOException {
     return status()
@@ -38,6 +47,7 @@ public final class LocalCluster implements AutoCloseable {
                 new Node(
                     node.path("name").asText(),
                     node.path("role").asText(),
+                    node.path("address").asText(),
                     node.path("pid").asLong(),
                     Path.of(node.path("dir").asText()),
                     node.path("state").asText()))

@@ -26,13 +26,20 @@ public final class Status extends Subcommand {
   record Report(List<URI> urls, URI console, List<Row> nodes) {}
 
   record Row(
-      String name, String role, String machine, @Nullable Long pid, String dir, String state) {
+      String name,
+      String role,
+      String machine,
+      String address,
+      @Nullable Long pid,
+      String dir,
+      String state) {
     static Row of(Census.Entry entry) {
       NodeSpec node = entry.node();
       return new Row(
           node.name(),
           node.role().toString(),
           node.machine(),
+          node.advertise().toString(),
           entry.pid().orElse(null),
           node.data().toString(),
           entry.state().toString());

@@ -26,7 +26,10 @@ import picocli.CommandLine.Option;
 public final class Up extends Subcommand {
   @Mixin Folder folder;
 
-  @Option(names = "--workers", paramLabel = "N", description = "Default: those of three machines.")
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "0 if they are started elsewhere. Default: those of three machines.")
   Optional<Integer> workers = Optional.empty();
 
   @Option(names = "--coordinators", paramLabel = "N", description = "Default: 1.")
@@ -84,8 +87,9 @@ public final class Up extends Subcommand {
       return OK;
     }
     require(
-        Stream.of(workers, coordinators, workersPerMachine, workerCores)
+        Stream.of(coordinators, workersPerMachine, workerCores)
                 .allMatch(count -> count.orElse(1) > 0)
+            && workers.orElse(0) >= 0
             && maxQueued.orElse(0) >= 0,
         "Counts must be positive.");
     require(0 <= port && port + coordinators.orElse(1) <= 1 << 16, "There is no such port.");

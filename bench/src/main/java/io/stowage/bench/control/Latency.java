@@ -1,0 +1,82 @@
+package io.stowage.bench.control;
+
+import io.stowage.bench.night.Figures;
+import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.systems.LocalCluster;
+import io.stowage.bench.systems.StowageOverJdbc;
+import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.Job;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench latency}. */
+@Command(
+    name = "latency",
+    description =
+        "Times trivial jobs, one at a time, from submit to durable publish on a temporary local cluster.",
+    showDefaultValues = true)
+public final class Latency implements Callable<Integer> {
+  @Spec CommandSpec command;
+  @Mixin Premises premises;
+
+  @Option(names = "--workers", paramLabel = "N", description = "Workers of the cluster.")
+  int workers = 4;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The length of the measurement, and of the warm-up before it.")
+  int seconds = 20;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    Duration length = Duration.ofSeconds(seconds);
+    try (Scratch scratch = premises.scratch();
+        LocalCluster cluster = premises.cluster(scratch)) {
+      cluster.start(List.of("--workers", Integer.toString(workers), "--worker-memory", "1g"));
+      try (SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
+        system.run(
+            Rush.job(
+                "depots",
+                "UNPARTITIONED PARTITIONS 1",
+                "SELECT id, id % 7 AS region FROM generate_series(1, 1000) g(id)"));
+        Rush.run(system, 1, length, Latency::job);
+        Meter meter = new Meter(cluster.nodes());
+        List<Double> times = Rush.run(system, 1, length, Latency::job);
+        Figures.Spread spread = Figures.Spread.of(times.stream().mapToDouble(time -> time));
+        command
+            .commandLine()
+            .getOut()
+            .printf(
+                Locale.ROOT,
+                "latency jobs=%d p50_ms=%.1f p99_ms=%.1f coordinator_cpu_ms=%.1f catalog_cpu_ms=%.1f worker_cpu_ms=%.1f%n",
+                times.size(),
+                spread.p50(),
+                spread.p99(),
+                meter.millis("coordinator") / times.size(),
+                meter.millis("catalog") / times.size(),
+                meter.millis("worker") / times.size());
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  /** No two have the same text or the same target. */
+  private static Job job(int client, int n) {
+    return Rush.job(
+        "output_%d_%d".formatted(client, n),
+        "",
+        "SELECT region, count(*) AS depots FROM depots WHERE id <> %d GROUP BY region"
+            .formatted(n));
+  }
+}

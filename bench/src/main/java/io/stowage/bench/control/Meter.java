@@ -1,0 +1,40 @@
+package io.stowage.bench.control;
+
+import io.stowage.bench.systems.LocalCluster;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/** The processor time that a cluster's nodes have used, by role, since it was made. */
+final class Meter {
+  /** The role of this process. */
+  static final String SELF = "benchmark";
+
+  private final Map<String, List<Long>> processes = new HashMap<>();
+  private final Map<String, Long> before = new HashMap<>();
+
+  Meter(List<LocalCluster.Node> nodes) {
+    processes.put(SELF, List.of(ProcessHandle.current().pid()));
+    nodes.forEach(
+        node -> processes.computeIfAbsent(node.role(), _ -> new ArrayList<>()).add(node.pid()));
+    processes.keySet().forEach(role -> before.put(role, total(role)));
+  }
+
+  int count(String role) {
+    return processes.getOrDefault(role, List.of()).size();
+  }
+
+  double millis(String role) {
+    return (double) (total(role) - before.getOrDefault(role, 0L));
+  }
+
+  private long total(String role) {
+    return processes.getOrDefault(role, List.of()).stream()
+        .flatMap(pid -> ProcessHandle.of(pid).stream())
+        .flatMap(process -> process.info().totalCpuDuration().stream())
+        .mapToLong(Duration::toMillis)
+        .sum();
+  }
+}

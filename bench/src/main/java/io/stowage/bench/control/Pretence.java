@@ -1,0 +1,131 @@
+package io.stowage.bench.control;
+
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.Counters;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.FieldSummary;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Measure;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.apache.datasketches.hll.HllSketch;
+import org.apache.datasketches.hll.TgtHllType;
+
+/**
+ * Makes up a task's report without touching a row. Leaves yield the rows that the task was given,
+ * and every other operator the share of them that the planner expected.
+ */
+record Pretence(Stage stage, Task task) {
+  private static final int SKETCH_LOG_BUCKETS = 9;
+  private static final int SKETCHED_VALUES = 100;
+
+  /** As large as a real writer's sketch of a field, and with values of the worker's own. */
+  static Bytes sketchOf(WorkerId worker) {
+    HllSketch sketch = new HllSketch(SKETCH_LOG_BUCKETS, TgtHllType.HLL_8);
+    IntStream.range(0, SKETCHED_VALUES).forEach(i -> sketch.update(worker + "/" + i));
+    return Bytes.copyOf(sketch.toCompactByteArray());
+  }
+
+  /** Each file is reported with two holders, as a real one usually is. */
+  TaskReport report(Bytes sketch) {
+    List<Measure> nodes = new ArrayList<>();
+    Measure output = measure(stage.plan(), nodes);
+    List<DataFile> files = output.rows() == 0 ? List.of() : files(output);
+    var statistics =
+        new FieldStatistics(
+            0,
+            output.rows() * Long.BYTES,
+            output.rows(),
+            new Value.Whole(0),
+            new Value.Whole(output.rows()),
+            List.of());
+    int fields = files.isEmpty() ? 0 : stage.plan().columns().size();
+    return new TaskReport(
+        task.id(),
+        nodes,
+        Counters.ZERO,
+        0,
+        stage.sampling().map(sampling -> sample(sampling, output)).orElse(List.of()),
+        files,
+        Collections.nCopies(fields, new FieldSummary(statistics, sketch)));
+  }
+
+  private Measure measure(PhysicalPlan node, List<Measure> nodes) {
+    int number = nodes.size();
+    nodes.add(Measure.ZERO);
+    long read = 0;
+    long expected = 1;
+    for (PhysicalPlan input : node.inputs()) {
+      read += measure(input, nodes).rows();
+      expected += input.estimate().rows();
+    }
+    Source source = task.sources().get(number);
+    long rows =
+        source == null
+            ? Math.ceilDiv(read * node.estimate().rows(), expected)
+            : given(source, node, number);
+    nodes.set(number, new Measure(rows, rows * (1 + (long) Long.BYTES * node.columns().size())));
+    return nodes.get(number);
+  }
+
+  private long given(Source source, PhysicalPlan node, int number) {
+    return switch (source) {
+      case Source.Files(List<DataFile> files) -> files.stream().mapToLong(DataFile::rows).sum();
+      case Source.Pieces(List<Piece> pieces) -> rowsOf(pieces);
+      case Source.Stretch stretch -> Math.ceilDiv(node.estimate().rows(), stretch.count());
+      case Source.Senders _ ->
+          Math.ceilDiv(
+              rowsOf(stage.senders().getOrDefault(number, List.of())),
+              node.operator() instanceof Exchange(Movement.Repartition _)
+                  ? stage.cuts().map(Scheme::partitions).orElse(1)
+                  : 1);
+    };
+  }
+
+  private static long rowsOf(List<Piece> pieces) {
+    return pieces.stream().mapToLong(piece -> piece.measure().rows()).sum();
+  }
+
+  private List<DataFile> files(Measure output) {
+    List<DataFile> files = new ArrayList<>();
+    int count = task.destinations().size();
+    for (Destination to : task.destinations()) {
+      WorkerId second = (to.copies().isEmpty() ? to.spares() : to.copies()).getFirst();
+      files.add(
+          new DataFile(
+              new FileId(stage.attempt(), task.id(), files.size()),
+              to.interval(),
+              to.partition(),
+              Math.ceilDiv(output.rows(), count),
+              Math.ceilDiv(output.bytes(), count),
+              0,
+              List.of(task.worker(), second)));
+    }
+    return files;
+  }
+
+  private List<List<Value>> sample(Stage.Sampling sampling, Measure output) {
+    return LongStream.range(0, Math.min(sampling.rows(), output.rows()))
+        .mapToObj(
+            row ->
+                Collections.<Value>nCopies(
+                    sampling.keys().size(), new Value.Whole(task.id() * output.rows() + row)))
+        .toList();
+  }
+}

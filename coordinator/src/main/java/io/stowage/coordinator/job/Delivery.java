@@ -10,7 +10,9 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.TextRows;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +27,12 @@ final class Delivery implements RowStream {
   /** What had been sent when it ended, and why it ended early if that was not the client's wish. */
   record Sent(long rows, long bytes, Optional<StowageException> failure) {}
 
+  /** A part fetches its first page when it is opened, so small ones arrive side by side. */
+  private static final int PARTS_AHEAD = 16;
+
   private final List<Field> fields;
   private final Iterator<Supplier<Stream<TextRows>>> parts;
+  private final Deque<Stream<TextRows>> opened = new ArrayDeque<>();
   private final Site site;
   private final Cancellation cancellation;
   private final Consumer<Sent> onEnd;
@@ -92,10 +98,13 @@ final class Delivery implements RowStream {
           SqlState.QUERY_CANCELED, "the result was closed before it had been read");
     }
     while (!pages.hasNext()) {
-      if (!parts.hasNext()) {
+      while (opened.size() < PARTS_AHEAD && parts.hasNext()) {
+        opened.add(parts.next().get());
+      }
+      if (opened.isEmpty()) {
         return Optional.empty();
       }
-      pages = parts.next().get().iterator();
+      pages = opened.remove().iterator();
     }
     TextRows page = pages.next();
     rows.addAndGet(page.rows());

@@ -5,15 +5,12 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.sql.statement.CopyOptions;
-import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
-import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Writes rows as COPY TO does. Each line ends with its newline, and is one CopyData message. */
 public final class CopyLines {
@@ -25,6 +22,8 @@ public final class CopyLines {
   private final CopyOptions options;
   private final byte[] nullText;
   private final BitSet alwaysQuoted = new BitSet();
+  private byte[] line = new byte[0];
+  private int length;
 
   public CopyLines(List<Field> fields, CopyOptions options) {
     this.names = fields.stream().map(Field::name).toList();
@@ -41,74 +40,111 @@ public final class CopyLines {
     }
   }
 
-  /** The line to send first, if one was asked for. */
-  public Optional<byte[]> header() {
-    return options.header()
-        ? Optional.of(
-            line(column -> names.get(column).getBytes(StandardCharsets.UTF_8), new BitSet()))
-        : Optional.empty();
+  /** Takes each line in turn. The array is used again for the next. */
+  public interface Sink {
+    void line(byte[] bytes, int length) throws IOException;
   }
 
-  public List<byte[]> of(TextRows page) {
-    ByteBuffer values = ByteBuffer.wrap(page.values().toArray());
-    return IntStream.range(0, page.rows())
-        .mapToObj(_ -> line(_ -> Pages.take(values), alwaysQuoted))
-        .toList();
-  }
-
-  private interface Row {
-    byte @Nullable [] next(int column);
-  }
-
-  private byte[] line(Row row, BitSet quoted) {
-    ByteArrayOutputStream line = new ByteArrayOutputStream();
-    for (int column = 0; column < names.size(); column++) {
-      if (column > 0) {
-        line.write(options.delimiter());
-      }
-      byte[] value = row.next(column);
-      if (value == null) {
-        line.writeBytes(nullText);
-      } else if (options.format() == CopyOptions.Format.TEXT) {
-        escape(value, line);
-      } else if (quoted.get(column) || needsQuotes(value)) {
-        quote(value, line);
-      } else {
-        line.writeBytes(value);
+  /** Writes the line to send first, if one was asked for. */
+  public void header(Sink sink) throws IOException {
+    if (options.header()) {
+      for (int column = 0; column < names.size(); column++) {
+        byte[] name = names.get(column).getBytes(StandardCharsets.UTF_8);
+        append(name, 0, name.length, false);
+        separate(column, sink);
       }
     }
-    line.write('\n');
-    return line.toByteArray();
   }
 
-  private boolean needsQuotes(byte[] value) {
-    for (byte b : value) {
+  public void rows(TextRows page, Sink sink) throws IOException {
+    byte[] bytes = page.values().toArray();
+    ByteBuffer values = ByteBuffer.wrap(bytes);
+    for (int row = 0; row < page.rows(); row++) {
+      for (int column = 0; column < names.size(); column++) {
+        int size = values.getInt();
+        if (size == Pages.NULL_LENGTH) {
+          reserve(nullText.length);
+          verbatim(nullText, 0, nullText.length);
+        } else {
+          int from = values.position();
+          append(bytes, from, from + size, alwaysQuoted.get(column));
+          values.position(from + size);
+        }
+        separate(column, sink);
+      }
+    }
+  }
+
+  private void append(byte[] value, int from, int to, boolean quoted) {
+    reserve(2 * (to - from) + 2);
+    if (options.format() == CopyOptions.Format.TEXT) {
+      escape(value, from, to);
+    } else if (quoted || needsQuotes(value, from, to)) {
+      quote(value, from, to);
+    } else {
+      verbatim(value, from, to);
+    }
+  }
+
+  private void separate(int column, Sink sink) throws IOException {
+    if (column + 1 < names.size()) {
+      put(options.delimiter());
+    } else {
+      put('\n');
+      sink.line(line, length);
+      length = 0;
+    }
+  }
+
+  private boolean needsQuotes(byte[] value, int from, int to) {
+    for (int i = from; i < to; i++) {
+      byte b = value[i];
       if (b == options.delimiter() || b == options.quote() || b == '\n' || b == '\r') {
         return true;
       }
     }
-    return Arrays.equals(value, nullText)
-        || (names.size() == 1 && Arrays.equals(value, END_OF_DATA));
+    return is(nullText, value, from, to) || (names.size() == 1 && is(END_OF_DATA, value, from, to));
   }
 
-  private void quote(byte[] value, ByteArrayOutputStream line) {
-    line.write(options.quote());
-    for (byte b : value) {
-      if (b == options.quote() || b == options.escape()) {
-        line.write(options.escape());
+  private static boolean is(byte[] word, byte[] value, int from, int to) {
+    return word.length == to - from && Arrays.equals(word, 0, word.length, value, from, to);
+  }
+
+  private void quote(byte[] value, int from, int to) {
+    put(options.quote());
+    for (int i = from; i < to; i++) {
+      if (value[i] == options.quote() || value[i] == options.escape()) {
+        put(options.escape());
       }
-      line.write(b);
+      put(value[i]);
     }
-    line.write(options.quote());
+    put(options.quote());
   }
 
-  private void escape(byte[] value, ByteArrayOutputStream line) {
-    for (byte b : value) {
+  private void escape(byte[] value, int from, int to) {
+    for (int i = from; i < to; i++) {
+      byte b = value[i];
       int control = b < ' ' ? CONTROLS.indexOf(b) : -1;
       if (control >= 0 || b == '\\' || b == options.delimiter()) {
-        line.write('\\');
+        put('\\');
       }
-      line.write(control >= 0 ? CONTROL_LETTERS.charAt(control) : b);
+      put(control >= 0 ? CONTROL_LETTERS.charAt(control) : b);
+    }
+  }
+
+  private void verbatim(byte[] value, int from, int to) {
+    System.arraycopy(value, from, line, length, to - from);
+    length += to - from;
+  }
+
+  private void put(int b) {
+    line[length++] = (byte) b;
+  }
+
+  /** Makes room for a value, and for the separator after it. */
+  private void reserve(int bytes) {
+    if (length + bytes >= line.length) {
+      line = Arrays.copyOf(line, Math.max(length + bytes + 1, 2 * line.length));
     }
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /** Turns values into pages of a result, and back. */
 public final class Pages {
   private static final int ROWS_PER_PAGE = 1024;
-  private static final int NULL_LENGTH = -1;
+  static final int NULL_LENGTH = -1;
 
   private Pages() {}
 
@@ -45,7 +45,7 @@ public final class Pages {
   }
 
   /** The next value of a page; null for NULL. */
-  static byte @Nullable [] take(ByteBuffer values) {
+  private static byte @Nullable [] take(ByteBuffer values) {
     int length = values.getInt();
     if (length == NULL_LENGTH) {
       return null;

@@ -15,6 +15,8 @@ import io.stowage.protocol.engine.TextRows;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.Statement;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -100,8 +102,13 @@ public record Client(Session session) {
   private static String read(RowStream rows, CopyLines lines) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (rows) {
-      lines.header().ifPresent(out::writeBytes);
-      pages(rows).forEach(page -> lines.of(page).forEach(out::writeBytes));
+      CopyLines.Sink sink = (line, length) -> out.write(line, 0, length);
+      lines.header(sink);
+      for (TextRows page : pages(rows).toList()) {
+        lines.rows(page, sink);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
     return out.toString(StandardCharsets.UTF_8);
   }

@@ -41,15 +41,10 @@ final class Copy {
   /** Returns the number of rows. */
   static long out(RowStream rows, CopyLines lines, Outbox out) throws IOException {
     out.beginCopyOut(rows.fields().size());
-    Optional<byte[]> header = lines.header();
-    if (header.isPresent()) {
-      out.copyData(header.get());
-    }
+    lines.header(out::copyData);
     long count = 0;
     for (Optional<TextRows> page = rows.next(); page.isPresent(); page = rows.next()) {
-      for (byte[] line : lines.of(page.get())) {
-        out.copyData(line);
-      }
+      lines.rows(page.get(), out::copyData);
       count += page.get().rows();
     }
     out.signal(Outbox.Signal.COPY_DONE);

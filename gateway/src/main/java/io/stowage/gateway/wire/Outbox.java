@@ -134,8 +134,9 @@ public final class Outbox {
     send('H', textColumns(columns));
   }
 
-  public void copyData(byte[] line) throws IOException {
-    send('d', line);
+  public void copyData(byte[] line, int length) throws IOException {
+    header('d', length);
+    put(line, 0, length);
   }
 
   /** Ends a statement. */

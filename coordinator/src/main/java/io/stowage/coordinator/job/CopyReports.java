@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,9 @@ final class CopyReports implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CopyReports.class.getName());
   private static final int MOST_WAITING = 1024;
   private static final int MOST_IN_ONE_ENTRY = 64;
+
+  /** After each entry, so that a busy coordinator adds a few a second and not one for each job. */
+  private static final Duration PAUSE = Duration.ofMillis(250);
 
   private record Report(List<Copies> added, List<Copies> damaged) {}
 
@@ -100,6 +104,7 @@ final class CopyReports implements AutoCloseable {
         waiting.drainTo(reports, MOST_IN_ONE_ENTRY - 1);
         tell(reports, Report::added, CopyCommand.AddCopies::new);
         tell(reports, Report::damaged, CopyCommand.DropDamaged::new);
+        Thread.sleep(reports.size() < MOST_IN_ONE_ENTRY ? PAUSE : Duration.ZERO);
       }
     } catch (InterruptedException _) {
       // The coordinator is shutting down.

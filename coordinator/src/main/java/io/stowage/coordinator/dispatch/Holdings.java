@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.coordinator.tiling.Whereabouts;
 import io.stowage.model.stage.Piece;
@@ -27,6 +28,7 @@ public final class Holdings implements Whereabouts {
   private final Map<Integer, StageRun> stages = new HashMap<>();
   private final Set<WorkerId> lost = new HashSet<>();
   private final Set<Copy> damaged = new LinkedHashSet<>();
+  private final Set<WorkerId> usable = new HashSet<>();
   private Topology topology;
 
   /** One worker's copy of a file. */
@@ -36,6 +38,7 @@ public final class Holdings implements Whereabouts {
     this.manifests = Map.copyOf(manifests);
     this.topologies = topologies;
     this.topology = topologies.get();
+    findUsable();
   }
 
   @Override
@@ -54,7 +57,7 @@ public final class Holdings implements Whereabouts {
 
   @Override
   public boolean isUsable(WorkerId worker) {
-    return !lost.contains(worker) && topology.serves(worker);
+    return usable.contains(worker);
   }
 
   @Override
@@ -113,11 +116,22 @@ public final class Holdings implements Whereabouts {
                 }
               });
       topology = latest;
+      findUsable();
     }
+  }
+
+  private void findUsable() {
+    usable.clear();
+    topology.workers().values().stream()
+        .filter(Worker::serves)
+        .map(Worker::id)
+        .forEach(usable::add);
+    usable.removeAll(lost);
   }
 
   void lose(WorkerId worker) {
     lost.add(worker);
+    usable.remove(worker);
   }
 
   void distrust(FileId file, WorkerId worker) {

@@ -2,6 +2,7 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.tiling.Feed;
 import io.stowage.coordinator.tiling.Homes;
+import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -50,6 +51,9 @@ final class Messages {
                 node,
                 holdings.pieces(held).stream()
                     .filter(piece -> piece.measure().rows() > 0)
+                    .map(
+                        piece ->
+                            new Piece(piece.task(), piece.worker(), Interval.ALL, piece.measure()))
                     .toList()));
     return new Stage(attempt, run.id(), run.plan(), cuts, tables, senders, run.sampling());
   }

@@ -63,13 +63,12 @@ public final class Tiler {
     Map<WorkerId, Long> load = new HashMap<>();
     List<Slot> seated = new ArrayList<>();
     for (Slot slot : slots) {
-      if (isApart(slot)) {
+      Optional<WorkerId> best =
+          slot.seats(whereabouts, seat -> load.getOrDefault(seat, 0L)).findFirst();
+      if (best.isEmpty() && isApart(slot)) {
         return unreplicated(slot);
       }
-      WorkerId worker =
-          slot.seats(whereabouts, seat -> load.getOrDefault(seat, 0L))
-              .findFirst()
-              .orElseThrow(Unavailable::noWorker);
+      WorkerId worker = best.orElseThrow(Unavailable::noWorker);
       load.merge(worker, 1L, Long::sum);
       seated.add(slot.seatedOn(worker));
     }

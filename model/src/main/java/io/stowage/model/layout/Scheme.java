@@ -1,7 +1,6 @@
 package io.stowage.model.layout;
 
 import io.stowage.model.type.DataType;
-import java.math.BigInteger;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -63,11 +62,23 @@ public final class Scheme {
   }
 
   public static List<Point> evenHashBounds(int partitions) {
-    BigInteger count = BigInteger.valueOf(partitions);
     return IntStream.range(1, partitions)
-        .mapToObj(i -> BigInteger.valueOf(i).shiftLeft(Long.SIZE).divide(count))
-        .map(offset -> Point.ofHash(Long.MIN_VALUE + offset.longValue()))
+        .mapToObj(i -> Point.ofHash(evenHashBound(i, partitions)))
         .toList();
+  }
+
+  /** That fraction of the way through the 2^64 hashes, rounded down. */
+  private static long evenHashBound(int numerator, int denominator) {
+    long quotient = Long.divideUnsigned(-1, denominator);
+    long remainder = Long.remainderUnsigned(-1, denominator) + 1;
+    return Long.MIN_VALUE + numerator * quotient + numerator * remainder / denominator;
+  }
+
+  /** Whether it is a hash scheme whose bounds follow from their number. */
+  public boolean isEvenHash() {
+    return routing instanceof Routing.Hash
+        && IntStream.range(1, partitions)
+            .allMatch(i -> hashBounds[i - 1] == evenHashBound(i, partitions));
   }
 
   public Routing routing() {
@@ -95,7 +106,7 @@ public final class Scheme {
 
   public int partitionOf(Point point) {
     requireClosed();
-    int found = Collections.binarySearch(bounds, point, routing::compare);
+    int found = search(point);
     return found >= 0 ? found + 1 : -found - 1;
   }
 
@@ -121,18 +132,28 @@ public final class Scheme {
   /** This scheme, cut at more points. */
   public Scheme cutAt(Collection<Point> points) {
     requireClosed();
+    if (points.stream().allMatch(this::hasBound)) {
+      return this;
+    }
     TreeSet<Point> all = new TreeSet<>(routing::compare);
     all.addAll(bounds);
-    return all.addAll(points) ? new Scheme(routing, List.copyOf(all), all.size() + 1) : this;
+    all.addAll(points);
+    return new Scheme(routing, List.copyOf(all), all.size() + 1);
   }
 
   private boolean hasBound(Point point) {
-    return Collections.binarySearch(bounds, point, routing::compare) >= 0;
+    return search(point) >= 0;
   }
 
   private int boundsBefore(Point point) {
-    int found = Collections.binarySearch(bounds, point, routing::compare);
+    int found = search(point);
     return found >= 0 ? found : -found - 1;
+  }
+
+  private int search(Point point) {
+    return routing instanceof Routing.Hash
+        ? Arrays.binarySearch(hashBounds, point.hash())
+        : Collections.binarySearch(bounds, point, routing::compare);
   }
 
   private void requireClosed() {

@@ -21,7 +21,8 @@ import java.util.Optional;
  * @param cuts if the stage is partitioned, the scheme that gives each task its interval: the
  *     plan's, or a finer one. Every repartitioning exchange of the stage routes by it.
  * @param tables the fields and layout of each table that is scanned; its files must say the same
- * @param senders for each exchange, by node, all pieces of its input, in order
+ * @param senders for each exchange, by node, all pieces of its input, in order. Their intervals are
+ *     left open, since no receiver asks.
  * @param sampling which keys of the output to sample, if any
  */
 public record Stage(

@@ -10,6 +10,7 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 
@@ -18,13 +19,17 @@ public final class LayoutWire {
   private LayoutWire() {}
 
   public static ModelProto.Point encode(Point point) {
-    return ModelProto.Point.newBuilder()
-        .addAllValues(each(point.values(), ValueWire::encode))
-        .build();
+    var message = ModelProto.Point.newBuilder();
+    return point.values().size() == 1
+            && point.values().getFirst() instanceof Value.Whole(long whole)
+        ? message.setWhole(whole).build()
+        : message.addAllValues(each(point.values(), ValueWire::encode)).build();
   }
 
   public static Point decode(ModelProto.Point message) {
-    return new Point(each(message.getValuesList(), ValueWire::decode));
+    return message.hasWhole()
+        ? Point.of(new Value.Whole(message.getWhole()))
+        : new Point(each(message.getValuesList(), ValueWire::decode));
   }
 
   public static ModelProto.Interval encode(Interval interval) {
@@ -71,6 +76,7 @@ public final class LayoutWire {
             .setRouting(encode(scheme.routing()))
             .setPartitions(scheme.partitions());
     switch (scheme.routing()) {
+      case Routing.Hash _ when scheme.isEvenHash() -> {}
       case Routing.Hash _ -> scheme.bounds().forEach(bound -> message.addHashBounds(bound.hash()));
       case Routing.Range _ -> message.addAllRangeBounds(each(scheme.bounds(), LayoutWire::encode));
     }
@@ -79,6 +85,8 @@ public final class LayoutWire {
 
   public static Scheme decode(ModelProto.Scheme message) {
     return switch (decode(message.getRouting())) {
+      case Routing.Hash hash when message.getHashBoundsCount() == 0 ->
+          Scheme.of(hash, Scheme.evenHashBounds(message.getPartitions()));
       case Routing.Hash hash -> Scheme.of(hash, each(message.getHashBoundsList(), Point::ofHash));
       case Routing.Range range when message.getRangeBoundsCount() == 0 ->
           Scheme.open(range, message.getPartitions());

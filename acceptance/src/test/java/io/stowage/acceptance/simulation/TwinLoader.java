@@ -30,8 +30,8 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Loads Stowage and gRPC afresh, and redirects each call that has a twin: a static method of the
- * same name and type, with any receiver as its first parameter.
+ * Loads Stowage afresh, and redirects each call that has a twin: a static method of the same name
+ * and type, with any receiver as its first parameter.
  */
 final class TwinLoader extends ClassLoader {
   private static final String OWN = TwinLoader.class.getPackageName();
@@ -70,7 +70,7 @@ final class TwinLoader extends ClassLoader {
 
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
-    boolean afresh = name.startsWith("io.stowage.") || name.startsWith("io.grpc.");
+    boolean afresh = name.startsWith("io.stowage.");
     if (!afresh || name.equals(Verdict.class.getName())) {
       return super.loadClass(name, resolve);
     }

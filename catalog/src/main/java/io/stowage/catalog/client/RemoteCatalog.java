@@ -1,9 +1,6 @@
 package io.stowage.catalog.client;
 
-import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Status;
-import io.grpc.StatusRuntimeException;
 import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.disk.ImageFile;
@@ -12,15 +9,17 @@ import io.stowage.catalog.request.Request;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.Origin;
+import io.stowage.protocol.remote.CatalogCalls;
 import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.DeadlineException;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
-import io.stowage.protocol.wire.CatalogServiceGrpc;
-import io.stowage.protocol.wire.CatalogServiceGrpc.CatalogServiceBlockingStub;
 import io.stowage.protocol.wire.MembershipWire;
+import io.stowage.protocol.wire.PlanProto.Nothing;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -29,12 +28,12 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
@@ -94,7 +93,9 @@ public final class RemoteCatalog implements Catalog {
             : SqlState.CONNECTION_FAILURE;
     return Codec.decodeReply(
         request,
-        atLeader(unanswered, (member, deadline) -> stub(member, deadline).call(call.build()))
+        atLeader(
+                unanswered,
+                (member, deadline) -> peer(member).call(CatalogCalls.CALL, call.build(), deadline))
             .getAnswer()
             .toByteArray());
   }
@@ -122,10 +123,11 @@ public final class RemoteCatalog implements Catalog {
   /** What one member says of itself; empty if it does not answer. */
   public Optional<MemberStatus> describe(Address member) {
     try {
-      MemberStatus status = stub(member, FIRST_DEADLINE).describe(Empty.getDefaultInstance());
+      MemberStatus status =
+          peer(member).call(CatalogCalls.DESCRIBE, Nothing.getDefaultInstance(), FIRST_DEADLINE);
       lastHeard.put(member, status);
       return Optional.of(status);
-    } catch (StatusRuntimeException _) {
+    } catch (StowageException _) {
       return Optional.empty();
     }
   }
@@ -143,14 +145,16 @@ public final class RemoteCatalog implements Catalog {
 
   private CatalogReply download(Address member, Path file) {
     try (OutputStream out = Files.newOutputStream(file)) {
-      CatalogReply last = CatalogReply.getDefaultInstance();
-      for (Iterator<CatalogReply> pieces =
-              stub(member, BACKUP_DEADLINE).backup(Empty.getDefaultInstance());
-          pieces.hasNext(); ) {
-        last = pieces.next();
-        last.getAnswer().writeTo(out);
+      var position = BackupPosition.newBuilder().setBackup(ThreadLocalRandom.current().nextLong());
+      while (true) {
+        CatalogReply stretch =
+            peer(member).call(CatalogCalls.BACKUP, position.build(), BACKUP_DEADLINE);
+        if (stretch.getAnswer().isEmpty()) {
+          return stretch;
+        }
+        stretch.getAnswer().writeTo(out);
+        position.setOffset(position.getOffset() + stretch.getAnswer().size());
       }
-      return last;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -177,13 +181,12 @@ public final class RemoteCatalog implements Catalog {
         MemberStatus status = reply.getDeclined();
         excuses.put(member, member + ": " + status.getDetail());
         next = status.getLeader().isEmpty() ? next : Address.parse(status.getLeader());
-      } catch (StatusRuntimeException e) {
-        StowageException failure = RpcErrors.translate(e, member);
+      } catch (StowageException failure) {
         if (failure.state() != SqlState.CONNECTION_FAILURE) {
           throw failure;
         }
         excuses.putIfAbsent(member, String.valueOf(failure.getMessage()));
-        if (e.getStatus().getCode() == Status.Code.DEADLINE_EXCEEDED) {
+        if (failure instanceof DeadlineException) {
           deadlines.put(member, deadline.multipliedBy(2));
         }
         next = next.equals(member) ? members.get((tries + 1) % members.size()) : next;
@@ -207,8 +210,7 @@ public final class RemoteCatalog implements Catalog {
     }
   }
 
-  private CatalogServiceBlockingStub stub(Address member, Duration deadline) {
-    return CatalogServiceGrpc.newBlockingStub(transport.channel(member))
-        .withDeadlineAfter(deadline);
+  private Peer peer(Address member) {
+    return new Peer(transport, member, CatalogCalls.SERVICE);
   }
 }

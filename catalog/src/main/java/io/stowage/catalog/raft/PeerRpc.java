@@ -1,28 +1,22 @@
 package io.stowage.catalog.raft;
 
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
-import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.StatusRuntimeException;
 import io.stowage.catalog.rejoin.Standing;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.Method;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.wire.CatalogPeerGrpc;
-import io.stowage.protocol.wire.CatalogPeerGrpc.CatalogPeerBlockingStub;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Future;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.apache.ratis.conf.Parameters;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -87,22 +81,14 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
       throw new IOException("this member has not caught up, and does not stand");
     }
     return RequestVoteReplyProto.parseFrom(
-        send(
-            request.getServerRequest(),
-            request,
-            VOTE_DEADLINE,
-            CatalogPeerBlockingStub::requestVote));
+        send(request.getServerRequest(), request, VOTE_DEADLINE, PeerCalls.REQUEST_VOTE));
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     return AppendEntriesReplyProto.parseFrom(
-        send(
-            request.getServerRequest(),
-            request,
-            ENTRIES_DEADLINE,
-            CatalogPeerBlockingStub::appendEntries));
+        send(request.getServerRequest(), request, ENTRIES_DEADLINE, PeerCalls.APPEND_ENTRIES));
   }
 
   @Override
@@ -114,7 +100,7 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
               request.getServerRequest(),
               request,
               ENTRIES_DEADLINE.multipliedBy(6),
-              CatalogPeerBlockingStub::installSnapshot));
+              PeerCalls.INSTALL_SNAPSHOT));
     } catch (IOException e) {
       // Ratis would start over at once, and spin for as long as the member is away.
       LockSupport.parkNanos(SNAPSHOT_RETRY.toNanos());
@@ -134,20 +120,18 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
         group.members().stream()
             .filter(member -> !member.equals(group.members().get(group.self())))
             .toList();
-    BlockingQueue<Future<Int64Value>> answered = new ArrayBlockingQueue<>(group.members().size());
+    BlockingQueue<Future<Long>> answered = new ArrayBlockingQueue<>(group.members().size());
     for (Address other : others) {
       var call =
-          CatalogPeerGrpc.newFutureStub(transport.channel(other))
-              .withDeadlineAfter(VOTE_DEADLINE)
-              .readTerm(Empty.getDefaultInstance());
-      call.addListener(() -> answered.add(call), Runnable::run);
+          new Peer(transport, other, PeerCalls.SERVICE)
+              .start(PeerCalls.READ_TERM, new byte[0], Optional.of(VOTE_DEADLINE), seen -> seen);
+      var _ = call.whenComplete((_, _) -> answered.add(call));
     }
     int needed = group.members().size() / 2;
     try {
       for (int left = others.size(); needed > 0 && left > 0; left--) {
-        Future<Int64Value> call = answered.take();
-        needed -=
-            call.state() == Future.State.SUCCESS && call.resultNow().getValue() <= term ? 1 : 0;
+        Future<Long> call = answered.take();
+        needed -= call.state() == Future.State.SUCCESS && call.resultNow() <= term ? 1 : 0;
       }
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
@@ -155,21 +139,18 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
     return needed == 0;
   }
 
-  private ByteBuffer send(
+  private byte[] send(
       RaftRpcRequestProto header,
       MessageLite request,
       Duration deadline,
-      BiFunction<CatalogPeerBlockingStub, BytesValue, BytesValue> method)
+      Method<byte[], byte[]> method)
       throws IOException {
     Address peer = group.address(RaftPeerId.valueOf(header.getReplyId())).orElseThrow();
-    var stub = CatalogPeerGrpc.newBlockingStub(transport.channel(peer)).withDeadlineAfter(deadline);
     try {
-      return method
-          .apply(stub, BytesValue.of(UnsafeByteOperations.unsafeWrap(request.toByteArray())))
-          .getValue()
-          .asReadOnlyByteBuffer();
-    } catch (StatusRuntimeException e) {
-      String reason = RpcErrors.translate(e, peer).getMessage();
+      return new Peer(transport, peer, PeerCalls.SERVICE)
+          .call(method, request.toByteArray(), deadline);
+    } catch (StowageException e) {
+      String reason = e.getMessage();
       throw Thread.currentThread().isInterrupted()
           ? new InterruptedIOException(reason)
           : new IOException(reason);

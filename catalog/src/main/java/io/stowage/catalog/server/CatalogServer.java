@@ -100,7 +100,7 @@ public final class CatalogServer implements AutoCloseable {
 
   private void listen() {
     try {
-      transport.serve(config.listen(), clients, new PeerService(this::living));
+      transport.serve(config.listen(), clients.service(), new PeerService(this::living).service());
     } catch (StowageException e) {
       close();
       throw e;

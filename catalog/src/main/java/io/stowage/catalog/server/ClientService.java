@@ -1,14 +1,8 @@
 package io.stowage.catalog.server;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import com.google.protobuf.ByteString;
-import com.google.protobuf.Empty;
 import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Context;
-import io.grpc.stub.ServerCallStreamObserver;
-import io.grpc.stub.StreamObserver;
 import io.stowage.catalog.codec.Codec;
-import io.stowage.catalog.disk.ImageFile;
 import io.stowage.catalog.raft.Replica;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.NodeCommand;
@@ -18,27 +12,37 @@ import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.Origin;
+import io.stowage.protocol.remote.CatalogCalls;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Service;
+import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
-import io.stowage.protocol.wire.CatalogServiceGrpc;
 import io.stowage.protocol.wire.MembershipWire;
 import java.io.IOException;
-import java.io.OutputStream;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 
 /** Answers coordinators if this member leads, and otherwise tells them who does. */
-final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
+final class ClientService {
   private final CatalogConfig config;
   private final Supplier<Optional<Member>> living;
+  private final Backups backups;
 
   ClientService(CatalogConfig config, Supplier<Optional<Member>> living) {
     this.config = config;
     this.living = living;
+    backups = new Backups(config.data());
+  }
+
+  Service service() {
+    return new Service(CatalogCalls.SERVICE)
+        .answers(CatalogCalls.CALL, this::call)
+        .answers(CatalogCalls.BACKUP, this::backup)
+        .answers(CatalogCalls.DESCRIBE, _ -> status())
+        .answers(CatalogCalls.LIST_COORDINATORS, _ -> coordinators());
   }
 
   MemberStatus status() {
@@ -69,14 +73,7 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
         && living.get().filter(member -> member.replica().reachesMajority()).isPresent();
   }
 
-  @Override
-  public void describe(Empty request, StreamObserver<MemberStatus> reply) {
-    reply.onNext(status());
-    reply.onCompleted();
-  }
-
-  @Override
-  public void listCoordinators(Empty request, StreamObserver<CoordinatorAddresses> reply) {
+  private CoordinatorAddresses coordinators() {
     CoordinatorAddresses.Builder list = CoordinatorAddresses.newBuilder();
     living
         .get()
@@ -87,24 +84,20 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
                 topology
                     .coordinators()
                     .forEach(each -> list.addAddresses(each.address().toString())));
-    reply.onNext(list.build());
-    reply.onCompleted();
+    return list.build();
   }
 
-  @Override
-  public void call(CatalogCall call, StreamObserver<CatalogReply> reply) {
+  private CatalogReply call(CatalogCall call) {
     Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
-    reply.onNext(
-        living
-            .get()
-            .map(Member::replica)
-            .filter(
-                replica ->
-                    !call.hasOrigin() || isMeant(replica, MembershipWire.decode(call.getOrigin())))
-            .flatMap(replica -> answer(replica, request))
-            .map(answer -> answered(UnsafeByteOperations.unsafeWrap(answer)))
-            .orElseGet(this::declined));
-    reply.onCompleted();
+    return living
+        .get()
+        .map(Member::replica)
+        .filter(
+            replica ->
+                !call.hasOrigin() || isMeant(replica, MembershipWire.decode(call.getOrigin())))
+        .flatMap(replica -> answer(replica, request))
+        .map(answer -> answered(UnsafeByteOperations.unsafeWrap(answer)))
+        .orElseGet(this::declined);
   }
 
   /** Throws if the caller means another catalog. False if only the leader can say. */
@@ -122,20 +115,22 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
     return answer.map(value -> Codec.encodeReply(request, value));
   }
 
-  @Override
-  public void backup(Empty request, StreamObserver<CatalogReply> reply) {
-    Optional<CatalogState> state = living.get().flatMap(member -> member.replica().currentState());
+  private CatalogReply backup(BackupPosition position) {
     try {
-      if (state.isPresent()) {
-        ImageFile.write(
-            state.get().image(), new Pieces((ServerCallStreamObserver<CatalogReply>) reply));
-      } else {
-        reply.onNext(declined());
+      if (position.getOffset() == 0) {
+        Optional<CatalogState> state =
+            living.get().flatMap(member -> member.replica().currentState());
+        if (state.isEmpty()) {
+          return declined();
+        }
+        backups.begin(position.getBackup(), state.get());
       }
-      reply.onCompleted();
+      return backups
+          .stretch(position.getBackup(), position.getOffset())
+          .map(bytes -> answered(UnsafeByteOperations.unsafeWrap(bytes)))
+          .orElseGet(this::declined);
     } catch (IOException e) {
-      reply.onError(
-          new StowageException(SqlState.IO_ERROR, "the backup broke off: " + e.getMessage(), e));
+      throw new StowageException(SqlState.IO_ERROR, "the backup broke off: " + e.getMessage(), e);
     }
   }
 
@@ -145,30 +140,5 @@ final class ClientService extends CatalogServiceGrpc.CatalogServiceImplBase {
 
   private static CatalogReply answered(ByteString answer) {
     return CatalogReply.newBuilder().setAnswer(answer).build();
-  }
-
-  /** Sends what is written to it no faster than the caller reads. */
-  private static final class Pieces extends OutputStream {
-    private final ServerCallStreamObserver<CatalogReply> caller;
-
-    Pieces(ServerCallStreamObserver<CatalogReply> caller) {
-      this.caller = caller;
-    }
-
-    @Override
-    public void write(byte[] bytes, int offset, int length) throws IOException {
-      while (!caller.isReady()) {
-        if (Context.current().isCancelled()) {
-          throw new IOException("the caller has gone");
-        }
-        Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(1));
-      }
-      caller.onNext(answered(ByteString.copyFrom(bytes, offset, length)));
-    }
-
-    @Override
-    public void write(int single) throws IOException {
-      write(new byte[] {(byte) single}, 0, 1);
-    }
   }
 }

@@ -1,98 +1,68 @@
 package io.stowage.catalog.server;
 
-import com.google.protobuf.BytesValue;
-import com.google.protobuf.Empty;
-import com.google.protobuf.Int64Value;
-import com.google.protobuf.UnsafeByteOperations;
-import io.grpc.Status;
-import io.grpc.stub.StreamObserver;
 import io.stowage.catalog.codec.Codec;
-import io.stowage.protocol.wire.CatalogPeerGrpc;
+import io.stowage.catalog.raft.PeerCalls;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Service;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Hands other members' calls to this member's present life. */
-final class PeerService extends CatalogPeerGrpc.CatalogPeerImplBase {
+final class PeerService {
   private final Supplier<Optional<Member>> living;
+
+  private interface Handler<A> {
+    A handle(Member member, byte[] question) throws IOException;
+  }
 
   PeerService(Supplier<Optional<Member>> living) {
     this.living = living;
   }
 
-  @Override
-  public void requestVote(BytesValue request, StreamObserver<BytesValue> reply) {
-    serve(
-        reply,
-        member -> wrap(member.replica().onRequestVote(request.getValue().asReadOnlyByteBuffer())));
+  Service service() {
+    return new Service(PeerCalls.SERVICE)
+        .answers(
+            PeerCalls.REQUEST_VOTE,
+            by((member, it) -> member.replica().onRequestVote(ByteBuffer.wrap(it))))
+        .answers(
+            PeerCalls.APPEND_ENTRIES,
+            by((member, it) -> member.replica().onAppendEntries(ByteBuffer.wrap(it))))
+        .answers(
+            PeerCalls.INSTALL_SNAPSHOT,
+            by((member, it) -> member.replica().onInstallSnapshot(ByteBuffer.wrap(it))))
+        .answers(PeerCalls.READ_TERM, by((member, _) -> term(member)))
+        .answers(
+            PeerCalls.ASK,
+            by((member, it) -> Codec.encode(member.answer(Codec.decode(it, Peers.Inquiry.class)))))
+        .answers(PeerCalls.TEACH, by(PeerService::teach));
   }
 
-  @Override
-  public void appendEntries(BytesValue request, StreamObserver<BytesValue> reply) {
-    serve(
-        reply,
-        member ->
-            wrap(member.replica().onAppendEntries(request.getValue().asReadOnlyByteBuffer())));
-  }
-
-  @Override
-  public void installSnapshot(BytesValue request, StreamObserver<BytesValue> reply) {
-    serve(
-        reply,
-        member ->
-            wrap(member.replica().onInstallSnapshot(request.getValue().asReadOnlyByteBuffer())));
-  }
-
-  @Override
-  public void readTerm(Empty request, StreamObserver<Int64Value> reply) {
-    serve(
-        reply,
-        member -> {
-          if (!member.standing().votes()) {
-            throw new IOException("this member is rejoining");
-          }
-          return Int64Value.of(member.replica().term());
-        });
-  }
-
-  @Override
-  public void ask(BytesValue request, StreamObserver<BytesValue> reply) {
-    serve(
-        reply,
-        member ->
-            wrap(
-                Codec.encode(
-                    member.answer(
-                        Codec.decode(request.getValue().toByteArray(), Peers.Inquiry.class)))));
-  }
-
-  @Override
-  public void teach(BytesValue request, StreamObserver<Empty> reply) {
-    Peers.Lesson lesson = Codec.decode(request.getValue().toByteArray(), Peers.Lesson.class);
-    serve(
-        reply,
-        member -> {
-          member.replica().teach(lesson.pupil(), lesson.standing());
-          return Empty.getDefaultInstance();
-        });
-  }
-
-  private interface Handler<T> {
-    T handle(Member member) throws IOException;
-  }
-
-  private <T> void serve(StreamObserver<T> reply, Handler<T> handler) {
-    try {
-      reply.onNext(
-          handler.handle(
-              living.get().orElseThrow(() -> new IOException("this member is loading its log"))));
-      reply.onCompleted();
-    } catch (IOException e) {
-      reply.onError(Status.UNAVAILABLE.withDescription(e.getMessage()).asException());
+  private static long term(Member member) throws IOException {
+    if (!member.standing().votes()) {
+      throw new IOException("this member is rejoining");
     }
+    return member.replica().term();
   }
 
-  private static BytesValue wrap(byte[] bytes) {
-    return BytesValue.of(UnsafeByteOperations.unsafeWrap(bytes));
+  private static byte[] teach(Member member, byte[] request) throws IOException {
+    Peers.Lesson lesson = Codec.decode(request, Peers.Lesson.class);
+    member.replica().teach(lesson.pupil(), lesson.standing());
+    return new byte[0];
+  }
+
+  private <A> Function<byte[], A> by(Handler<A> handler) {
+    return question -> {
+      try {
+        return handler.handle(
+            living.get().orElseThrow(() -> new IOException("this member is loading its log")),
+            question);
+      } catch (IOException e) {
+        throw new StowageException(SqlState.CONNECTION_FAILURE, String.valueOf(e.getMessage()), e);
+      }
+    };
   }
 }

@@ -1,18 +1,18 @@
 package io.stowage.catalog.server;
 
-import com.google.common.util.concurrent.ListenableFuture;
-import com.google.protobuf.ByteString;
-import com.google.protobuf.BytesValue;
 import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.raft.Group;
+import io.stowage.catalog.raft.PeerCalls;
 import io.stowage.catalog.rejoin.Question;
 import io.stowage.catalog.rejoin.Report;
 import io.stowage.catalog.rejoin.Standing;
+import io.stowage.protocol.rpc.Method;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.wire.CatalogPeerGrpc;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
@@ -37,21 +37,20 @@ final class Peers {
 
   /** The reports of those that answer in time. */
   List<Report> ask(List<Integer> members, Question question) throws InterruptedException {
-    List<ListenableFuture<BytesValue>> calls =
+    List<Future<byte[]>> calls =
         members.stream()
             .map(
                 member ->
-                    stub(member, ANSWER_DEADLINE)
-                        .ask(
-                            message(
-                                new Inquiry(
-                                    new Group(group.cluster(), group.members(), member),
-                                    question))))
+                    call(
+                        member,
+                        PeerCalls.ASK,
+                        new Inquiry(new Group(group.cluster(), group.members(), member), question),
+                        ANSWER_DEADLINE))
             .toList();
     List<Report> reports = new ArrayList<>();
-    for (ListenableFuture<BytesValue> call : calls) {
+    for (Future<byte[]> call : calls) {
       try {
-        reports.add(Codec.decode(call.get().getValue().toByteArray(), Report.class));
+        reports.add(Codec.decode(call.get(), Report.class));
       } catch (ExecutionException _) {
         // Silence, whatever its cause, is counted against the quorum.
       }
@@ -60,16 +59,13 @@ final class Peers {
   }
 
   Future<?> requestLesson(Standing.Learning standing) {
-    return stub(standing.tutor(), LESSON_DEADLINE)
-        .teach(message(new Lesson(group.self(), standing)));
+    return call(
+        standing.tutor(), PeerCalls.TEACH, new Lesson(group.self(), standing), LESSON_DEADLINE);
   }
 
-  private CatalogPeerGrpc.CatalogPeerFutureStub stub(int member, Duration deadline) {
-    return CatalogPeerGrpc.newFutureStub(transport.channel(group.members().get(member)))
-        .withDeadlineAfter(deadline);
-  }
-
-  private static BytesValue message(Object value) {
-    return BytesValue.of(ByteString.copyFrom(Codec.encode(value)));
+  private Future<byte[]> call(
+      int member, Method<byte[], byte[]> method, Object question, Duration deadline) {
+    return new Peer(transport, group.members().get(member), PeerCalls.SERVICE)
+        .start(method, Codec.encode(question), Optional.of(deadline), answer -> answer);
   }
 }

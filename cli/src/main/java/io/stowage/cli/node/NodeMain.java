@@ -16,7 +16,6 @@ public final class NodeMain {
       handlers = java.util.logging.ConsoleHandler
       java.util.logging.SimpleFormatter.format = %1$tF %1$tT.%1$tL %4$s %5$s%6$s%n
       org.apache.ratis.level = SEVERE
-      io.grpc.level = SEVERE
       """;
 
   private NodeMain() {}

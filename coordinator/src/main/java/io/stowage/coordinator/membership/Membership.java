@@ -1,6 +1,5 @@
 package io.stowage.coordinator.membership;
 
-import io.grpc.BindableService;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.Topology;
@@ -14,6 +13,7 @@ import io.stowage.protocol.remote.CoordinatorService;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.remote.RemoteWorkers;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Service;
 import io.stowage.protocol.rpc.Transport;
 import java.time.Duration;
 import java.util.UUID;
@@ -55,8 +55,8 @@ public final class Membership implements AutoCloseable {
   }
 
   /** To be served at the address given to {@link #start}. */
-  public BindableService service() {
-    return new CoordinatorService(registrar);
+  public Service service() {
+    return CoordinatorService.of(registrar);
   }
 
   /** Returns once this coordinator is registered, however long the catalog takes to answer. */

@@ -4,11 +4,9 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.rpc.Causes;
 import java.util.EnumSet;
 import java.util.Set;
-import java.util.concurrent.CancellationException;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.ExecutionException;
 
 /** Tells what a failure means. */
 public final class Failures {
@@ -27,31 +25,9 @@ public final class Failures {
 
   private Failures() {}
 
-  /** The failure without the wrapping of futures. Anything unforeseen is logged, as a bug. */
-  public static StowageException explain(Throwable failure) {
-    Throwable cause = failure;
-    while ((cause instanceof CompletionException || cause instanceof ExecutionException)
-        && cause.getCause() != null) {
-      cause = cause.getCause();
-    }
-    if (cause instanceof StowageException known) {
-      return known;
-    }
-    if (cause instanceof CancellationException) {
-      return new StowageException(SqlState.QUERY_CANCELED, "the call was cancelled", cause);
-    }
-    if (cause instanceof OutOfMemoryError) {
-      return new StowageException(
-          SqlState.OUT_OF_MEMORY, "a worker ran out of memory; give it a larger heap", cause);
-    }
-    System.getLogger(Failures.class.getName())
-        .log(System.Logger.Level.ERROR, "unforeseen failure", cause);
-    return new StowageException(SqlState.INTERNAL_ERROR, "internal error: " + cause, cause);
-  }
-
   /** What the job runner should make of a failure of work on this worker. */
   public static Fault faultOf(Throwable failure, WorkerId worker) {
-    StowageException known = explain(failure);
+    StowageException known = Causes.explain(failure);
     String message = String.valueOf(known.getMessage());
     if (known instanceof FaultException classified) {
       return classified.fault();
@@ -66,7 +42,7 @@ public final class Failures {
 
   /** A holder that cannot deliver is as good as lost, unless a bug is the reason. */
   public static StowageException ofHolder(Throwable failure, WorkerId holder) {
-    StowageException known = explain(failure);
+    StowageException known = Causes.explain(failure);
     return known.state() == SqlState.INTERNAL_ERROR
         ? known
         : FaultException.lost(holder, "did not deliver its rows: " + known.getMessage(), known);

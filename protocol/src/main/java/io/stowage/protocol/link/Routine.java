@@ -2,6 +2,7 @@ package io.stowage.protocol.link;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Causes;
 import java.time.Duration;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
@@ -44,7 +45,7 @@ public final class Routine implements AutoCloseable {
         pause = step.get();
         failing = null;
       } catch (RuntimeException | OutOfMemoryError e) {
-        StowageException failure = Failures.explain(e);
+        StowageException failure = Causes.explain(e);
         if (failure.state() != failing && !closed) {
           System.getLogger(Routine.class.getName())
               .log(System.Logger.Level.WARNING, name + " is held up: " + failure.getMessage());

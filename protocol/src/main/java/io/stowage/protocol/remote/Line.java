@@ -1,19 +1,17 @@
 package io.stowage.protocol.remote;
 
-import io.grpc.CallOptions;
-import io.grpc.Metadata;
-import io.grpc.MethodDescriptor;
-import io.grpc.Status;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Directory;
 import io.stowage.protocol.link.Pending;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.DeadlineException;
+import io.stowage.protocol.rpc.Method;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.wire.WorkerGrpc;
 import io.stowage.protocol.wire.WorkerProto;
-import java.nio.charset.StandardCharsets;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -22,13 +20,13 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The calls under way to one worker. A task may rightly take hours, so no deadline can tell a busy
- * worker from one that is paused or cut off, and gRPC's own keepalive needs ten seconds to begin.
+ * worker from one that is paused or cut off, and the transport gives a silent peer twenty seconds.
  * So a worker that owes answers and says nothing is pinged, and if that times out, all its calls
  * fail.
  */
 final class Line {
   private static final long QUIET_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long PING_SECONDS = 4;
+  private static final Duration PING_DEADLINE = Duration.ofSeconds(4);
 
   /** Calls to a silent worker fail at once, until it answers a ping or so many have timed out. */
   private static final int PINGS_WHILE_SILENT = 8;
@@ -49,7 +47,7 @@ final class Line {
 
   /** Cancelling the result cancels the call. */
   <Q, A, R> CompletableFuture<R> call(
-      MethodDescriptor<Q, A> method, CallOptions options, Q question, Function<A, R> decoder) {
+      Method<Q, A> method, Q question, Optional<Duration> deadline, Function<A, R> decoder) {
     Optional<Address> address = directory.addressOf(worker);
     if (address.isEmpty() || missedPings > 0) {
       return CompletableFuture.failedFuture(lost(address.isEmpty() ? "is down" : "is silent"));
@@ -58,27 +56,19 @@ final class Line {
       heardAt = System.nanoTime();
     }
     return pending.add(
-        send(
-            address.get(),
-            method,
-            options,
-            question,
-            answer -> {
-              heardAt = System.nanoTime();
-              return decoder.apply(answer);
-            }));
+        peerAt(address.get())
+            .start(
+                method,
+                question,
+                deadline,
+                answer -> {
+                  heardAt = System.nanoTime();
+                  return decoder.apply(answer);
+                }));
   }
 
-  private <Q, A, R> CompletableFuture<R> send(
-      Address address,
-      MethodDescriptor<Q, A> method,
-      CallOptions options,
-      Q question,
-      Function<A, R> decoder) {
-    Metadata headers = new Metadata();
-    headers.put(WorkerService.ADDRESSEE, worker.name().getBytes(StandardCharsets.UTF_8));
-    return new UnaryCall<>("worker " + worker, decoder)
-        .start(transport.channel(address), method, options, headers, question);
+  private Peer peerAt(Address address) {
+    return new Peer(transport, address, WorkerCalls.serviceOf(worker));
   }
 
   /** To be called every so often, by one thread. */
@@ -94,11 +84,11 @@ final class Line {
     } else if (missedPings > 0 || now - heardAt > QUIET_NANOS) {
       pinging = true;
       var _ =
-          send(
-                  address.get(),
-                  WorkerGrpc.getRenewMethod(),
-                  CallOptions.DEFAULT.withDeadlineAfter(PING_SECONDS, TimeUnit.SECONDS),
+          peerAt(address.get())
+              .start(
+                  WorkerCalls.RENEW,
                   WorkerProto.Attempts.getDefaultInstance(),
+                  Optional.of(PING_DEADLINE),
                   answer -> answer)
               .whenComplete((_, failure) -> pinged(now, failure));
     }
@@ -109,7 +99,7 @@ final class Line {
       heardAt = System.nanoTime();
       missedPings = 0;
     } else {
-      boolean timedOut = Status.fromThrowable(failure).getCode() == Status.Code.DEADLINE_EXCEEDED;
+      boolean timedOut = failure instanceof DeadlineException;
       missedPings = timedOut ? (missedPings + 1) % PINGS_WHILE_SILENT : 0;
       pending.failAll(lost("does not answer"));
     }

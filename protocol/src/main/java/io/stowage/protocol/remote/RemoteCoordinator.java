@@ -1,39 +1,38 @@
 package io.stowage.protocol.remote;
 
-import io.grpc.StatusRuntimeException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.wire.MembershipGrpc;
-import io.stowage.protocol.wire.MembershipGrpc.MembershipBlockingStub;
 import io.stowage.protocol.wire.MembershipProto;
 import io.stowage.protocol.wire.MembershipWire;
-import io.stowage.protocol.wire.PlanProto;
+import io.stowage.protocol.wire.PlanProto.Nothing;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 
 /** The caller's end of a {@link CoordinatorService}. */
-public record RemoteCoordinator(Transport transport, Address address) implements CoordinatorLink {
-  private static final long FROM_MEMORY_SECONDS = 2;
-  private static final long FROM_CATALOG_SECONDS = 10;
+public final class RemoteCoordinator implements CoordinatorLink {
+  private static final Duration FROM_MEMORY = Duration.ofSeconds(2);
+  private static final Duration FROM_CATALOG = Duration.ofSeconds(10);
+
+  private final Peer peer;
+
+  public RemoteCoordinator(Transport transport, Address address) {
+    peer = new Peer(transport, address, CoordinatorCalls.SERVICE);
+  }
 
   @Override
   public Member register(Registration registration) {
-    var answer =
-        call(FROM_CATALOG_SECONDS, stub -> stub.register(MembershipWire.encode(registration)));
-    return MembershipWire.decode(answer);
+    var question = MembershipWire.encode(registration);
+    return MembershipWire.decode(peer.call(CoordinatorCalls.REGISTER, question, FROM_CATALOG));
   }
 
   @Override
   public Standing reportInventory(Member member, List<FileId> files) {
-    var answer =
-        call(
-            FROM_CATALOG_SECONDS,
-            stub -> stub.reportInventory(MembershipWire.encode(member, files)));
-    return MembershipWire.decode(answer);
+    var question = MembershipWire.encode(member, files);
+    return MembershipWire.decode(
+        peer.call(CoordinatorCalls.REPORT_INVENTORY, question, FROM_CATALOG));
   }
 
   @Override
@@ -42,41 +41,26 @@ public record RemoteCoordinator(Transport transport, Address address) implements
         MembershipProto.Beat.newBuilder()
             .setMember(MembershipWire.encode(member))
             .addAllReached(reached);
-    var answer = call(FROM_MEMORY_SECONDS, stub -> stub.heartbeat(beat.build()));
-    return MembershipWire.decode(answer);
+    return MembershipWire.decode(peer.call(CoordinatorCalls.HEARTBEAT, beat.build(), FROM_MEMORY));
   }
 
   @Override
   public Verdict findGarbage(Member member, long asOf, List<FileId> files) {
-    var answer =
-        call(
-            FROM_CATALOG_SECONDS,
-            stub -> stub.findGarbage(MembershipWire.encode(member, asOf, files)));
-    return MembershipWire.decode(answer);
+    var question = MembershipWire.encode(member, asOf, files);
+    return MembershipWire.decode(peer.call(CoordinatorCalls.FIND_GARBAGE, question, FROM_CATALOG));
   }
 
   @Override
   public void confirmDiscarded(Member member, long asOf, List<FileId> files) {
-
-    call(
-        FROM_CATALOG_SECONDS,
-        stub -> stub.confirmDiscarded(MembershipWire.encode(member, asOf, files)));
+    peer.call(
+        CoordinatorCalls.CONFIRM_DISCARDED,
+        MembershipWire.encode(member, asOf, files),
+        FROM_CATALOG);
   }
 
   @Override
   public Testimony consult() {
-    var answer =
-        call(FROM_MEMORY_SECONDS, stub -> stub.consult(PlanProto.Nothing.getDefaultInstance()));
-    return MembershipWire.decode(answer);
-  }
-
-  private <A> A call(long seconds, Function<MembershipBlockingStub, A> call) {
-    try {
-      return call.apply(
-          MembershipGrpc.newBlockingStub(transport.channel(address))
-              .withDeadlineAfter(seconds, TimeUnit.SECONDS));
-    } catch (StatusRuntimeException e) {
-      throw RpcErrors.translate(e, "the coordinator at " + address);
-    }
+    return MembershipWire.decode(
+        peer.call(CoordinatorCalls.CONSULT, Nothing.getDefaultInstance(), FROM_MEMORY));
   }
 }

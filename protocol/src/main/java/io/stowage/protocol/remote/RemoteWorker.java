@@ -2,8 +2,6 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueWire.each;
 
-import io.grpc.CallOptions;
-import io.grpc.MethodDescriptor;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
@@ -20,25 +18,25 @@ import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Portion;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.rpc.Method;
 import io.stowage.protocol.wire.ExchangeWire;
 import io.stowage.protocol.wire.FileWire;
 import io.stowage.protocol.wire.OutcomeWire;
 import io.stowage.protocol.wire.PlanProto;
 import io.stowage.protocol.wire.StageWire;
 import io.stowage.protocol.wire.TextWire;
-import io.stowage.protocol.wire.WorkerGrpc;
 import io.stowage.protocol.wire.WorkerProto;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** The caller's end of a {@link WorkerService}. */
 record RemoteWorker(Line line, EncodedStages stages, Directory directory) implements WorkerLink {
   /** For calls of bounded work, which a worker with a stuck disk would otherwise hold for ever. */
-  private static final long BOUNDED_SECONDS = 120;
+  private static final Duration BOUND = Duration.ofMinutes(2);
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
@@ -47,7 +45,7 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
             .setStage(stages.of(stage))
             .setTasks(StageWire.encode(tasks, directory));
     return patient(
-        WorkerGrpc.getRunMethod(),
+        WorkerCalls.RUN,
         work.build(),
         answer -> each(answer.getOutcomesList(), OutcomeWire::decode));
   }
@@ -56,31 +54,29 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
   public CompletableFuture<TaskOutcome> load(
       long attempt, int task, List<Field> fields, CsvChunk chunk) {
     return patient(
-        WorkerGrpc.getLoadMethod(),
-        TextWire.encode(attempt, task, fields, chunk),
-        OutcomeWire::decode);
+        WorkerCalls.LOAD, TextWire.encode(attempt, task, fields, chunk), OutcomeWire::decode);
   }
 
   @Override
   public CompletableFuture<List<Portion>> open(Opening opening) {
-    return patient(WorkerGrpc.getOpenMethod(), ExchangeWire.encode(opening), ExchangeWire::decode);
+    return patient(WorkerCalls.OPEN, ExchangeWire.encode(opening), ExchangeWire::decode);
   }
 
   @Override
   public CompletableFuture<List<ByteBuffer>> fetch(BlockRange range) {
-    return bounded(WorkerGrpc.getFetchMethod(), ExchangeWire.encode(range), ExchangeWire::decode);
+    return bounded(WorkerCalls.FETCH, ExchangeWire.encode(range), ExchangeWire::decode);
   }
 
   @Override
   public CompletableFuture<TextPage> read(long attempt, int task, int position) {
     var from =
         WorkerProto.Position.newBuilder().setAttempt(attempt).setTask(task).setPosition(position);
-    return bounded(WorkerGrpc.getReadMethod(), from.build(), TextWire::decode);
+    return bounded(WorkerCalls.READ, from.build(), TextWire::decode);
   }
 
   @Override
   public CompletableFuture<Void> store(Parcel parcel) {
-    return tell(WorkerGrpc.getStoreMethod(), FileWire.encode(parcel));
+    return tell(WorkerCalls.STORE, FileWire.encode(parcel));
   }
 
   @Override
@@ -90,7 +86,7 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
             .setFiles(FileWire.encodeFiles(files))
             .setTo(StageWire.encode(to, directory));
     return patient(
-        WorkerGrpc.getCopyMethod(),
+        WorkerCalls.COPY,
         order.build(),
         answer ->
             answer.hasFault()
@@ -100,30 +96,28 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
 
   @Override
   public CompletableFuture<List<FileId>> verify(List<DataFile> files) {
-    return patient(WorkerGrpc.getVerifyMethod(), FileWire.encodeFiles(files), FileWire::decode);
+    return patient(WorkerCalls.VERIFY, FileWire.encodeFiles(files), FileWire::decode);
   }
 
   @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
-    return patient(WorkerGrpc.getFinishCopiesMethod(), taskIds(attempt, tasks), FileWire::decode);
+    return patient(WorkerCalls.FINISH_COPIES, taskIds(attempt, tasks), FileWire::decode);
   }
 
   @Override
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
-    return tell(WorkerGrpc.getReleaseMethod(), taskIds(attempt, tasks));
+    return tell(WorkerCalls.RELEASE, taskIds(attempt, tasks));
   }
 
   @Override
   public CompletableFuture<Void> renew(List<Long> attempts) {
     return tell(
-        WorkerGrpc.getRenewMethod(),
-        WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build());
+        WorkerCalls.RENEW, WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build());
   }
 
   @Override
   public CompletableFuture<Void> end(long attempt) {
-    return tell(
-        WorkerGrpc.getEndMethod(), WorkerProto.Attempt.newBuilder().setAttempt(attempt).build());
+    return tell(WorkerCalls.END, WorkerProto.Attempt.newBuilder().setAttempt(attempt).build());
   }
 
   private static WorkerProto.TaskIds taskIds(long attempt, List<Integer> tasks) {
@@ -131,18 +125,16 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
   }
 
   private <Q, A, R> CompletableFuture<R> patient(
-      MethodDescriptor<Q, A> method, Q question, Function<A, R> decoder) {
-    return line.call(method, CallOptions.DEFAULT, question, decoder);
+      Method<Q, A> method, Q question, Function<A, R> decoder) {
+    return line.call(method, question, Optional.empty(), decoder);
   }
 
   private <Q, A, R> CompletableFuture<R> bounded(
-      MethodDescriptor<Q, A> method, Q question, Function<A, R> decoder) {
-    CallOptions options = CallOptions.DEFAULT.withDeadlineAfter(BOUNDED_SECONDS, TimeUnit.SECONDS);
-    return line.call(method, options, question, decoder);
+      Method<Q, A> method, Q question, Function<A, R> decoder) {
+    return line.call(method, question, Optional.of(BOUND), decoder);
   }
 
-  private <Q> CompletableFuture<Void> tell(
-      MethodDescriptor<Q, PlanProto.Nothing> method, Q message) {
+  private <Q> CompletableFuture<Void> tell(Method<Q, PlanProto.Nothing> method, Q message) {
     return bounded(method, message, answer -> answer).thenRun(() -> {});
   }
 }

@@ -1,13 +1,11 @@
 package io.stowage.protocol.remote;
 
-import com.google.protobuf.Empty;
-import io.grpc.StatusRuntimeException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.RpcErrors;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.wire.CatalogServiceGrpc;
+import io.stowage.protocol.wire.PlanProto.Nothing;
 import java.time.Duration;
 import java.util.List;
 
@@ -29,15 +27,13 @@ public record Seeds(Transport transport, List<Address> members) {
 
   private List<Address> ask(Address member) {
     try {
-      return CatalogServiceGrpc.newBlockingStub(transport.channel(member))
-          .withDeadlineAfter(DEADLINE)
-          .listCoordinators(Empty.getDefaultInstance())
-          .getAddressesList()
-          .stream()
-          .map(Address::parse)
-          .toList();
-    } catch (StatusRuntimeException e) {
-      StowageException failure = RpcErrors.translate(e, member);
+      return new Peer(transport, member, CatalogCalls.SERVICE)
+              .call(CatalogCalls.LIST_COORDINATORS, Nothing.getDefaultInstance(), DEADLINE)
+              .getAddressesList()
+              .stream()
+              .map(Address::parse)
+              .toList();
+    } catch (StowageException failure) {
       if (failure.state() != SqlState.CONNECTION_FAILURE) {
         throw failure;
       }

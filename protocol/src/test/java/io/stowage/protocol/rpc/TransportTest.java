@@ -3,50 +3,48 @@ package io.stowage.protocol.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.grpc.BindableService;
-import io.grpc.CallOptions;
-import io.grpc.MethodDescriptor;
-import io.grpc.ServerServiceDefinition;
-import io.grpc.StatusRuntimeException;
-import io.grpc.protobuf.ProtoUtils;
-import io.grpc.stub.ClientCalls;
-import io.grpc.stub.ServerCalls;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.wire.ModelProto;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class TransportTest {
-  private static final MethodDescriptor.Marshaller<ModelProto.Value> VALUES =
-      ProtoUtils.marshaller(ModelProto.Value.getDefaultInstance());
-  private static final MethodDescriptor<ModelProto.Value, ModelProto.Value> ECHO =
-      MethodDescriptor.newBuilder(VALUES, VALUES)
-          .setType(MethodDescriptor.MethodType.UNARY)
-          .setFullMethodName("Test/Echo")
-          .build();
-  private static final BindableService SERVICE =
-      () ->
-          ServerServiceDefinition.builder("Test")
-              .addMethod(
-                  ECHO,
-                  ServerCalls.asyncUnaryCall(
-                      (request, reply) -> {
-                        if (request.getText().equals("fail")) {
-                          throw new StowageException(SqlState.DIVISION_BY_ZERO, "1 ÷ 0");
-                        }
-                        reply.onNext(request);
-                        reply.onCompleted();
-                      }))
-              .build();
+  private static final Form<String> TEXT =
+      new Form<>(
+          text -> text.getBytes(StandardCharsets.UTF_8),
+          bytes -> new String(bytes, StandardCharsets.UTF_8));
+  private static final Method<String, String> ECHO = new Method<>("echo", TEXT, TEXT);
+  private static final Method<String, String> HANG = new Method<>("hang", TEXT, TEXT);
+  private static final Duration LONG = Duration.ofSeconds(20);
 
+  private final CompletableFuture<Void> started = new CompletableFuture<>();
+  private final CompletableFuture<String> work = new CompletableFuture<>();
+  private final Service service =
+      new Service("the echo")
+          .answers(ECHO, TransportTest::answer)
+          .starts(
+              HANG,
+              _ -> {
+                started.complete(null);
+                return work;
+              },
+              text -> text);
   private final Secrets secrets = Secrets.generate();
   private final Transport server = new Transport(secrets);
   private final Transport client = new Transport(secrets);
-  private final Address address = server.serve(Address.loopback(0), SERVICE);
+  private final Address address = server.serve(Address.loopback(0), service);
+  private final Peer peer = new Peer(client, address, "the echo");
 
   @AfterEach
   void close() {
@@ -56,14 +54,73 @@ class TransportTest {
 
   @Test
   void carriesFailuresWithTheirState() {
-    assertThat(echo(client, "fail")).isEqualTo("DIVISION_BY_ZERO: 1 ÷ 0");
+    assertThat(echo(peer, "fail")).isEqualTo("DIVISION_BY_ZERO: 1 ÷ 0");
+  }
+
+  @Test
+  void keepsApartMessagesOfAllSizesThatTravelTogether() {
+    int piece = FrameWriter.PIECE_BYTES;
+    List<String> texts =
+        IntStream.of(0, 1, 3_000_000, piece - 1, piece, piece + 1, 7, 2 * piece, 2 * piece + 1, 5)
+            .mapToObj(
+                size ->
+                    new Random(size)
+                        .ints(size, 'a', 'z')
+                        .collect(
+                            StringBuilder::new,
+                            StringBuilder::appendCodePoint,
+                            StringBuilder::append)
+                        .toString())
+            .toList();
+    List<CompletableFuture<String>> echoes = texts.stream().map(text -> start(ECHO, text)).toList();
+
+    assertThat(echoes.stream().map(CompletableFuture::join).toList().equals(texts)).isTrue();
+  }
+
+  @Test
+  void aShortCallOvertakesALongOne() {
+    CompletableFuture<String> lengthy = start(ECHO, "x".repeat(60 << 20));
+
+    assertThat(echo(peer, "hello")).isEqualTo("hello");
+    assertThat(lengthy).isNotDone();
   }
 
   @Test
   void refusesAnotherClustersNode() {
     try (Transport stranger = new Transport(Secrets.generate())) {
-      assertThat(echo(stranger, "hello")).startsWith("INVALID_PASSWORD");
+      assertThat(echo(new Peer(stranger, address, "the echo"), "hello"))
+          .startsWith("INVALID_PASSWORD");
     }
+  }
+
+  @Test
+  void aCallForAnotherServiceGetsNoAnswer() {
+    assertThat(echo(new Peer(client, address, "another"), "hello"))
+        .startsWith("CONNECTION_FAILURE");
+  }
+
+  @Test
+  void aDeadlineCancelsTheWork() {
+    assertThatThrownBy(() -> peer.call(HANG, "", Duration.ofSeconds(1)))
+        .isInstanceOf(DeadlineException.class);
+    assertCancelled();
+  }
+
+  @Test
+  void aCallerThatGivesUpCancelsTheWork() {
+    start(HANG, "x".repeat(1 << 20)).cancel(false);
+    assertCancelled();
+  }
+
+  @Test
+  void aCallerThatVanishesCancelsTheWork() {
+    CompletableFuture<String> call = start(HANG, "");
+    started.join();
+    client.close();
+
+    assertThatThrownBy(call::join).hasMessageContaining("no answer from the echo");
+    assertCancelled();
+    assertThat(echo(peer, "hello")).startsWith("CONNECTION_FAILURE");
   }
 
   @Test
@@ -73,38 +130,54 @@ class TransportTest {
       socket.getOutputStream().write(new byte[100]);
       socket.getInputStream().readAllBytes();
     }
-    assertThat(echo(client, "x".repeat(Transport.MAX_MESSAGE_BYTES + 1)))
+    assertThat(echo(peer, "x".repeat(Transport.MAX_MESSAGE_BYTES + 1)))
         .startsWith("PROGRAM_LIMIT_EXCEEDED");
-    assertThat(echo(client, "hello")).isEqualTo("hello");
+    assertThat(echo(peer, "hello")).isEqualTo("hello");
   }
 
   @Test
   void reachesARestartedPeerAtOnce() {
+    assertThat(echo(peer, "hello")).isEqualTo("hello");
     server.close();
-    assertThat(echo(client, "hello")).startsWith("CONNECTION_FAILURE");
+    assertThat(echo(peer, "hello")).startsWith("CONNECTION_FAILURE");
     try (Transport restarted = new Transport(secrets)) {
-      restarted.serve(address, SERVICE);
-      assertThat(echo(client, "hello")).isEqualTo("hello");
+      restarted.serve(address, service);
+      assertThat(echo(peer, "hello")).isEqualTo("hello");
     }
   }
 
   @Test
+  void aHostWithoutAnAddressGivesNoAnswer() {
+    Peer nowhere = new Peer(client, new Address("nowhere.invalid", 1), "the echo");
+    assertThat(echo(nowhere, "hello")).startsWith("CONNECTION_FAILURE");
+  }
+
+  @Test
   void namesAPortInUse() {
-    assertThatThrownBy(() -> client.serve(address, SERVICE))
+    assertThatThrownBy(() -> client.serve(address, service))
         .hasMessageContaining("cannot listen on " + address);
   }
 
-  private String echo(Transport from, String text) {
+  private void assertCancelled() {
+    assertThatThrownBy(() -> work.get(LONG.toSeconds(), TimeUnit.SECONDS))
+        .isInstanceOf(CancellationException.class);
+  }
+
+  private CompletableFuture<String> start(Method<String, String> method, String text) {
+    return peer.start(method, text, Optional.empty(), answer -> answer);
+  }
+
+  private static String answer(String text) {
+    if (text.equals("fail")) {
+      throw new StowageException(SqlState.DIVISION_BY_ZERO, "1 ÷ 0");
+    }
+    return text;
+  }
+
+  private static String echo(Peer peer, String text) {
     try {
-      var request = ModelProto.Value.newBuilder().setText(text).build();
-      return ClientCalls.blockingUnaryCall(
-              from.channel(address),
-              ECHO,
-              CallOptions.DEFAULT.withDeadlineAfter(20, TimeUnit.SECONDS),
-              request)
-          .getText();
-    } catch (StatusRuntimeException e) {
-      StowageException failure = RpcErrors.translate(e, address);
+      return peer.call(ECHO, text, LONG);
+    } catch (StowageException failure) {
       return failure.state() + ": " + failure.getMessage();
     }
   }

@@ -16,7 +16,6 @@ import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
-import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Pending;
@@ -24,6 +23,7 @@ import io.stowage.protocol.link.Portion;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
 import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.FileStore;
 import io.stowage.worker.held.HoldingSpace;
@@ -266,7 +266,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
       }
       return result;
     } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(closed ? stopped() : Failures.explain(e));
+      return CompletableFuture.failedFuture(closed ? stopped() : Causes.explain(e));
     }
   }
 

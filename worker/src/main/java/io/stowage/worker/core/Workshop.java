@@ -6,6 +6,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.worker.held.HoldingSpace;
 import io.stowage.worker.replica.Replicator;
@@ -23,7 +24,7 @@ record Workshop(
 
   /** What the job runner should make of a failure here. */
   Fault faultOf(Throwable failure) {
-    StowageException known = Failures.explain(failure);
+    StowageException known = Causes.explain(failure);
     return known instanceof DamagedFileException damage
         ? new Fault.BadCopy(damage.file(), String.valueOf(damage.getMessage()))
         : Failures.faultOf(known, self);

@@ -4,10 +4,10 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.FaultException;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.store.OutgoingCopy;
 import java.nio.ByteBuffer;
@@ -84,7 +84,7 @@ public final class Courier implements AutoCloseable {
     try {
       workers.link(to).store(parcel).join();
     } catch (CompletionException e) {
-      StowageException refusal = Failures.explain(e);
+      StowageException refusal = Causes.explain(e);
       throw refusal.state() == SqlState.CONNECTION_FAILURE
           ? FaultException.lost(to, "took no copy: " + refusal.getMessage(), refusal)
           : refusal;

@@ -5,7 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.rpc.Causes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -126,7 +126,7 @@ final class Fanout {
     if (failure == null) {
       holders.add(to);
     } else {
-      lastRefusal = String.valueOf(Failures.explain(failure).getMessage());
+      lastRefusal = String.valueOf(Causes.explain(failure).getMessage());
     }
     advance();
   }

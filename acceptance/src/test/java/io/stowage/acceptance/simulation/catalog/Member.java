@@ -1,7 +1,6 @@
 package io.stowage.acceptance.simulation.catalog;
 
 import com.google.protobuf.ByteString;
-import io.grpc.stub.StreamObserver;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.acceptance.simulation.twin.TransportTwins;
@@ -12,10 +11,11 @@ import io.stowage.catalog.rejoin.Rejoin;
 import io.stowage.catalog.rejoin.Report;
 import io.stowage.catalog.rejoin.Standing;
 import io.stowage.catalog.request.Request;
+import io.stowage.protocol.remote.CatalogCalls;
+import io.stowage.protocol.rpc.Service;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
-import io.stowage.protocol.wire.CatalogServiceGrpc;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -26,7 +26,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** One life of a member. It rejoins as a real one does, and serves clients while it leads. */
-final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
+final class Member {
   private static final Duration SHORTEST_TICK = Duration.ofMillis(150);
   private static final Duration LONGEST_TICK = Duration.ofMillis(400);
   private static final Duration ANSWER_DEADLINE = Duration.ofSeconds(2);
@@ -57,7 +57,9 @@ final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
     roundStarted = startedAt;
     rejoin = new Rejoin(number, group.size(), life, false);
     raft = new Raft(world, group, this, folder);
-    TransportTwins.listen(node, this);
+    TransportTwins.listen(
+        node,
+        new Service(CatalogCalls.SERVICE).starts(CatalogCalls.CALL, this::call, reply -> reply));
     node.after(Duration.ZERO, this::tick);
   }
 
@@ -77,17 +79,18 @@ final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
     return rejoin.standing();
   }
 
-  @Override
-  public void call(CatalogCall call, StreamObserver<CatalogReply> out) {
+  private CompletableFuture<CatalogReply> call(CatalogCall call) {
     Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
+    CompletableFuture<CatalogReply> out = new CompletableFuture<>();
     group.ambush().pass(request, () -> node.after(Duration.ZERO, () -> serve(request, out)));
+    return out;
   }
 
   /** Reads go through the log too, which is how they are known not to be stale. */
-  private void serve(Request<?> request, StreamObserver<CatalogReply> out) {
+  private void serve(Request<?> request, CompletableFuture<CatalogReply> out) {
     if (!raft.leads()) {
-      out.onNext(CatalogReply.newBuilder().setDeclined(MemberStatus.getDefaultInstance()).build());
-      out.onCompleted();
+      out.complete(
+          CatalogReply.newBuilder().setDeclined(MemberStatus.getDefaultInstance()).build());
       return;
     }
 
@@ -128,13 +131,12 @@ final class Member extends CatalogServiceGrpc.CatalogServiceImplBase {
             });
   }
 
-  private static void reply(CompletableFuture<byte[]> answer, StreamObserver<CatalogReply> out) {
+  private static void reply(CompletableFuture<byte[]> answer, CompletableFuture<CatalogReply> out) {
     if (answer.isCompletedExceptionally()) {
-      out.onError(answer.exceptionNow());
+      out.completeExceptionally(answer.exceptionNow());
     } else {
-      out.onNext(
+      out.complete(
           CatalogReply.newBuilder().setAnswer(ByteString.copyFrom(answer.resultNow())).build());
-      out.onCompleted();
     }
   }
 

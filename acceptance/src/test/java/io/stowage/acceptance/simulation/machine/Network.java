@@ -1,6 +1,6 @@
 package io.stowage.acceptance.simulation.machine;
 
-import io.grpc.ServerMethodDefinition;
+import io.stowage.protocol.rpc.Switchboard;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -14,8 +14,8 @@ public final class Network {
   private static final Duration LATE = Duration.ofMillis(100);
   private static final Duration LATEST = Duration.ofSeconds(30);
 
-  /** A process that listens, and its methods by their full names. */
-  public record Listener(Node node, Map<String, ServerMethodDefinition<?, ?>> methods) {}
+  /** A process that listens, and what it answers. */
+  public record Listener(Node node, Switchboard services) {}
 
   private record Link(String from, String to) {}
 

@@ -1,0 +1,26 @@
+package io.stowage.catalog.raft;
+
+import com.google.common.primitives.Longs;
+import io.stowage.protocol.rpc.Form;
+import io.stowage.protocol.rpc.Method;
+
+/** Between members: Ratis's own messages, and those of rejoining. */
+public final class PeerCalls {
+  public static final String SERVICE = "the fellow member";
+
+  public static final Method<byte[], byte[]> REQUEST_VOTE = opaque("request vote");
+  public static final Method<byte[], byte[]> APPEND_ENTRIES = opaque("append entries");
+  public static final Method<byte[], byte[]> INSTALL_SNAPSHOT = opaque("install snapshot");
+  public static final Method<byte[], byte[]> ASK = opaque("ask");
+  public static final Method<byte[], byte[]> TEACH = opaque("teach");
+
+  /** Only a member that votes answers. A leader asks before each read. */
+  public static final Method<byte[], Long> READ_TERM =
+      new Method<>("read term", Form.BYTES, new Form<>(Longs::toByteArray, Longs::fromByteArray));
+
+  private PeerCalls() {}
+
+  private static Method<byte[], byte[]> opaque(String name) {
+    return new Method<>(name, Form.BYTES, Form.BYTES);
+  }
+}

@@ -1,0 +1,141 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/** The calling end of a connection, with its unanswered calls. For the channel's own thread. */
+final class Caller extends SimpleChannelInboundHandler<Frame> {
+  /** After one such silence a peer that owes answers is pinged, and after two it is given up. */
+  private static final long SILENCE_SECONDS = 10;
+
+  /** A connection that is not used for so many silences is closed. */
+  private static final int IDLE_SILENCES = 12;
+
+  private final Channel channel;
+  private final FrameWriter writer;
+  private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
+  private long calls;
+  private int silences;
+  private boolean pinged;
+
+  Caller(Channel channel, byte[] credential) {
+    this.channel = channel;
+    writer = new FrameWriter(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
+            new FrameReader(() -> true),
+            writer,
+            this);
+    writer.send(new Frame(Frame.Kind.HELLO, 0, "", credential));
+    var _ = channel.closeFuture().addListener(_ -> giveUp("the connection has closed"));
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /** If the {@code answer} is settled in any other way than by the peer, the peer is told. */
+  void ask(
+      String subject,
+      byte[] question,
+      Optional<Duration> deadline,
+      CompletableFuture<byte[]> answer) {
+    long call = ++calls;
+    silences = 0;
+    unanswered.put(call, answer);
+    EventLoop loop = channel.eventLoop();
+    Optional<Future<?>> timer =
+        deadline.map(
+            time ->
+                loop.schedule(
+                    () -> answer.completeExceptionally(new DeadlineException(time)),
+                    time.toNanos(),
+                    TimeUnit.NANOSECONDS));
+    writer.send(new Frame(Frame.Kind.QUESTION, call, subject, question));
+    var _ =
+        answer.whenComplete(
+            (_, failure) -> {
+              timer.ifPresent(it -> it.cancel(false));
+              if (failure != null) {
+                loop.execute(() -> withdraw(call));
+              }
+            });
+  }
+
+  private void withdraw(long call) {
+    if (unanswered.remove(call) != null) {
+      writer.send(Frame.of(Frame.Kind.CANCEL, call));
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    switch (frame.kind()) {
+      case ANSWER -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
+      case FAILURE -> {
+        StowageException failure = frame.asFailure();
+        take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
+      }
+      case REFUSAL ->
+          close(
+              new StowageException(
+                  SqlState.INVALID_PASSWORD,
+                  "%s refused this node's credential; give all nodes the same secrets file"
+                      .formatted(channel.remoteAddress())));
+      case PING -> {}
+      case HELLO, QUESTION, CANCEL -> giveUp("it does not keep to the protocol");
+    }
+  }
+
+  private Optional<CompletableFuture<byte[]>> take(Frame frame) {
+    return Optional.ofNullable(unanswered.remove(frame.call()));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof IdleStateEvent silence)) {
+      return;
+    }
+    pinged &= !silence.isFirst();
+    if (pinged || ++silences > IDLE_SILENCES) {
+      giveUp("it has fallen silent");
+    } else if (!unanswered.isEmpty()) {
+      pinged = true;
+      silences = 0;
+      writer.send(Frame.of(Frame.Kind.PING, 0));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    giveUp(String.valueOf(cause.getMessage()));
+  }
+
+  /** Fails every call, and closes the connection. */
+  void giveUp(String reason) {
+    close(new StowageException(SqlState.CONNECTION_FAILURE, reason));
+  }
+
+  private void close(StowageException failure) {
+    List<CompletableFuture<byte[]>> waiting = List.copyOf(unanswered.values());
+    unanswered.clear();
+    var _ = channel.close();
+    waiting.forEach(answer -> answer.completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,35 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Objects;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.ExecutionException;
+
+/** Finds the error behind a failure. */
+public final class Causes {
+  private Causes() {}
+
+  /** The failure without the wrapping of futures. Anything unforeseen is logged, as a bug. */
+  public static StowageException explain(Throwable failure) {
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (cause instanceof StowageException known) {
+        return known;
+      }
+      if (cause instanceof CancellationException) {
+        return new StowageException(SqlState.QUERY_CANCELED, "the call was cancelled", cause);
+      }
+      if (cause instanceof OutOfMemoryError) {
+        return new StowageException(
+            SqlState.OUT_OF_MEMORY, "a worker ran out of memory; give it a larger heap", cause);
+      }
+    }
+    boolean wrapped =
+        failure instanceof CompletionException || failure instanceof ExecutionException;
+    Throwable bug = wrapped ? Objects.requireNonNullElse(failure.getCause(), failure) : failure;
+    System.getLogger(Causes.class.getName())
+        .log(System.Logger.Level.ERROR, "unforeseen failure", bug);
+    return new StowageException(SqlState.INTERNAL_ERROR, "internal error: " + bug, bug);
+  }
+}

@@ -1,0 +1,49 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * What one end of a connection says to the other.
+ *
+ * @param call the caller's number for the call that this is about
+ * @param subject the method of a question, or the SQL state of a failure
+ */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+record Frame(Kind kind, long call, String subject, byte[] body) {
+  private static final byte[] EMPTY = {};
+
+  /** A kind travels as its position in {@link #ALL}. */
+  enum Kind {
+    /** The caller's first frame, with the cluster's credential. */
+    HELLO,
+    /** The credential was wrong. */
+    REFUSAL,
+    QUESTION,
+    ANSWER,
+    /** Instead of an answer. The body is the message. */
+    FAILURE,
+    /** The caller has given up. */
+    CANCEL,
+    /** Sent by a caller that waits and hears nothing, and sent back. */
+    PING;
+
+    static final List<Kind> ALL = List.of(values());
+  }
+
+  static Frame of(Kind kind, long call) {
+    return new Frame(kind, call, "", EMPTY);
+  }
+
+  static Frame failure(long call, StowageException failure) {
+    byte[] message = String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8);
+    return new Frame(Kind.FAILURE, call, failure.state().name(), message);
+  }
+
+  StowageException asFailure() {
+    return new StowageException(
+        SqlState.valueOf(subject), new String(body, StandardCharsets.UTF_8));
+  }
+}

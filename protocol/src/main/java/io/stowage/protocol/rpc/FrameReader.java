@@ -1,0 +1,66 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Puts together what a {@link FrameWriter} has cut up. Anything else ends the connection. */
+final class FrameReader extends LengthFieldBasedFrameDecoder {
+
+  private final BooleanSupplier trusted;
+  private @Nullable Frame unfinished;
+  private int filled;
+
+  /** Only a peer that is {@code trusted} gets memory for bytes that it has not sent yet. */
+  FrameReader(BooleanSupplier trusted) {
+    super(2 * FrameWriter.PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+    this.trusted = trusted;
+  }
+
+  @Override
+  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+    if (!(super.decode(context, in) instanceof ByteBuf piece)) {
+      return null;
+    }
+    try {
+      byte kind = piece.readByte();
+      return kind == FrameWriter.CONTINUED ? fill(piece) : start(Frame.Kind.ALL.get(kind), piece);
+    } finally {
+      piece.release();
+    }
+  }
+
+  private @Nullable Frame start(Frame.Kind kind, ByteBuf piece) {
+    long call = piece.readLong();
+    int length = piece.readInt();
+    String subject = piece.readString(piece.readUnsignedShort(), StandardCharsets.UTF_8);
+    if (length == piece.readableBytes()) {
+      Frame frame = new Frame(kind, call, subject, new byte[length]);
+      piece.readBytes(frame.body());
+      return frame;
+    }
+    if (!trusted.getAsBoolean() || unfinished != null || length > Transport.MAX_MESSAGE_BYTES) {
+      throw new CorruptedFrameException("a frame of " + length + " bytes is out of place");
+    }
+    unfinished = new Frame(kind, call, subject, new byte[length]);
+    filled = 0;
+    return fill(piece);
+  }
+
+  private @Nullable Frame fill(ByteBuf piece) {
+    Frame frame = Objects.requireNonNull(unfinished, "a piece continues no frame");
+    int bytes = piece.readableBytes();
+    piece.readBytes(frame.body(), filled, bytes);
+    filled += bytes;
+    if (filled < frame.body().length) {
+      return null;
+    }
+    unfinished = null;
+    return frame;
+  }
+}

@@ -1,0 +1,77 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+
+/**
+ * A service on another node, as its callers see it. A call fails with a {@link StowageException}.
+ * CONNECTION_FAILURE says that no answer came, so the peer may or may not have acted.
+ *
+ * @param service also guards against addresses that get reused: only a service of this name answers
+ */
+public record Peer(Transport transport, Address address, String service) {
+  /** Waits for the answer. An interrupt cancels the call, and stays set. */
+  public <Q, A> A call(Method<Q, A> method, Q question, Duration deadline) {
+    CompletableFuture<byte[]> answer = send(method, question, Optional.of(deadline));
+    try {
+      return method.answer().decoder().apply(answer.get());
+    } catch (ExecutionException e) {
+      throw explain(e);
+    } catch (InterruptedException e) {
+      answer.cancel(false);
+      Thread.currentThread().interrupt();
+      throw explain(
+          new StowageException(SqlState.CONNECTION_FAILURE, "the wait was interrupted", e));
+    }
+  }
+
+  /** What follows the result runs on a virtual thread. Ending it early cancels the call. */
+  public <Q, A, R> CompletableFuture<R> start(
+      Method<Q, A> method, Q question, Optional<Duration> deadline, Function<A, R> fromAnswer) {
+    CompletableFuture<byte[]> answer = send(method, question, deadline);
+    CompletableFuture<R> result = new CompletableFuture<>();
+    var _ =
+        answer.whenCompleteAsync(
+            (bytes, failure) -> {
+              if (failure != null) {
+                result.completeExceptionally(explain(failure));
+                return;
+              }
+              try {
+                result.complete(fromAnswer.apply(method.answer().decoder().apply(bytes)));
+              } catch (RuntimeException e) {
+                result.completeExceptionally(Causes.explain(e));
+              }
+            },
+            Thread::startVirtualThread);
+    var _ = result.whenComplete((_, _) -> answer.cancel(false));
+    return result;
+  }
+
+  private <Q> CompletableFuture<byte[]> send(
+      Method<Q, ?> method, Q question, Optional<Duration> deadline) {
+    try {
+      byte[] bytes = method.question().encode(question);
+      return transport.send(address, method.subjectAt(service), bytes, deadline);
+    } catch (StowageException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+
+  private StowageException explain(Throwable failure) {
+    StowageException known = Causes.explain(failure);
+    String message = String.valueOf(known.getMessage());
+    if (known.state() != SqlState.CONNECTION_FAILURE) {
+      return new StowageException(known.state(), message, known);
+    }
+    String silence = "no answer from %s at %s (%s)".formatted(service, address, message);
+    return known instanceof DeadlineException
+        ? new DeadlineException(silence)
+        : new StowageException(known.state(), silence, known);
+  }
+}

@@ -1,0 +1,138 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.security.MessageDigest;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The answering end of a connection, with the calls that it is at. For the channel's own thread.
+ */
+final class Responder extends SimpleChannelInboundHandler<Frame> {
+  private static final int MAX_OPEN_CALLS = 16_384;
+  private static final long HELLO_SECONDS = 20;
+
+  /** Longer than a caller keeps an idle connection, so that only one that is gone is cut off. */
+  private static final long SILENCE_SECONDS = 300;
+
+  private final Channel channel;
+  private final byte[] credential;
+  private final Switchboard services;
+  private final FrameWriter writer;
+  private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+  private Trust trust = Trust.UNKNOWN;
+
+  private enum Trust {
+    UNKNOWN,
+    ADMITTED,
+    REFUSED
+  }
+
+  Responder(Channel channel, byte[] credential, Switchboard services) {
+    this.channel = channel;
+    this.credential = credential;
+    this.services = services;
+    writer = new FrameWriter(channel);
+  }
+
+  void install() {
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
+            new FrameReader(() -> trust == Trust.ADMITTED),
+            writer,
+            this);
+    var _ = channel.eventLoop().schedule(this::dismissStranger, HELLO_SECONDS, TimeUnit.SECONDS);
+  }
+
+  private void dismissStranger() {
+    if (trust != Trust.ADMITTED) {
+      var _ = channel.close();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, Frame frame) {
+    switch (trust) {
+      case UNKNOWN -> greet(frame);
+      case ADMITTED -> obey(frame);
+      // Closing now would reset the connection, and with it the refusal.
+      case REFUSED -> {}
+    }
+  }
+
+  private void greet(Frame hello) {
+    // isEqual takes a time that depends on the length of its first argument alone.
+    if (hello.kind() == Frame.Kind.HELLO && MessageDigest.isEqual(credential, hello.body())) {
+      trust = Trust.ADMITTED;
+    } else {
+      trust = Trust.REFUSED;
+      writer.send(Frame.of(Frame.Kind.REFUSAL, 0));
+    }
+  }
+
+  private void obey(Frame frame) {
+    switch (frame.kind()) {
+      case QUESTION -> start(frame);
+      case CANCEL ->
+          Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
+      case PING -> writer.send(frame);
+      case HELLO, REFUSAL, ANSWER, FAILURE -> {
+        var _ = channel.close();
+      }
+    }
+  }
+
+  private void start(Frame question) {
+    long call = question.call();
+    CompletableFuture<byte[]> answer =
+        open.size() < MAX_OPEN_CALLS
+            ? services.answer(question.subject(), question.body(), Thread::startVirtualThread)
+            : CompletableFuture.failedFuture(
+                new StowageException(SqlState.CONNECTION_FAILURE, "it has too many calls open"));
+    open.put(call, answer);
+    var _ =
+        answer.whenCompleteAsync(
+            (body, failure) -> finish(call, body, failure), channel.eventLoop());
+  }
+
+  private void finish(long call, byte[] body, @Nullable Throwable failure) {
+    if (open.remove(call) != null) {
+      writer.send(
+          failure instanceof StowageException known
+              ? Frame.failure(call, known)
+              : new Frame(Frame.Kind.ANSWER, call, "", body));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    List<CompletableFuture<byte[]>> abandoned = List.copyOf(open.values());
+    open.clear();
+    abandoned.forEach(answer -> answer.cancel(false));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      var _ = channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = channel.close();
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+
+/**
+ * Methods that a node answers under one name. Each call starts on a virtual thread of its own, and
+ * so may block. A {@link StowageException} reaches the caller with its state and message.
+ */
+public final class Service {
+  private final String name;
+  private final BooleanSupplier ready;
+  private final Map<String, BiConsumer<byte[], CompletableFuture<byte[]>>> methods =
+      new HashMap<>();
+
+  public Service(String name) {
+    this(name, () -> true);
+  }
+
+  /** A service that turns calls away unless it is {@code ready}. */
+  public Service(String name, BooleanSupplier ready) {
+    this.name = name;
+    this.ready = ready;
+  }
+
+  /** The work runs to its end, whatever becomes of the caller. */
+  public <Q, A> Service answers(Method<Q, A> method, Function<Q, A> work) {
+    return starts(method, work.andThen(CompletableFuture::completedFuture), answer -> answer);
+  }
+
+  /** A caller that gives up, or vanishes, cancels the work. */
+  public <Q, R, A> Service starts(
+      Method<Q, A> method, Function<Q, CompletableFuture<R>> work, Function<R, A> toAnswer) {
+    methods.put(
+        method.subjectAt(name),
+        (question, answer) -> {
+          if (!ready.getAsBoolean()) {
+            throw new StowageException(SqlState.CONNECTION_FAILURE, "it is still joining");
+          }
+          CompletableFuture<R> result = work.apply(method.question().decoder().apply(question));
+          var _ =
+              result
+                  .thenAccept(
+                      value -> answer.complete(method.answer().encode(toAnswer.apply(value))))
+                  .exceptionally(failure -> Switchboard.fail(answer, failure));
+          var _ =
+              answer.whenComplete(
+                  (_, _) -> {
+                    if (answer.isCancelled()) {
+                      Thread.startVirtualThread(() -> result.cancel(false));
+                    }
+                  });
+        });
+    return this;
+  }
+
+  /** By subject: each takes a question, and sees to its answer. */
+  Map<String, BiConsumer<byte[], CompletableFuture<byte[]>>> methods() {
+    return methods;
+  }
+}

@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,11 @@ import java.util.stream.Stream;
 
 /** A catalog's members in this process, on real sockets and folders. */
 final class LocalGroup implements AutoCloseable {
+  /**
+   * A port is free until its member starts and while it is stopped, but no other group's to take.
+   */
+  private static final Set<Integer> DRAWN = ConcurrentHashMap.newKeySet();
+
   final Secrets secrets = Secrets.generate();
   final Transport transport = new Transport(secrets);
   final List<Address> seeds;
@@ -142,7 +148,9 @@ final class LocalGroup implements AutoCloseable {
     for (int tries = 0; tries < 100; tries++) {
       try (ServerSocket socket =
           new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
-        return Address.loopback(socket.getLocalPort());
+        if (DRAWN.add(socket.getLocalPort())) {
+          return Address.loopback(socket.getLocalPort());
+        }
       } catch (IOException _) {
         // Taken; draw another.
       }

@@ -1,5 +1,7 @@
 package io.stowage.bench;
 
+import io.stowage.bench.arrivals.Arrivals;
+import io.stowage.bench.arrivals.Refer;
 import io.stowage.bench.control.Headroom;
 import io.stowage.bench.control.Latency;
 import io.stowage.bench.faults.Faults;
@@ -21,7 +23,14 @@ import picocli.CommandLine.ScopeType;
 @Command(
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
-    subcommands = {Faults.class, Headroom.class, Latency.class, KernelBenchmarks.class})
+    subcommands = {
+      Arrivals.class,
+      Refer.class,
+      Faults.class,
+      Headroom.class,
+      Latency.class,
+      KernelBenchmarks.class
+    })
 public final class Bench {
   @Option(
       names = {"-h", "--help"},

@@ -11,16 +11,17 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
 /** Makes several tables at a time, because few of them can keep all the cores busy alone. */
-final class Loading {
+public final class Loading {
   private static final int TABLES_AT_ONCE = 6;
 
-  interface Loader {
+  public interface Loader {
     void load(Table table) throws SQLException, IOException;
   }
 
   private Loading() {}
 
-  static void loadAll(List<Table> tables, Loader loader) throws IOException, InterruptedException {
+  public static void loadAll(List<Table> tables, Loader loader)
+      throws IOException, InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(TABLES_AT_ONCE)) {
       List<Future<Table>> loads =
           tables.stream().map(table -> threads.submit(() -> load(table, loader))).toList();

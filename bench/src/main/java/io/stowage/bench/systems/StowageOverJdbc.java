@@ -2,6 +2,7 @@ package io.stowage.bench.systems;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.bench.reference.Rows;
 import io.stowage.bench.workload.Job;
 import io.stowage.bench.workload.Table;
 import java.io.BufferedOutputStream;
@@ -79,6 +80,17 @@ public final class StowageOverJdbc implements SystemUnderTest {
   @Override
   public void drop(String table) throws SQLException {
     connections.submit("DROP TABLE IF EXISTS " + table);
+  }
+
+  /** The rows of a query that changes nothing. */
+  public Rows query(String sql) throws SQLException {
+    return connections.repeatable(
+        connection -> {
+          try (Statement statement = connection.createStatement();
+              ResultSet result = statement.executeQuery(sql)) {
+            return Rows.read(result);
+          }
+        });
   }
 
   @Override

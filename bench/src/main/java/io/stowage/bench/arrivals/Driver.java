@@ -1,0 +1,133 @@
+package io.stowage.bench.arrivals;
+
+import io.stowage.bench.night.Outcome.Verdict;
+import io.stowage.bench.systems.StowageOverJdbc;
+import io.stowage.bench.workload.Job;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Sends each job at its time, as one of the users. Its output is checked on the cluster, by a job
+ * of its own, and dropped when its last reader is done.
+ */
+final class Driver {
+  private final References references;
+  private final List<Job> jobs;
+  private final List<StowageOverJdbc> users;
+  private final Semaphore underway;
+  private final Readers readers;
+  private final Map<String, CompletableFuture<Boolean>> published = new HashMap<>();
+  private final Set<String> wrong = ConcurrentHashMap.newKeySet();
+  private final Map<String, StowageOverJdbc> owners = new ConcurrentHashMap<>();
+  private final long startNanos = System.nanoTime();
+  private final Queue<Passage> passages = new ConcurrentLinkedQueue<>();
+
+  /** A driver that has at most {@code atOnce} jobs on the cluster, however many have arrived. */
+  Driver(References references, List<Job> jobs, List<StowageOverJdbc> users, int atOnce) {
+    this.references = references;
+    this.jobs = jobs;
+    this.users = users;
+    this.underway = new Semaphore(atOnce, true);
+    this.readers = new Readers(jobs);
+    jobs.forEach(job -> published.put(job.name(), new CompletableFuture<>()));
+  }
+
+  /**
+   * Arrivals are independent of each other, so they bunch. Some users send far more than others.
+   */
+  void run(Duration period) throws InterruptedException {
+    Random random = new Random(references.seed());
+    double[] arrivals =
+        random.doubles(jobs.size()).map(share -> share * period.toSeconds()).sorted().toArray();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < arrivals.length; i++) {
+        int index = i;
+        StowageOverJdbc user = users.get((int) (Math.pow(random.nextDouble(), 2) * users.size()));
+        Thread.sleep((long) Math.max(0, 1e3 * (arrivals[i] - now())));
+        threads.execute(() -> follow(index, arrivals[index], user));
+      }
+    }
+  }
+
+  /** Of the jobs that are over so far. */
+  List<Passage> passages() {
+    return List.copyOf(passages);
+  }
+
+  double now() {
+    return (System.nanoTime() - startNanos) / 1e9;
+  }
+
+  private void follow(int index, double arrived, StowageOverJdbc user) {
+    Job job = jobs.get(index);
+    boolean fed = job.inputs().stream().allMatch(input -> publication(input).join());
+    underway.acquireUninterruptibly();
+    try {
+      passages.add(
+          fed
+              ? runAndCheck(job, references.of(index), arrived, user)
+              : new Passage(job.name(), arrived, now(), now(), Verdict.FAILED, "an input failed"));
+    } finally {
+      publication(job.name()).complete(false);
+      underway.release();
+    }
+    readers.finish(job).stream().filter(table -> !wrong.contains(table)).forEach(this::drop);
+  }
+
+  private Passage runAndCheck(Job job, Checksum expected, double arrived, StowageOverJdbc user) {
+    double sent = now();
+    try {
+      user.run(job);
+    } catch (SQLException e) {
+      return new Passage(job.name(), arrived, sent, now(), Verdict.FAILED, e.toString());
+    }
+    double ended = now();
+    owners.put(job.name(), user);
+    publication(job.name()).complete(true);
+    Optional<String> problem = problem(job, expected, user);
+    problem.ifPresent(_ -> wrong.add(job.name()));
+    Verdict verdict = problem.isEmpty() ? Verdict.RIGHT : Verdict.WRONG;
+    return new Passage(job.name(), arrived, sent, ended, verdict, problem.orElse(null));
+  }
+
+  /** An answer that could not be checked counts as wrong. */
+  private static Optional<String> problem(Job job, Checksum expected, StowageOverJdbc user) {
+    try {
+      Checksum actual = Checksum.of(job.name(), expected.columns(), user::query);
+      return expected.admits(actual)
+          ? Optional.empty()
+          : Optional.of("expected %s, but found %s".formatted(expected, actual));
+    } catch (SQLException e) {
+      return Optional.of("could not be checked: " + e);
+    }
+  }
+
+  private void drop(String table) {
+    StowageOverJdbc owner = owners.get(table);
+    try {
+      if (owner != null) {
+        owner.drop(table);
+      }
+    } catch (SQLException e) {
+      System.err.println(table + " could not be dropped: " + e);
+    }
+  }
+
+  private CompletableFuture<Boolean> publication(String job) {
+    return Objects.requireNonNull(published.get(job));
+  }
+}

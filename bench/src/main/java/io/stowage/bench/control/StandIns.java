@@ -68,8 +68,13 @@ final class StandIns implements AutoCloseable {
             folder.resolve(id.name()),
             secrets);
     Presence presence =
-        new Presence(config, transport, OriginFile.in(config.data(), secrets.clusterId()), worker);
-    presence.start(address, Thread.ofVirtual());
+        new Presence(
+            config,
+            transport,
+            OriginFile.in(config.data(), secrets.clusterId()),
+            worker,
+            Thread.ofVirtual());
+    presence.start(address);
     return presence;
   }
 

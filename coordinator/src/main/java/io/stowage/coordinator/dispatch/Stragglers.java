@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
 final class Stragglers {
   static final Duration GRACE = Duration.ofSeconds(1);
   private static final int TIMES_THE_MEDIAN = 3;
+  private static final int ALWAYS_FEW = 4;
+  private static final int ENDED_FOR_EACH_STRAGGLER = 20;
 
   private final Map<StageRun, List<Long>> durations = new HashMap<>();
 
@@ -31,11 +33,16 @@ final class Stragglers {
             (stage, calls) -> {
               List<Long> ended =
                   durations.getOrDefault(stage, List.of()).stream().sorted().toList();
-              if (ended.size() >= calls.size()) {
+              if (areFew(calls.size(), ended.size())) {
                 long limit = GRACE.toNanos() + TIMES_THE_MEDIAN * ended.get(ended.size() / 2);
                 calls.stream().filter(call -> now - call.startedAt() > limit).forEach(late::add);
               }
             });
     return late;
+  }
+
+  /** When many are late the cluster is busy, and rivals would only make it busier. */
+  private static boolean areFew(int running, int ended) {
+    return running <= ended && running <= Math.max(ALWAYS_FEW, ended / ENDED_FOR_EACH_STRAGGLER);
   }
 }

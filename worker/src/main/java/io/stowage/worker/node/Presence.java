@@ -15,6 +15,8 @@ import io.stowage.worker.member.Steward;
 import java.time.Duration;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 
 /**
  * A worker's place in the cluster, with the threads that keep it: it joins, beats and tidies up.
@@ -24,11 +26,24 @@ public final class Presence implements AutoCloseable {
   private final Shelf shelf;
   private final OriginFile joined;
   private final Coordinators coordinators;
+  private final Thread.Builder threads;
+  private final ExecutorService beats;
   private final CompletableFuture<Steward> steward = new CompletableFuture<>();
   private final Routine stewardship = new Routine("membership", () -> steward.join().step());
   private final Routine heart = new Routine("heartbeat", this::beat);
 
-  public Presence(WorkerConfig config, Transport transport, OriginFile joined, Shelf shelf) {
+  /**
+   * A worker that does real work needs platform {@code threads}. Virtual ones would wait their turn
+   * behind that work, and it would seem dead.
+   */
+  public Presence(
+      WorkerConfig config,
+      Transport transport,
+      OriginFile joined,
+      Shelf shelf,
+      Thread.Builder threads) {
+    this.threads = threads;
+    beats = Executors.newCachedThreadPool(threads.name("beat").factory());
     this.config = config;
     this.shelf = shelf;
     this.joined = joined;
@@ -40,10 +55,10 @@ public final class Presence implements AutoCloseable {
   }
 
   /** Joins in the background, as the worker at this address. */
-  public void start(Address address, Thread.Builder thread) {
+  public void start(Address address) {
     steward.complete(new Steward(shelf, joined, coordinators, () -> registration(address)));
-    stewardship.start(thread);
-    heart.start();
+    stewardship.start(threads);
+    heart.start(threads);
   }
 
   /** Done when it has reported its inventory, and has not been declared dead since. */
@@ -64,10 +79,7 @@ public final class Presence implements AutoCloseable {
   }
 
   private Duration beat() {
-    steward
-        .join()
-        .member()
-        .ifPresent(member -> coordinators.beat(member, Thread::startVirtualThread, this::rejoin));
+    steward.join().member().ifPresent(member -> coordinators.beat(member, beats, this::rejoin));
     return CoordinatorLink.HEARTBEAT;
   }
 
@@ -79,6 +91,7 @@ public final class Presence implements AutoCloseable {
   @Override
   public void close() {
     heart.close();
+    beats.shutdown();
     stewardship.close();
   }
 }

@@ -38,7 +38,9 @@ public final class WorkerNode implements AutoCloseable {
             peers,
             InstantSource.system(),
             Observers.NONE);
-    presence = new Presence(config, transport, joined, Shelf.of(worker.store()));
+    presence =
+        new Presence(
+            config, transport, joined, Shelf.of(worker.store()), Thread.ofPlatform().daemon(false));
     Address bound =
         transport.serve(config.listen(), WorkerService.of(id, worker, book, this::awaitAdmission));
     Address advertised = config.advertise();
@@ -50,7 +52,7 @@ public final class WorkerNode implements AutoCloseable {
     Transport transport = new Transport(config.secrets());
     try {
       WorkerNode node = new WorkerNode(config, transport);
-      node.presence.start(node.address, Thread.ofPlatform().daemon(false));
+      node.presence.start(node.address);
       return node;
     } catch (RuntimeException e) {
       transport.close();

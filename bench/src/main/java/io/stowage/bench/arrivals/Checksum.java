@@ -96,7 +96,7 @@ record Checksum(List<Table.Column> columns, long rows, BigInteger hashes, List<D
       case "VARCHAR" ->
           IntStream.range(0, MD5_DIGITS)
               .mapToObj(
-                  i -> "ascii(substr(md5(%s), %d, 1)) * %d".formatted(name, i + 1, 1 << 7 * i))
+                  i -> "ascii(substr(md5(%s), %d, 1)) * %d".formatted(name, i + 1, 1 << (7 * i)))
               .collect(Collectors.joining(" + "));
       default -> name;
     };

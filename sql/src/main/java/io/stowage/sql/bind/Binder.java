@@ -142,10 +142,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
     Token start = text.tokens().getFirst();
     try {
       return start.blame(
-          () ->
-              root.apply(
-                  Lowering.of(
-                      Analysis.of(QuerySyntax.parse(text.tokens()), environment, targets))));
+          () -> root.apply(Lowering.of(Analysis.of(text.syntax(), environment, targets))));
     } catch (StowageException e) {
       throw e;
     } catch (StackOverflowError e) {

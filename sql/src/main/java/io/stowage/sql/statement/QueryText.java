@@ -4,6 +4,7 @@ import io.stowage.sql.syntax.QuerySyntax;
 import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class QueryText {
   private final List<Token> tokens;
+  private final AtomicReference<@Nullable QuerySyntax> unbound = new AtomicReference<>();
   private volatile @Nullable Set<String> tables;
 
   QueryText(List<Token> tokens) {
@@ -27,10 +29,18 @@ public final class QueryText {
   public Set<String> tables() {
     Set<String> named = tables;
     if (named == null) {
-      named = QuerySyntax.parse(tokens).tables();
+      QuerySyntax syntax = QuerySyntax.parse(tokens);
+      named = syntax.tables();
       tables = named;
+      unbound.set(syntax);
     }
     return named;
+  }
+
+  /** A tree that nobody else has, for one binding. The first is the one that named the tables. */
+  public QuerySyntax syntax() {
+    QuerySyntax spare = unbound.getAndSet(null);
+    return spare == null ? QuerySyntax.parse(tokens) : spare;
   }
 
   /** The highest {@code $n}. */

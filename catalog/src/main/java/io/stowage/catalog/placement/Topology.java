@@ -43,6 +43,10 @@ public record Topology(
     return workers.values().stream().filter(worker -> worker.state() == WorkerState.UP).toList();
   }
 
+  public List<Coordinator> liveCoordinators() {
+    return coordinators.stream().filter(Coordinator::alive).toList();
+  }
+
   public boolean serves(WorkerId id) {
     return worker(id).filter(Worker::serves).isPresent();
   }

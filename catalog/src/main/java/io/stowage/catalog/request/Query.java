@@ -55,6 +55,9 @@ public sealed interface Query<R> extends Request<R> {
   /** A page of the jobs whose ids come after {@code after}, in order. */
   record ListJobs(long after, int limit, boolean unfinishedOnly) implements Query<List<Job>> {}
 
+  /** How many unfinished jobs each live coordinator has, by its name and then by user. */
+  record CountJobs() implements Query<Map<String, Map<String, Integer>>> {}
+
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements Query<Optional<Origin>> {}
 

@@ -160,6 +160,7 @@ public final class CatalogState {
           ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));
       case Query.ReadTopology(long known) ->
           ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
+      case Query.CountJobs() -> ready(jobs.demand());
       case Query.ReadOrigin() -> ready(charter.origin());
       case Query.CountHoldings() -> ready(tables.holdings());
       case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));

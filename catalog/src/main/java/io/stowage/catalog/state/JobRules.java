@@ -57,6 +57,18 @@ final class JobRules {
     return Collections.unmodifiableSortedMap(liveAttempts);
   }
 
+  Map<String, Map<String, Integer>> demand() {
+    Map<String, Map<String, Integer>> counts = new TreeMap<>();
+    for (Job job : book.unfinished()) {
+      if (roster.isAlive(job.owner())) {
+        counts
+            .computeIfAbsent(job.owner().name(), _ -> new TreeMap<>())
+            .merge(job.submission().user(), 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
   Object apply(JobCommand<?> command, long now) {
     return switch (command) {
       case JobCommand.Arrival arrival -> arrive(arrival, now);

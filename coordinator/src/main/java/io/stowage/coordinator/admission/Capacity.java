@@ -1,6 +1,5 @@
 package io.stowage.coordinator.admission;
 
-import io.stowage.catalog.node.Coordinator;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.placement.Topology;
@@ -23,13 +22,19 @@ public record Capacity(int jobs, long memory) {
 
   /** An equal share, among the live coordinators, of what the workers' cores and memory allow. */
   public static Capacity of(Topology topology) {
+    return of(topology, Demand.NONE, "");
+  }
+
+  /** The share that is due to one coordinator's users. */
+  public static Capacity of(Topology topology, Demand demand, String coordinator) {
     List<WorkerSpec> workers = topology.up().stream().map(Worker::spec).toList();
     long byCores = JOBS_PER_CORE * workers.stream().mapToLong(WorkerSpec::cores).sum();
     long byMemory = workers.stream().mapToLong(WorkerSpec::memory).sum() / MEMORY_PER_JOB;
-    long coordinators =
-        Math.max(1, topology.coordinators().stream().filter(Coordinator::alive).count());
+    long coordinators = Math.max(1, topology.liveCoordinators().size());
+    long places = Math.clamp(Math.min(byCores, byMemory), 1, MOST * coordinators);
+    double due = demand.placesOf(coordinator, places, coordinators);
+    long memory = workers.stream().mapToLong(WorkerSpec::memory).min().orElse(0);
     return new Capacity(
-        Math.clamp(Math.ceilDiv(Math.min(byCores, byMemory), coordinators), FEWEST, MOST),
-        workers.stream().mapToLong(WorkerSpec::memory).min().orElse(0) / coordinators);
+        Math.clamp(Math.round(due), FEWEST, MOST), Math.round(memory * Math.max(1, due) / places));
   }
 }

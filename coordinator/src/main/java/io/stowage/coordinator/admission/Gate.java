@@ -13,7 +13,8 @@ import java.util.function.LongSupplier;
 /**
  * Lets so many jobs run at once, and so many wait. The next to run belongs to the user with the
  * fewest running. When the queue is full, the user with the most waiting gives way, so that one
- * user's flood costs nobody else a place.
+ * user's flood costs nobody else a place. A user who has jobs at n coordinators gets a turn here in
+ * every n-th round.
  */
 public final class Gate {
   /** How much of the running average each new job's time makes up. */
@@ -27,7 +28,9 @@ public final class Gate {
   private int capacity;
   private int running;
   private int queued;
+  private Demand demand = Demand.NONE;
   private long turns;
+  private long round;
   private double typicalNanos;
 
   public Gate(int capacity, int maxQueued, LongSupplier nanoClock) {
@@ -42,9 +45,11 @@ public final class Gate {
     private final Deque<Place> waiting = new ArrayDeque<>();
     private int running;
     private long lastTurn;
+    private long nextRound;
 
-    Line(String user, long lastTurn) {
+    Line(String user, long lastTurn, long nextRound) {
       this.user = user;
+      this.nextRound = nextRound;
       this.lastTurn = lastTurn;
     }
   }
@@ -122,6 +127,10 @@ public final class Gate {
     return isFull() || takeLong(queued);
   }
 
+  public synchronized boolean isIdle() {
+    return lines.isEmpty();
+  }
+
   private boolean isFull() {
     return running >= capacity && queued >= maxQueued;
   }
@@ -138,13 +147,14 @@ public final class Gate {
   }
 
   /** Jobs that run beyond a lower capacity go on to their end. */
-  public synchronized void resize(int jobsAtOnce) {
+  public synchronized void resize(int jobsAtOnce, Demand everywhere) {
     capacity = jobsAtOnce;
+    demand = everywhere;
     admit();
   }
 
   private Line lineOf(String user) {
-    return lines.computeIfAbsent(user, _ -> new Line(user, turns++));
+    return lines.computeIfAbsent(user, _ -> new Line(user, turns++, round + 1));
   }
 
   private void admit() {
@@ -153,7 +163,8 @@ public final class Gate {
           lines.values().stream()
               .filter(line -> !line.waiting.isEmpty())
               .min(
-                  Comparator.<Line>comparingInt(line -> line.running)
+                  Comparator.<Line>comparingInt(line -> line.running * demand.linesOf(line.user))
+                      .thenComparingLong(line -> line.nextRound)
                       .thenComparingLong(line -> line.lastTurn))
               .orElseThrow();
       queued--;
@@ -165,6 +176,8 @@ public final class Gate {
     running++;
     place.line.running++;
     place.line.lastTurn = turns++;
+    round = Math.max(round, place.line.nextRound);
+    place.line.nextRound = round + demand.linesOf(place.line.user);
     place.state = State.RUNNING;
     place.startedAt = nanoClock.getAsLong();
     place.decided.countDown();

@@ -4,7 +4,10 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.admission.Capacity;
+import io.stowage.coordinator.admission.Demand;
 import io.stowage.coordinator.admission.Gate;
 import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
@@ -63,10 +66,18 @@ public final class Jobs implements Backend, AutoCloseable {
     Spool.sweep(spools);
   }
 
-  /** Follows the topology: to be called a few times a second, by one thread. */
+  /**
+   * Follows the topology and the other coordinators' load: to be called a few times a second, by
+   * one thread.
+   */
   public void tend() {
-    Capacity capacity = Capacity.of(office.standing().topology());
-    gate.resize(capacity.jobs());
+    Topology topology = office.standing().topology();
+    Demand demand =
+        topology.liveCoordinators().size() > 1 && !gate.isIdle()
+            ? new Demand(catalog.call(new Query.CountJobs()))
+            : Demand.NONE;
+    Capacity capacity = Capacity.of(topology, demand, office.standing().self().name());
+    gate.resize(capacity.jobs(), demand);
     office.room().resize(capacity);
     recovery.adoptOrphans();
   }

@@ -175,9 +175,6 @@ public final class Registrar implements CoordinatorLink {
     return new Standing(
         current,
         view.self().incarnation(),
-        view.topology().coordinators().stream()
-            .filter(Coordinator::alive)
-            .map(Coordinator::address)
-            .toList());
+        view.topology().liveCoordinators().stream().map(Coordinator::address).toList());
   }
 }

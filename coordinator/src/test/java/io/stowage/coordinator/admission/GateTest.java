@@ -35,6 +35,24 @@ class GateTest {
   }
 
   @Test
+  void aUserWhoAlsoQueuesElsewhereGetsEveryOtherTurn() {
+    Gate gate = gate(0, 100);
+    Map<Gate.Place, String> places = new HashMap<>();
+    for (int i = 0; i < 9; i++) {
+      Stream.of("a", "b").forEach(user -> places.put(gate.enter(user), user));
+    }
+    gate.resize(1, new Demand(Map.of("here", Map.of("a", 9, "b", 9), "there", Map.of("a", 9))));
+    StringBuilder order = new StringBuilder();
+    while (order.length() < 9) {
+      Gate.Place running =
+          places.keySet().stream().filter(Gate.Place::mayRun).findAny().orElseThrow();
+      order.append(places.remove(running));
+      running.close();
+    }
+    assertThat(order).hasToString("abbabbabb");
+  }
+
+  @Test
   void theUserWithFewestRunningGoesNext() {
     Gate gate = gate(2, 10);
     List<Gate.Place> flood = Stream.generate(() -> gate.enter("a")).limit(3).toList();
@@ -86,7 +104,7 @@ class GateTest {
     gate.enter("a").close();
     Gate.Place waiting = gate.enter("a");
     assertThat(waiting.mayRun()).isFalse();
-    gate.resize(2);
+    gate.resize(2, Demand.NONE);
     assertThat(waiting.mayRun()).isTrue();
   }
 }

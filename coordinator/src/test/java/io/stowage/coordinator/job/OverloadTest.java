@@ -68,6 +68,24 @@ class OverloadTest extends OnCluster {
   }
 
   @Test
+  void aBusyCoordinatorBorrowsThePlacesOfAnIdleOne() {
+    makeT("");
+    try (var _ = cluster.holdTasks()) {
+      TestCluster.Node busy = cluster.addCoordinator(100);
+      int own = Capacity.of(busy.view.topology()).jobs();
+      for (int i = 0; i < 3 * own; i++) {
+        var _ = busy.connect("ann").start(keyed(i, COUNT));
+      }
+      awaitJobs(JobState.QUEUED, 2 * own);
+      awaitJobs(JobState.RUNNING, own);
+
+      busy.jobs.tend();
+
+      awaitJobs(JobState.RUNNING, 2 * own);
+    }
+  }
+
+  @Test
   void aFullCoordinatorAnswersForAKeyThatHasAJob() {
     String create = keyed("-done", MAKE_T.formatted(""));
     client.run(create);

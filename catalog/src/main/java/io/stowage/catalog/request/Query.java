@@ -28,6 +28,9 @@ public sealed interface Query<R> extends Request<R> {
   /** A table with its files and their present holders. Nothing is pinned. */
   record ReadManifest(String table) implements Query<Optional<Manifest>> {}
 
+  /** Likewise, a few of the tables whose names come after {@code after}, in order. */
+  record ListManifests(String after) implements Query<List<Manifest>> {}
+
   /**
    * A page of the tables whose names come after {@code after}, in order. The first page comes after
    * "".

@@ -26,6 +26,7 @@ import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.Origin;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -43,6 +44,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class CatalogState {
   private static final int MAX_REPAIRS = 10_000;
+  private static final int MANIFESTS_PER_PAGE = 16;
+  private static final int FILES_PER_PAGE = 10_000;
 
   private final Counter counter;
   private final Roster roster;
@@ -150,6 +153,7 @@ public final class CatalogState {
                   names.stream().distinct().flatMap(name -> tables.table(name).stream()).toList(),
                   roster.version()));
       case Query.ReadManifest(String name) -> manifest(name);
+      case Query.ListManifests(String after) -> manifests(after);
       case Query.ListTables(String after, int limit) -> summaries(after, limit);
       case Query.ListPartitions(String name) -> partitions(name);
       case Query.FindAlike(Layout layout) -> alike(layout);
@@ -176,12 +180,28 @@ public final class CatalogState {
     return () -> lineage.current().map(lineage::manifest);
   }
 
+  private Supplier<List<Manifest>> manifests(String after) {
+    List<Lineage> candidates = tablesAfter(after, MANIFESTS_PER_PAGE);
+    return () -> {
+      List<Manifest> page = new ArrayList<>();
+      for (int files = 0; page.size() < candidates.size() && files < FILES_PER_PAGE; ) {
+        Lineage next = candidates.get(page.size());
+        page.add(next.manifest(next.current().orElseThrow()));
+        files += page.getLast().files().size();
+      }
+      return page;
+    };
+  }
+
+  private List<Lineage> tablesAfter(String after, int limit) {
+    return tables.lineages().tailMap(after, false).values().stream()
+        .filter(lineage -> lineage.current().isPresent())
+        .limit(limit)
+        .toList();
+  }
+
   private Supplier<List<TableSummary>> summaries(String after, int limit) {
-    List<Lineage> page =
-        tables.lineages().tailMap(after, false).values().stream()
-            .filter(lineage -> lineage.current().isPresent())
-            .limit(Math.clamp(limit, 0, Query.MAX_PAGE))
-            .toList();
+    List<Lineage> page = tablesAfter(after, Math.clamp(limit, 0, Query.MAX_PAGE));
     Topology topology = roster.topology();
     return () -> page.stream().map(lineage -> Summaries.table(lineage, topology)).toList();
   }

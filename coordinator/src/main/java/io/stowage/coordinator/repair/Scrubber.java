@@ -2,7 +2,6 @@ package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.Topology;
-import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.model.table.DataFile;
@@ -12,6 +11,7 @@ import io.stowage.protocol.link.Workers;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +25,7 @@ import java.util.concurrent.TimeUnit;
  * worker should have, and their checksums. For one thread.
  */
 public final class Scrubber {
-  private static final Duration SHORTEST_STEP = Duration.ofMillis(100);
+  private static final Duration SHORTEST_STEP = Duration.ofSeconds(1);
   private static final long STEP_TIMEOUT_MINUTES = 10;
   private static final int FILES_PER_STEP = 1000;
 
@@ -44,7 +44,7 @@ public final class Scrubber {
 
   /** Checks about a second's worth of files on each holder, and returns how long to pause. */
   public Duration step(Topology topology) {
-    if (unread.isEmpty() && !startNextTable()) {
+    if (unread.isEmpty() && !startNextTables()) {
       return pace.scrubPause();
     }
     Findings damaged = new Findings(topology, asOf);
@@ -74,20 +74,20 @@ public final class Scrubber {
         .exceptionally(_ -> null)
         .join();
     damaged.report(catalog, CopyCommand.DropDamaged::new);
-    return SHORTEST_STEP.plus(Pace.timeFor(heaviest, pace.scrubBytesPerSecond()));
+    return Collections.max(
+        List.of(SHORTEST_STEP, Pace.timeFor(heaviest, pace.scrubBytesPerSecond())));
   }
 
   /** False at the end of a pass. */
-  private boolean startNextTable() {
-    List<TableSummary> next = catalog.call(new Query.ListTables(table, 1));
+  private boolean startNextTables() {
+    asOf = catalog.call(new Query.ListLiveAttempts()).asOf();
+    List<Manifest> next = catalog.call(new Query.ListManifests(table));
     if (next.isEmpty()) {
       table = "";
       return false;
     }
-    table = next.getFirst().table().name();
-    asOf = catalog.call(new Query.ListLiveAttempts()).asOf();
-    for (DataFile file :
-        catalog.call(new Query.ReadManifest(table)).map(Manifest::files).orElse(List.of())) {
+    table = next.getLast().table().name();
+    for (DataFile file : next.stream().flatMap(each -> each.files().stream()).toList()) {
       DataFile bare = file.heldBy(List.of());
       file.holders()
           .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));

@@ -34,8 +34,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Prints the figures in the journal: {@code latency}, {@code restart}, or {@code tables COUNT
- * hash|range MEMBERS}. The members share this process, but not their sockets or folders.
+ * Prints the figures in the journal: {@code latency}, {@code restart}, {@code backup COUNT
+ * hash|range FILE}, or {@code tables COUNT hash|range MEMBERS}. The members share this process, but
+ * not their sockets or folders.
  */
 final class CatalogBenchmark {
   private CatalogBenchmark() {}
@@ -46,6 +47,8 @@ final class CatalogBenchmark {
       switch (args[0]) {
         case "latency" -> latency(root);
         case "restart" -> restart(root);
+        case "backup" ->
+            build(Integer.parseInt(args[1]), args[2].equals("range"), Path.of(args[3]));
         default ->
             tables(
                 root,

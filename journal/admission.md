@@ -19,8 +19,8 @@ regroups a million rows through an exchange. Jobs a second:
 
 Two jobs a core, 16 here, was the guess before measuring, and it stays: large jobs gain nothing beyond one a core, and small ones,
 which mostly wait for disks and the catalog, are still gaining at four. We had expected them to level off sooner. The limit is
-also held to one job for each 64 MB of the workers' memory, which is reasoned and not measured. It counts jobs and does not weigh
-them: workers spill what does not fit.
+also held to one job for each 64 MB of the workers' memory, which is reasoned and not measured. Heavy jobs are
+[weighed](#memory) as well.
 
 Each coordinator takes an equal share and keeps its own queue, so there is no single scheduler. Fairness is therefore exact only
 among the clients of one coordinator.
@@ -34,9 +34,42 @@ Sixteen small jobs at once, a queue of 32, and 500 clients that send again the m
 | Every refusal goes to the log at once | 21, 21 | 2,065, 1,885 |
 | At most four refusals in the log at a time | 59, 49 | 232, 222 |
 
-Recording refusals as fast as they come took 60% of the throughput, since Submit and Commit wait behind them. With four at a
-time, the flood waits for its own answers and the admitted jobs run as before. A refusal is decided before anything is bound or
-read from the catalog.
+Recording refusals as fast as they come took 60% of the throughput, since Submit and Commit wait behind them. Four at a time
+looked like the cure, but only because these clients wait for their answer before they send again. When arrivals do not wait,
+refusals queued for 10 s, and clients timed out, logged in and sent the job again.
+
+So we profiled real processes under `faults overload`; [the fault runs](fault-testing.md#overload) have each step's figures.
+
+| Seen | Changed |
+|---|---|
+| Each refusal was a log entry | Refusals that meet share one, at most ten a second (`Errands`). Each is still decided by the catalog, so a key that has a job is never told "refused", and the row exists before the client hears. |
+| Calcite's parser was 26% of the coordinators' samples, nearly all for jobs that were then refused | While the queue is full or long, a lone write is only skimmed, and parsed if it is let in. That left 5%. Other texts are checked at once, so that a bad statement never lets those before it run. |
+| Each resent key polled the catalog for its job, and heard up to 4 s late | One read watches them all, ten times a second. |
+| A queued job costs an entry more, since Submit and Begin are apart | One that expects to wait a second shares the refusals' entry. |
+| With queues of 1,000, 40,881 logins were turned away | A queued job whose client had timed out still counted as a connection. Those now have a limit of their own. |
+
+Our wrong guess was that the log was the whole cost: sharing entries alone let all arrivals in, and left completions at 57% of the
+peak. The cluster is short of CPU in a flood, and what remains is spread thin: reading messages, logins, waking threads. A
+coordinator spends about 2 ms on each arrival, resendings included, where one of these jobs takes the cluster about 160 ms. Ten
+arrivals to the job thus cost an eighth of the cluster before the catalog's part, and heavier jobs would lose less (reasoned).
+
+Refused rows share the history of 50,000 jobs, so a long flood pushes older rows out of `system.jobs`. Keys outlive that.
+
+## Memory
+Reasoned, and pinned by `RoomTest`, `FootprintTest` and `OverloadTest`; its effect on a night that spills has not been measured.
+
+A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two
+steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated bytes
+of its hash tables, sorts and held outputs along the plan's heaviest path, as one worker's share. Each coordinator has an equal part
+of the smallest worker's memory to give out.
+
+- A job within an equal share of that part never waits. Otherwise a look at a small table would stand behind a sort of hours.
+- Heavier jobs start strictly in turn, when they fit. Letting smaller ones overtake would pack better, and starve the largest.
+- One that does not fit starts when no other heavy job runs, and spills. A wrong estimate thus costs time, and never fails a job.
+- A second attempt does not wait: other jobs' commits may be deferred to it while they hold their memory, which would deadlock.
+
+It errs on the high side, as a worker runs only as many tasks as it has cores. `COPY FROM` and `SPLIT PARTITION` are planned as they
+run, and are not weighed.
 
 ## Who goes next
 Reasoned, and pinned by `GateTest`. The user with the fewest jobs running goes next, and ties go to the one served longest ago.

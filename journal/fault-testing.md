@@ -45,17 +45,33 @@ may settle on another order.
 **One of six machines killed** (`faults kill-one --seconds 30 --analysts 8`): none of 1,302 jobs failed. p99 was 796 ms over the
 207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
 
-**Overload misses its target** (`faults overload --workers 3 --seconds 30 --scale 0.01`, with the nodes and 1,500 clients on five
-shared cores). In the last two runs every promise held, and each job was published or refused.
+## Overload
+**It met its target in the one run with short queues, and in one run of three with those that are shipped.** All runs are of `faults overload
+--workers 3 --seconds 30 --scale 0.01` on a busy machine, one run to a row. *Apart* means six cores for the nodes, through a
+`--launcher` that pins them, and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.
 
-| | Arrivals, against the peak | Completed, against the peak | Memory before, midway, after |
-|---|---|---|---|
-| Before the fixes below, with queues of 1,000 | 3.0x | 37% | 2.5, 3.0, 4.7 GB |
-| As it stands | 4.2x | 55% | 2.6, 2.8, 3.5 GB |
-| 64 refusals in the log at a time, not 4 (not kept) | 10.0x | 45% | 2.6, 2.9, 3.4 GB |
+| | Queues | Clients | Peak, jobs an hour | Arrivals | Completed | Memory before, midway, after |
+|---|---|---|---|---|---|---|
+| Four refusals in the log at a time, on five cores | 200 | share | | 4.2x | 55% | 2.6, 2.8, 3.5 GB |
+| The same on eight | 200 | share | 177,000 | 6.8x | 63% | 2.8, 3.3, 3.7 GB |
+| Refusals share log entries | 200 | share | 137,000 | 10.0x | 57% | 2.8, 3.3, 3.8 GB |
+| The same, profiled | 200 | share | 113,000 | 10.0x | 57% | 2.8, 3.2, 3.7 GB |
+| No parsing; polls share calls; profiled | 200 | share | 113,000 | 10.0x | 60% | 2.8, 3.1, 3.5 GB |
+| One read watches all resent keys | 1,000 | share | 126,000 | 9.2x | 50% | 2.8, 3.4, 4.5 GB |
+| Departed clients free their connections; only C1 on the control plane | 1,000 | apart | 130,000 | 10.0x | 73% | 2.0, 2.7, 3.1 GB |
+| **As it stands**, with a trained build | 1,000 | apart | 125,000 | 10.0x | **81%** | 2.0, 2.6, 3.2 GB |
+| The same | 200 | apart | 123,000 | 10.0x | **90%** | 2.0, 2.2, 2.4 GB |
+| The same, but slow from its start, for no cause that we found | 1,000 | apart | 41,000 | 10.0x | **76%** | 1.9, 2.2, 2.9 GB |
 
-With four at a time, a refusal took about 10 s, so clients gave up after 6 s, logged in again and sent the job again. More at a
-time answered them, but no more jobs got done. How much of the loss is the clients' own use of the same cores was not measured.
+- Three things changed at once between 50% and 73%, so their parts are unknown. On shared cores the clients took 0.3 to 2.2 of the
+  eight, and C2 about 2.8. The system as it stands has not been run with clients on its cores, and would do worse there.
+- A refusal now takes 115 to 130 ms at the median, and under 350 ms at the 99th percentile (278 and 533 ms in the slow run).
+- A queue of 1,000 is a minute's work here. Clients give up after 6 s, so 6,572 sendings were repeats, each with a login.
+- The peak is understated, as the nodes are still warming up: the queue drained about 12% faster once the flood was over. Against
+  that rate, 81% would be 72%.
+- Memory is still rising at the end, by a fifth over the second half where a quarter is allowed. The slow run's grew by a third, and
+  fails for that too: its queues were probably still filling midway. No longer flood has been run.
+- Every promise held, except that three runs counted each worker's 96-byte `origin` file as garbage.
 
 ## Bugs found in the system
 | Seen | Cause | Fixed in |
@@ -85,7 +101,7 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
   loses its answers as well. The run was started again with the same seed.
 - A coordinator that is paused while it plans reports the pause as planning (7.3 s and 10.8 s). The limit of 3 s now applies to
   what is left after the longest pause of a coordinator that overlapped the job. No other fault excuses anything.
-- The first flood kept at most 1,500 jobs in flight against queues of 2,000, so nothing could be refused. Queues are now 200 each.
+- The first flood kept at most 1,500 jobs in flight against queues of 2,000, so nothing could be refused. It now keeps 3,000.
 
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.

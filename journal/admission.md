@@ -22,7 +22,7 @@ which mostly wait for disks and the catalog, are still gaining at four. We had e
 also held to one job for each 64 MB of the workers' memory, which is reasoned and not measured. Heavy jobs are
 [weighed](#memory) as well.
 
-Each coordinator takes an equal share and keeps its own queue, so there is no single scheduler. Fairness is therefore exact only
+Each coordinator takes a share, by its users' demand, and keeps its own queue, so there is no single scheduler. Fairness is exact only
 among the clients of one coordinator.
 
 ## What a flood costs
@@ -60,8 +60,8 @@ Reasoned, and pinned by `RoomTest`, `FootprintTest` and `OverloadTest`; its effe
 
 A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two
 steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated bytes
-of its hash tables, sorts and held outputs along the plan's heaviest path, as one worker's share. Each coordinator has an equal part
-of the smallest worker's memory to give out.
+of its hash tables, sorts and held outputs along the plan's heaviest path, as one worker's share. Each coordinator has a part
+of the smallest worker's memory to give out, in proportion to its places.
 
 - A job within an equal share of that part never waits. Otherwise a look at a small table would stand behind a sort of hours.
 - Heavier jobs start strictly in turn, when they fit. Letting smaller ones overtake would pack better, and starve the largest.

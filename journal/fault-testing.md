@@ -42,6 +42,10 @@ more than their naive run, and 25 instances of `shipment_dossiers`, the job of t
 workers. The next suspect is the search's clock: it stops after 1.5 s, this run saw planning take 2.8 s, and a search that is cut short
 may settle on another order.
 
+**Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs were
+confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held but that on
+garbage, which the three workers' `origin` files broke by 288 bytes; see below.
+
 **One of six machines killed** (`faults kill-one --seconds 30 --analysts 8`): none of 1,302 jobs failed. p99 was 796 ms over the
 207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
 
@@ -96,6 +100,7 @@ The last two are races, and are caught narrowly. The missing fence was **missed*
 coordinators were usually paused together, and 16 pauses led to only two takeovers. It is now run with one pause at a time.
 
 ## Where the test was wrong
+- It took the file in which a worker remembers its catalog's origin for garbage. That one file is now left out; every other byte counts.
 - Cutting a catalog follower off from half of the nodes dropped no packet when the leader was in the other half, and the checker
   failed the run for a fault without effect. The other half is now tried too. A follower makes no calls, so to go unheard it now
   loses its answers as well. The run was started again with the same seed.
@@ -106,5 +111,5 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.
 - Flipped bytes that a worker has not found by the end of the fault are mended, since `min_copies` cannot count them out.
-- Coordinators get no disk faults: they keep nothing. Workers are not added or drained. Tables are too small to spill.
+- Coordinators get no disk faults: they keep only their catalog's origin. Workers are not added or drained. Tables are too small to spill.
 - A plain SELECT fails with 58030 if a worker is lost while its rows are being delivered, as the interface allows.

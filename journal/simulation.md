@@ -28,7 +28,7 @@ two private parts of the JDK, both in `Steps`.
 
 ## A seed
 Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert,
-split, re-lay, join and count, under keys that they send again. About half of seventeen kinds of fault strike for up to 45 s. Any
+split, re-lay, join and count, under keys that they send again. About half of eighteen kinds of fault strike for up to 45 s. Any
 machine may lose its power, but only one ever loses synced files, and the catalog's bad disks stay within [its limits](../docs/catalog.md).
 
 - **Clients check** that each batch of rows is whole or absent in every answer, that confirmed ones are there and failed ones never,
@@ -66,9 +66,11 @@ Then one seed in 2,600 was woken by a thread of the JVM's own, which resumes vir
 took it for a meeting with the collector's threads, and did not prove that. A step now waits such a monitor out, and a run in which
 two simulated threads meet at one fails with the stack.
 
-Repetition is still not perfect. The last 20 seeds of the second long run were run again in a fresh JVM: 19 had the same trace, and
-seed 9982 passed with another. Its story is the same line for line, times included, and its trace changes with the JVM's identity
-hashes, so some message probably lists a set in their order. We have not found which. The digests below may differ for that reason.
+That left about one seed in 20 whose story was the same line for line, and whose trace changed with the JVM's identity hashes. The
+loader cannot order a `ConcurrentHashMap`, so we read every use of one. Two were walked in the order of such hashes: a renewal of
+leases listed its attempts so, and a worker fetched the rest of a broadcast so. Both now have an order of their own. The first fits
+the symptom; they were not tried apart. Seeds 0 to 399 then had the same 400 traces in four JVMs, and in two others that had run
+other seeds before each and counted their identity hashes up (`-XX:hashCode=3`).
 
 ## Can it fail?
 The bugs are `scripts/planted/simulation-*.patch`. For this table each was compiled in front of the build, and run from seed 0.
@@ -82,12 +84,14 @@ The bugs are `scripts/planted/simulation-*.patch`. For this table each was compi
 | REPLACE ignores a change to the table that it read | **0 of 60** | 7 of 100 |
 | Begin verifies no layout | **0 of 60** | 9 of 100 |
 | Commit has no fence | not tried | 3 of 100 |
-| A takeover does not fence, though the heir's Begin does (not kept) | **0 of 60** | **0 of 250** |
+| A takeover does not fence, though the heir's Begin does | **0 of 60**, then **0 of 250** | 26 of 100 |
 
 We had guessed that enough faults would make races. They did not: a job took 30 ms and its client then thought for up to seconds, so
 jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave no
 wrong answer in 100 seeds, and is caught only because the auditor now compares the versions itself. The last bug needs a commit to
-arrive between a takeover and the Begin that follows it, and the simulation is weak at so narrow a gap.
+arrive between a takeover and the Begin that follows it, and chance never hit so narrow a gap. So one fault now aims at
+it (`Ambush`): it holds a commit back, kills its coordinator, and delivers the commit within 100 ms of the takeover. The other rows
+were counted before that fault was added.
 
 ## The recorded runs
 `scripts/simulate 0 10000 6`, on a 32-core machine with a load average of 60 to 125. The times include the build.
@@ -97,4 +101,4 @@ arrive between a takeover and the Begin that follows it, and the simulation is w
 | 735f20e | Fast links only | 9,999 | 119,692 | 10,341 | 544 | 16 min 38 s | 3031751120 |
 | 3bdec8d | As described above | **10,000** | 123,721 | 11,817 | 912 | 10 min 50 s | 415571257 |
 
-The auditor's check of layout versions came after both. `SimulationTest` runs the first 30 seeds, and three of them twice.
+The auditor's check of layout versions came after both. `SimulationTest` runs the first 30 seeds, each twice.

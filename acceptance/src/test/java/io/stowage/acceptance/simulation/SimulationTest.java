@@ -22,7 +22,7 @@ class SimulationTest {
 
   @Test
   void aSeedDecidesEverything() {
-    for (Verdict first : VERDICTS.subList(0, 3)) {
+    for (Verdict first : VERDICTS) {
       assertThat(Seeds.run(first.seed(), false).trace()).isEqualTo(first.trace());
     }
     assertThat(VERDICTS).extracting(Verdict::trace).doesNotHaveDuplicates();

@@ -108,6 +108,8 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
   what is left after the longest pause of a coordinator that overlapped the job. No other fault excuses anything.
 - The first flood kept at most 1,500 jobs in flight against queues of 2,000, so nothing could be refused. It now keeps 3,000.
 
+[An outside check](outside-check.md) found all three replacements weaker than they had to be, and made them stricter.
+
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.
 - Flipped bytes that a worker has not found by the end of the fault are mended, since `min_copies` cannot count them out.

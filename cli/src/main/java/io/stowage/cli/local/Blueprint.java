@@ -32,6 +32,7 @@ record Blueprint(
 
   private static final int DEFAULT_WORKERS = 3;
   private static final int DEFAULT_CATALOGS = 3;
+  private static final int MANY_WORKERS = 32;
 
   /**
    * One node's name and ports. Only a coordinator has an {@code sqlPort}; it is 0 for the others.
@@ -105,7 +106,8 @@ record Blueprint(
   int cores(Role role, Hardware machine) {
     return switch (role) {
       case CATALOG -> Math.min(machine.cores(), 4);
-      case COORDINATOR -> Math.min(machine.cores(), 8);
+      case COORDINATOR ->
+          Math.min(machine.cores(), seats(Role.WORKER).size() < MANY_WORKERS ? 6 : 8);
       case WORKER ->
           Objects.requireNonNullElse(
               workerCores, Math.ceilDiv(machine.cores(), seats(role).size()));

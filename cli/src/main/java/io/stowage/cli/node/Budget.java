@@ -10,6 +10,9 @@ public record Budget(Size process) {
   /** The least in which a node runs. */
   public static final Size LEAST = new Size(170);
 
+  /** With less than this a process is one of many, and is tuned to be small. */
+  private static final Size ROOMY = new Size(320);
+
   /** What a busy worker was measured to need beside its heap. */
   private static final long FIXED_MEGABYTES = 120;
 
@@ -19,6 +22,10 @@ public record Budget(Size process) {
           SqlState.INVALID_PARAMETER_VALUE,
           "a node cannot run in %s of memory; give it at least %s".formatted(process, LEAST));
     }
+  }
+
+  boolean isSmall() {
+    return process.megabytes() < ROOMY.megabytes();
   }
 
   Size heap() {

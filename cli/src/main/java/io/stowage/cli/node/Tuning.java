@@ -1,0 +1,66 @@
+package io.stowage.cli.node;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/** How a node's JVM compiles and collects. journal/warm-up.md has the measurements. */
+record Tuning(Role role, int cores, Budget budget) {
+  /** With this many a coordinator serves a large cluster, and has one to spare for compiling. */
+  private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
+
+  private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
+
+  /** A kernel is called once a batch. Inlined, it is compiled again in every caller for nothing. */
+  private static final List<String> MODEST_INLINING =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+  List<String> flags() {
+    List<String> always =
+        List.of(
+            "-XX:+ExitOnOutOfMemoryError",
+            "-XX:ActiveProcessorCount=" + cores,
+            "-Xmx" + budget.heap());
+    return Stream.of(always, compilers(), collector()).flatMap(List::stream).toList();
+  }
+
+  /** The optimizing compiler pays for itself on kernels, and only late on wide, lukewarm code. */
+  private List<String> compilers() {
+    return switch (role) {
+      case CATALOG -> QUICK_COMPILER_ONLY;
+      // What its cache recorded would keep each method with the quick compiler.
+      case COORDINATOR ->
+          cores < CORES_OF_A_BUSY_COORDINATOR
+              ? QUICK_COMPILER_ONLY
+              : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
+                  .toList();
+      case WORKER -> budget.isSmall() ? QUICK_COMPILER_ONLY : MODEST_INLINING;
+    };
+  }
+
+  private List<String> collector() {
+    return switch (role) {
+      // A long pause would cost an election, or look like a death.
+      case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
+      case WORKER -> budget.isSmall() ? forFootprint() : forThroughput();
+    };
+  }
+
+  private static List<String> forFootprint() {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms16m",
+        "-Xss512k",
+        "-XX:ReservedCodeCacheSize=48m",
+        "-XX:TrimNativeHeapInterval=5000");
+  }
+
+  /** Survivor spaces that hold a job's tables and pieces let them die young, as its batches do. */
+  private List<String> forThroughput() {
+    return List.of(
+        cores > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
+        "-Xms" + budget.heap(),
+        "-XX:-UseAdaptiveSizePolicy",
+        "-XX:SurvivorRatio=3",
+        "-XX:+UseTransparentHugePages");
+  }
+}

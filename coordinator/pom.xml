@@ -29,10 +29,6 @@
       <artifactId>stowage-sql</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.datasketches</groupId>
-      <artifactId>datasketches-java</artifactId>
-    </dependency>
-    <dependency>
       <groupId>io.stowage</groupId>
       <artifactId>stowage-worker</artifactId>
       <scope>test</scope>

@@ -7,6 +7,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.Bytes;
 import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.FieldSummary;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Source;
@@ -22,24 +23,23 @@ import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Random;
 import java.util.stream.LongStream;
-import org.apache.datasketches.hll.HllSketch;
-import org.apache.datasketches.hll.TgtHllType;
 
 /**
  * Makes up a task's report without touching a row. Leaves yield the rows that the task was given,
  * and every other operator the share of them that the planner expected.
  */
 record Pretence(Stage stage, Task task) {
-  private static final int SKETCH_LOG_BUCKETS = 9;
   private static final int SKETCHED_VALUES = 100;
 
   /** As large as a real writer's sketch of a field, and with values of the worker's own. */
   static Bytes sketchOf(WorkerId worker) {
-    HllSketch sketch = new HllSketch(SKETCH_LOG_BUCKETS, TgtHllType.HLL_8);
-    IntStream.range(0, SKETCHED_VALUES).forEach(i -> sketch.update(worker + "/" + i));
-    return Bytes.copyOf(sketch.toCompactByteArray());
+    byte[] ranks = new byte[DistinctSketch.BUCKETS];
+    new Random(worker.hashCode())
+        .ints(SKETCHED_VALUES, 0, ranks.length)
+        .forEach(bucket -> ranks[bucket] = 1);
+    return Bytes.adopt(ranks);
   }
 
   /** Each file is reported with two holders, as a real one usually is. */

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.run;
 
+import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.FieldSummary;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
@@ -10,12 +11,10 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.datasketches.hll.HllSketch;
-import org.apache.datasketches.hll.HllUnion;
 
 /** Merges what the tasks of a write learned about each field. */
 public final class Summaries {
-  private static final int LOG_REGISTERS = 12;
+
   private static final int MOST_HEAVY_VALUES = 8;
   private static final double HEAVY_SHARE = 0.01;
 
@@ -35,14 +34,16 @@ public final class Summaries {
 
   private static FieldStatistics merge(List<FieldSummary> summaries, long rows) {
     List<FieldStatistics> parts = summaries.stream().map(FieldSummary::statistics).toList();
-    HllUnion distinct = new HllUnion(LOG_REGISTERS);
-    summaries.forEach(
-        summary -> distinct.update(HllSketch.heapify(summary.distinctValues().toArray())));
+    DistinctSketch distinct =
+        DistinctSketch.union(
+            summaries.stream()
+                .map(summary -> new DistinctSketch(summary.distinctValues()))
+                .toList());
     long nulls = parts.stream().mapToLong(FieldStatistics::nulls).sum();
     return new FieldStatistics(
         nulls,
         parts.stream().mapToLong(FieldStatistics::bytes).sum(),
-        Math.min(rows - nulls, Math.round(distinct.getEstimate())),
+        Math.min(rows - nulls, distinct.estimate()),
         known(parts.stream().map(FieldStatistics::min)).min(Value::compare).orElse(Value.NULL),
         known(parts.stream().map(FieldStatistics::max)).max(Value::compare).orElse(Value.NULL),
         heavy(parts, rows));

@@ -17,6 +17,16 @@ public final class Bytes {
     return new Bytes(bytes.clone());
   }
 
+  /** Takes an array that nobody will change, without a copy. */
+  public static Bytes adopt(byte[] bytes) {
+    return new Bytes(bytes);
+  }
+
+  /** The bytes themselves, which must not be changed. */
+  public byte[] shared() {
+    return bytes;
+  }
+
   public byte[] toArray() {
     return bytes.clone();
   }

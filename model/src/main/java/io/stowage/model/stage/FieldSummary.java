@@ -5,7 +5,6 @@ import io.stowage.model.table.FieldStatistics;
 /**
  * The statistics of one field over the rows that one task wrote.
  *
- * @param distinctValues a small DataSketches HLL image, so that tasks' distinct counts can be
- *     merged
+ * @param distinctValues the ranks of a {@link DistinctSketch}, so that tasks' counts can be merged
  */
 public record FieldSummary(FieldStatistics statistics, Bytes distinctValues) {}

@@ -6,28 +6,16 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 import io.stowage.model.layout.KeyHash;
-import io.stowage.storage.encoding.ByteSink;
+import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.DistinctSketch;
 import io.stowage.storage.encoding.TextWord;
 import java.util.Arrays;
-import org.apache.datasketches.hll.HllSketch;
-import org.apache.datasketches.hll.TgtHllType;
 
-/**
- * HyperLogLog registers, filled by a hash much cheaper than the one DataSketches insists on, and
- * handed to it as an image. Such sketches merge only with each other.
- */
+/** Fills a {@link DistinctSketch}. */
 final class DistinctValues {
-  private static final int LOG_BUCKETS = 9;
-  private static final int BUCKETS = 1 << LOG_BUCKETS;
-
+  private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
+  private static final int BUCKETS = DistinctSketch.BUCKETS;
   private static final int STRIDE = 1024;
-
-  // The published layout of an HLL_8 image.
-  private static final int PREAMBLE_INTS = 10;
-  private static final int SERIAL_VERSION = 1;
-  private static final int HLL_FAMILY = 7;
-  private static final int OUT_OF_ORDER = 16;
-  private static final int HLL_8_MODE = 0b1010;
 
   /** For each bucket, the least of the hashes' other bits: the one with most leading zeros. */
   private final long[] least = new long[BUCKETS];
@@ -92,39 +80,17 @@ final class DistinctValues {
     for (int i = 0; i < count; i++) {
       int bucket = (int) (hashes[i] >>> (Long.SIZE - LOG_BUCKETS));
       long rest = hashes[i] & (-1L >>> LOG_BUCKETS);
-      if (rest < least[bucket]) {
-        least[bucket] = rest;
-      }
+      least[bucket] = Math.min(least[bucket], rest);
     }
   }
 
-  HllSketch sketch() {
+  DistinctSketch sketch() {
     byte[] ranks = new byte[BUCKETS];
-    double[] inversePowers = new double[2];
-    int empty = 0;
     for (int bucket = 0; bucket < BUCKETS; bucket++) {
-      boolean unused = least[bucket] == Long.MAX_VALUE;
-      int rank = unused ? 0 : Long.numberOfLeadingZeros(least[bucket]) - LOG_BUCKETS + 1;
-      ranks[bucket] = (byte) rank;
-      inversePowers[rank / Integer.SIZE] += 1.0 / (1L << rank);
-      empty += unused ? 1 : 0;
+      if (least[bucket] != Long.MAX_VALUE) {
+        ranks[bucket] = (byte) (Long.numberOfLeadingZeros(least[bucket]) - LOG_BUCKETS + 1);
+      }
     }
-    if (empty == BUCKETS) {
-      return new HllSketch(LOG_BUCKETS, TgtHllType.HLL_8);
-    }
-    ByteSink image = new ByteSink();
-    image.put(
-        new byte[] {
-          PREAMBLE_INTS, SERIAL_VERSION, HLL_FAMILY, LOG_BUCKETS, 0, OUT_OF_ORDER, 0, HLL_8_MODE
-        });
-    image
-        .claimBuffer(3 * Double.BYTES)
-        .putDouble(0)
-        .putDouble(inversePowers[0])
-        .putDouble(inversePowers[1]);
-    image.putInt(empty);
-    image.putInt(0);
-    image.put(ranks);
-    return HllSketch.heapify(image.toArray());
+    return new DistinctSketch(Bytes.copyOf(ranks));
   }
 }

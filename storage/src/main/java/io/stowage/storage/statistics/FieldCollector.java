@@ -1,12 +1,11 @@
 package io.stowage.storage.statistics;
 
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.stage.Bytes;
+import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.FieldSummary;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.Bounds;
-import org.apache.datasketches.hll.HllSketch;
 
 /** Sums up one field over all the files that a task writes. */
 public final class FieldCollector implements FieldObserver {
@@ -34,11 +33,11 @@ public final class FieldCollector implements FieldObserver {
   }
 
   public FieldSummary summary() {
-    HllSketch sketch = distinct.sketch();
-    long estimate = Math.min(Math.round(sketch.getEstimate()), all.values());
+    DistinctSketch sketch = distinct.sketch();
+    long estimate = Math.min(sketch.estimate(), all.values());
     return new FieldSummary(
         new FieldStatistics(
             all.nulls(), bytes, estimate, all.min(), all.max(), sample.heavy(all.values())),
-        Bytes.copyOf(sketch.toCompactByteArray()));
+        sketch.ranks());
   }
 }

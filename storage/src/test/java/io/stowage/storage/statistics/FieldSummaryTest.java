@@ -9,6 +9,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.layout.Interval;
+import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.FieldSummary;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
@@ -16,13 +17,12 @@ import io.stowage.model.type.Value;
 import io.stowage.storage.fixture.RandomRows;
 import io.stowage.storage.fixture.TestStore;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.datasketches.hll.HllSketch;
-import org.apache.datasketches.hll.HllUnion;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +38,7 @@ class FieldSummaryTest {
 
   /** The sketch's standard error is 4.6%. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 1, 40, 3000, 20_000, 150_000})
+  @ValueSource(ints = {0, 1, 40, 700, 3000, 20_000, 150_000})
   void countsAreExactAndEstimatesClose(int rows) {
     Batch all = RandomRows.batch(new Random(rows), TYPES, rows);
     List<FieldSummary> summaries = summarize(TYPES, all);
@@ -66,13 +66,13 @@ class FieldSummaryTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 1000, 86_400_000_000L, 1L << 32, (1L << 32) + 1})
   void sketchesOfOverlappingTasksMerge(long step) {
-    HllUnion union = new HllUnion(12);
+    List<DistinctSketch> parts = new ArrayList<>();
     for (int task = 0; task < 4; task++) {
       long[] values =
           LongStream.range(task * 50_000L, task * 50_000L + 100_000).map(i -> i * step).toArray();
-      union.update(HllSketch.heapify(summarize(values).distinctValues().toArray()));
+      parts.add(new DistinctSketch(summarize(values).distinctValues()));
     }
-    assertThat(union.getEstimate()).isCloseTo(250_000, withinPercentage(15));
+    assertThat(DistinctSketch.union(parts).estimate()).isCloseTo(250_000, withinPercentage(15));
   }
 
   @Test

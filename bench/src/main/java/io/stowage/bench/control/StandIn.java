@@ -12,6 +12,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Opening;
@@ -135,7 +136,7 @@ final class StandIn implements WorkerLink, Shelf {
   }
 
   @Override
-  public CompletableFuture<TextPage> read(long attempt, int task, int position) {
+  public CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form) {
     return noRows();
   }
 

@@ -5,8 +5,8 @@ import io.stowage.execution.memory.MemoryPool;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.link.Arrangement;
-import io.stowage.protocol.link.TextPage;
 import io.stowage.worker.held.ArrangedPiece;
 import io.stowage.worker.held.HeldPiece;
 import io.stowage.worker.held.HoldingSpace;
@@ -63,10 +63,8 @@ public class ExchangeBenchmark {
   public long readAsText() {
     try (HeldPiece piece = held()) {
       long bytes = 0;
-      for (OptionalInt next = OptionalInt.of(0); next.isPresent(); ) {
-        TextPage page = RowText.page(piece, next.getAsInt());
-        bytes += page.rows().values().size();
-        next = page.next();
+      for (int page = 0; page < piece.pages(); page++) {
+        bytes += RowText.page(piece, page, RowForm.VALUES).rows().values().size();
       }
       return bytes;
     }

@@ -1,5 +1,14 @@
 package io.stowage.cli.transfer;
 
+import io.stowage.columns.codec.BlockCodec;
+import java.util.function.Function;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.io.ByteArrayInputStream;
+import io.stowage.storage.encoding.ByteSink;
+import org.postgresql.copy.CopyOut;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -34,15 +43,12 @@ public final class Exporter {
     String query = "SELECT * FROM " + table;
     List<Field> fields = fieldsOf(connection, query);
     Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
-    InputStream csv =
-        new PGCopyInputStream(
-            connection.unwrap(PGConnection.class), "COPY (" + query + ") TO STDOUT (FORMAT csv)");
-    long count = 0;
-    try (TextRows rows = TextRows.of(table, csv, Dialect.Csv.standard(false), fields);
-        ParquetExport parquet = new ParquetExport(file, fields)) {
-      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-        parquet.write(batch);
-        count += batch.rows();
+    CopyOut copy =
+        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
+    try (ParquetExport parquet = new ParquetExport(file, fields)) {
+      BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
+      for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {
+        parquet.write(codec.decode(block));
       }
       if (!fieldsOf(connection, query).equals(fields)) {
         throw new StowageException(
@@ -51,7 +57,7 @@ public final class Exporter {
       }
       parquet.finish();
     }
-    return count;
+    return copy.getHandledRowCount();
   }
 
   private static List<Field> fieldsOf(Connection connection, String query) throws SQLException {

@@ -4,7 +4,7 @@ package io.stowage.columns.time;
  * Days to dates and back, without objects. Years are astronomical: 1 BC is year 0. The arithmetic
  * counts years from March, so that the leap day comes last, in eras of 400 years.
  */
-final class Civil {
+public final class Civil {
   private static final int DAYS_PER_ERA = 146_097;
 
   /** Shifts every day that a DATE can hold above zero, where division needs no correction. */
@@ -14,15 +14,15 @@ final class Civil {
 
   private Civil() {}
 
-  static long year(long day) {
+  public static long year(long day) {
     return fields(day) >> 16;
   }
 
-  static int month(long day) {
+  public static int month(long day) {
     return (int) fields(day) >> 8 & 0xFF;
   }
 
-  static int dayOfMonth(long day) {
+  public static int dayOfMonth(long day) {
     return (int) fields(day) & 0xFF;
   }
 
@@ -40,14 +40,14 @@ final class Civil {
     return day + 4 - isoWeekday(day);
   }
 
-  static long day(long year, int month, int dayOfMonth) {
+  public static long day(long year, int month, int dayOfMonth) {
     long years = year + 400 * ERAS_BEFORE - (month <= 2 ? 1 : 0);
     int sinceMarch = month <= 2 ? month + 9 : month - 3;
     long beforeYear = 365 * years + years / 4 - years / 100 + years / 400;
     return beforeYear + (153L * sinceMarch + 2) / 5 + dayOfMonth - 1 - EPOCH;
   }
 
-  static int monthLength(long year, int month) {
+  public static int monthLength(long year, int month) {
     return month == 12 ? 31 : (int) (day(year, month + 1, 1) - day(year, month, 1));
   }
 

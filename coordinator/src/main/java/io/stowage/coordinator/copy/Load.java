@@ -37,7 +37,7 @@ public final class Load {
   /** The name of that table. */
   public static final String TABLE = "system.stdin";
 
-  private static final int MOST_CHUNKS_UNDER_WAY = 8;
+  private static final int MOST_CHUNKS_UNDER_WAY = 16;
   private static final Duration WATCH = Duration.ofMillis(250);
 
   private final Spool spool;

@@ -2,8 +2,8 @@ package io.stowage.coordinator.copy;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.Marks;
 import io.stowage.sql.statement.CopyOptions;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -11,6 +11,7 @@ import java.util.List;
 final class RecordCutter {
   private static final int MOST_RECORD_BYTES = 16 << 20;
   private static final int END_MARK = '\\' << 8 | '.';
+  private static final int END_MARK_BYTES = 2;
 
   /** Whole records, at {@code offset} of the input. */
   record Stretch(long offset, int length, long firstLine) {}
@@ -18,12 +19,14 @@ final class RecordCutter {
   private final boolean quoted;
   private final byte quote;
   private final byte escape;
+  private final Marks marks;
   private final int stretchBytes;
   private final List<Stretch> stretches = new ArrayList<>();
 
   private boolean inHeader;
   private boolean inQuotes;
   private boolean escaped;
+  private boolean afterReturn;
   private boolean ended;
   private int lastBytes;
   private long offset;
@@ -37,26 +40,26 @@ final class RecordCutter {
     this.quoted = options.format() == CopyOptions.Format.CSV;
     this.quote = (byte) options.quote();
     this.escape = (byte) (quoted ? options.escape() : '\\');
+    this.marks = new Marks((char) quote, (char) escape);
     this.inHeader = options.header();
     this.stretchBytes = stretchBytes;
   }
 
-  /** Reads the next bytes of the input, without consuming them. */
-  void scan(ByteBuffer bytes) {
-    for (int i = bytes.position(); i < bytes.limit() && !ended; i++) {
-      byte b = bytes.get(i);
-      offset++;
-      if (b == '\n') {
-        line++;
-        if (!inQuotes && !escaped) {
-          endRecord();
-        }
+  /** Reads the next bytes of the input. */
+  void scan(byte[] bytes) {
+    for (int i = 0; i < bytes.length && !ended; ) {
+      // The start of a record is read byte by byte, in case it is the end mark.
+      if (!escaped && !afterReturn && offset - recordStart > END_MARK_BYTES) {
+        int mark = marks.find(bytes, i, bytes.length);
+        offset += mark - i;
+        i = mark;
       }
-      // A quote shields everything up to the next one, and an escape just one byte. CSV has
-      // escapes only within quotes, and a doubled quote needs no rule of its own.
-      inQuotes ^= quoted && b == quote && !escaped;
-      escaped = !escaped && b == escape && (!quoted || (inQuotes && escape != quote));
-      lastBytes = lastBytes << 8 | (b & 0xFF);
+      if (afterReturn && bytes[i] != '\n') {
+        line++;
+        endRecord();
+      } else if (i < bytes.length) {
+        take(bytes[i++]);
+      }
     }
     if (offset - recordStart > MOST_RECORD_BYTES) {
       throw new StowageException(
@@ -64,6 +67,21 @@ final class RecordCutter {
           "the record that starts at line %d is longer than %d MB; look for a quote that is never closed"
               .formatted(recordLine, MOST_RECORD_BYTES >> 20));
     }
+  }
+
+  private void take(byte b) {
+    offset++;
+    lastBytes = lastBytes << 8 | (b & 0xFF);
+    line += b == '\n' ? 1 : 0;
+    boolean shielded = inQuotes || escaped;
+    afterReturn = b == '\r' && !shielded;
+    if (b == '\n' && !shielded) {
+      endRecord();
+    }
+    // A quote shields everything up to the next one, and an escape just one byte. CSV has
+    // escapes only within quotes, and a doubled quote needs no rule of its own.
+    inQuotes ^= quoted && b == quote && !escaped;
+    escaped = !escaped && b == escape && (!quoted || (inQuotes && escape != quote));
   }
 
   /** All the records, the last of which needs no newline. */
@@ -75,10 +93,11 @@ final class RecordCutter {
   }
 
   private void endRecord() {
-    long length = offset - recordStart - 1;
+    long length = offset - recordStart;
     ended =
-        (length == 2 && (lastBytes & 0xFFFF) == END_MARK)
-            || (length == 3 && (lastBytes & 0xFFFFFF) == (END_MARK << 8 | '\r'));
+        (length == END_MARK_BYTES + 1 && (lastBytes >> 8 & 0xFFFF) == END_MARK)
+            || (length == END_MARK_BYTES + 2 && lastBytes == (END_MARK << 16 | '\r' << 8 | '\n'));
+    afterReturn = false;
     recordStart = offset;
     recordLine = line;
     if (inHeader) {

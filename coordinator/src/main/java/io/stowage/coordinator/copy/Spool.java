@@ -36,6 +36,10 @@ public final class Spool implements AutoCloseable {
   private long bytesSinceCheck;
 
   public Spool(Path folder, CopyOptions options) {
+    if (options.format() == CopyOptions.Format.BLOCKS) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED, "FORMAT blocks is for output only; send csv or text");
+    }
     if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -63,8 +67,10 @@ public final class Spool implements AutoCloseable {
   }
 
   public void write(ByteBuffer bytes) {
-    cutter.scan(bytes);
-    bytesSinceCheck += bytes.remaining();
+    byte[] array = new byte[bytes.remaining()];
+    bytes.get(array);
+    cutter.scan(array);
+    bytesSinceCheck += array.length;
     if (bytesSinceCheck > CHUNK_BYTES) {
       bytesSinceCheck = 0;
       if (file.getUsableSpace() < SPARE_DISK_BYTES) {
@@ -73,8 +79,6 @@ public final class Spool implements AutoCloseable {
             "the coordinator's disk has no room for the input; copy it in several parts");
       }
     }
-    byte[] array = new byte[bytes.remaining()];
-    bytes.get(array);
     try {
       out.write(array);
     } catch (IOException e) {
@@ -106,7 +110,7 @@ public final class Spool implements AutoCloseable {
       throw failure(e);
     }
     return new CsvChunk(
-        Bytes.copyOf(bytes),
+        Bytes.adopt(bytes),
         stretch.firstLine(),
         options.format() == CopyOptions.Format.CSV,
         options.delimiter(),

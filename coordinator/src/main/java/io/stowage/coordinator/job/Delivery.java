@@ -2,6 +2,7 @@ package io.stowage.coordinator.job;
 
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.reply.Pages;
+import io.stowage.coordinator.reply.Presentation;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Site;
@@ -9,9 +10,10 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
+import io.stowage.sql.statement.Statement;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
@@ -39,13 +41,20 @@ final class Delivery implements RowStream {
   private final AtomicBoolean ended = new AtomicBoolean();
   private final AtomicLong rows = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
-  private Iterator<TextRows> pages = Collections.emptyIterator();
+  private Iterator<TextRows> pages;
   private boolean exhausted;
 
   /** Closes the site when it ends. */
-  Delivery(Answer answer, Site site, Cancellation cancellation, Consumer<Sent> onEnd) {
+  Delivery(
+      Statement statement,
+      Answer answer,
+      Site site,
+      Cancellation cancellation,
+      Consumer<Sent> onEnd) {
     this.fields = answer.fields();
-    this.parts = parts(answer, site).iterator();
+    Presentation presentation = Presentation.of(statement, fields);
+    this.pages = presentation.header().stream().iterator();
+    this.parts = parts(answer, site, presentation.form()).iterator();
     this.site = site;
     this.cancellation = cancellation;
     this.onEnd = onEnd;
@@ -55,14 +64,15 @@ final class Delivery implements RowStream {
     return answer instanceof Answer.AtHand rows ? Optional.of(rows) : Optional.empty();
   }
 
-  private static List<Supplier<Stream<TextRows>>> parts(Answer answer, Site site) {
+  private static List<Supplier<Stream<TextRows>>> parts(Answer answer, Site site, RowForm form) {
     List<DataType> types = answer.fields().stream().map(Field::type).toList();
     return switch (answer) {
       case Answer.None _ -> List.of();
-      case Answer.AtHand own -> List.of(() -> Pages.encode(own.fields(), own.rows()));
+      case Answer.AtHand own -> List.of(() -> Pages.encode(own.fields(), own.rows(), form));
       case Answer.Held held ->
           held.pieces().stream()
-              .<Supplier<Stream<TextRows>>>map(piece -> () -> site.execution().read(piece, types))
+              .<Supplier<Stream<TextRows>>>map(
+                  piece -> () -> site.execution().read(piece, types, form))
               .toList();
     };
   }

@@ -141,7 +141,7 @@ final class Life {
       }
       delivering = true;
       return new Step.Delivering(
-          new Delivery(harvest.answer(), site, cancellation, this::delivered));
+          new Delivery(order.statement(), harvest.answer(), site, cancellation, this::delivered));
     } finally {
       office.reports().damaged(site);
       if (!delivering) {

@@ -51,6 +51,7 @@ record Lookup(Office office, Order order, Cancellation cancellation, Instant now
     try {
       return new Step.Delivering(
           new Delivery(
+              order.statement(),
               cancellation.during(() -> work.body().run(site)).answer(),
               site,
               cancellation,

@@ -19,6 +19,7 @@ import io.stowage.model.layout.Spread;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.RowForm;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -88,7 +89,7 @@ record Publishing(Office office, Docket docket, Site site, Tally tally, Cancella
   private Figures figures(Optional<Answer.AtHand> answer) {
     long bytes =
         answer.stream()
-            .flatMap(rows -> Pages.encode(rows.fields(), rows.rows()))
+            .flatMap(rows -> Pages.encode(rows.fields(), rows.rows(), RowForm.VALUES))
             .mapToLong(page -> page.values().size())
             .sum();
     return tally.figures(tally.figures().outputRows(), bytes);

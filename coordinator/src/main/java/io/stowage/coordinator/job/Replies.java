@@ -1,7 +1,6 @@
 package io.stowage.coordinator.job;
 
 import io.stowage.catalog.job.Job;
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
@@ -29,9 +28,7 @@ final class Replies {
   }
 
   private static Reply rows(Statement statement, RowStream rows) {
-    return statement instanceof Statement.CopyOut copy
-        ? new Reply.CopyOut(rows, new CopyLines(rows.fields(), copy.options()))
-        : new Reply.Rows(rows);
+    return statement instanceof Statement.CopyOut ? new Reply.CopyOut(rows) : new Reply.Rows(rows);
   }
 
   /** Results are not kept, and a query that was sent again must not seem to have had none. */

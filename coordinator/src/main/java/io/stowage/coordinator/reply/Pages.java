@@ -1,9 +1,14 @@
 package io.stowage.coordinator.reply;
 
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
 import io.stowage.model.stage.Bytes;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import io.stowage.protocol.engine.CopyLines;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -17,14 +22,25 @@ import org.jspecify.annotations.Nullable;
 /** Turns values into pages of a result, and back. */
 public final class Pages {
   private static final int ROWS_PER_PAGE = 1024;
-  static final int NULL_LENGTH = -1;
 
   private Pages() {}
 
-  public static Stream<TextRows> encode(List<Field> fields, List<List<Value>> rows) {
+  public static Stream<TextRows> encode(List<Field> fields, List<List<Value>> rows, RowForm form) {
     return rows.stream()
         .gather(Gatherers.windowFixed(ROWS_PER_PAGE))
-        .map(page -> page(fields, page));
+        .map(
+            page ->
+                switch (form) {
+                  case RowForm.Values _ -> page(fields, page);
+                  case RowForm.Lines lines ->
+                      CopyLines.of(page(fields, page), fields.size(), lines);
+                  case RowForm.Blocks _ -> block(fields.stream().map(Field::type).toList(), page);
+                });
+  }
+
+  private static TextRows block(List<DataType> types, List<List<Value>> rows) {
+    return TextRows.of(
+        rows.size(), List.of(new BlockCodec(types).encode(Batch.ofRows(types, rows))));
   }
 
   public static List<List<Value>> decode(List<Field> fields, TextRows page) {
@@ -47,7 +63,7 @@ public final class Pages {
   /** The next value of a page; null for NULL. */
   private static byte @Nullable [] take(ByteBuffer values) {
     int length = values.getInt();
-    if (length == NULL_LENGTH) {
+    if (length == TextRows.NULL_LENGTH) {
       return null;
     }
     byte[] text = new byte[length];
@@ -64,7 +80,7 @@ public final class Pages {
         byte[] text =
             (isNull ? "" : ValueText.format(fields.get(i).type(), row.get(i)))
                 .getBytes(StandardCharsets.UTF_8);
-        out.writeBytes(length.putInt(0, isNull ? NULL_LENGTH : text.length).array());
+        out.writeBytes(length.putInt(0, isNull ? TextRows.NULL_LENGTH : text.length).array());
         out.writeBytes(text);
       }
     }

@@ -8,8 +8,8 @@ public sealed interface Reply {
   /** Every stage has succeeded, and the rows wait to be read. */
   record Rows(RowStream rows) implements Reply {}
 
-  /** Likewise for COPY TO, whose rows are to be sent as {@code lines}. */
-  record CopyOut(RowStream rows, CopyLines lines) implements Reply {}
+  /** Likewise for COPY TO, whose every value is one CopyData message. */
+  record CopyOut(RowStream rows) implements Reply {}
 
   /** The statement waits for lines of so many values. */
   record CopyIn(int columns, CopySink sink) implements Reply {}

@@ -2,6 +2,7 @@ package io.stowage.coordinator.reply;
 
 import io.stowage.model.table.Field;
 import io.stowage.model.type.Value;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import java.util.Iterator;
 import java.util.List;
@@ -23,7 +24,7 @@ public interface RowStream extends AutoCloseable {
 
   /** Rows that the coordinator has at hand. */
   static RowStream of(List<Field> fields, List<List<Value>> rows) {
-    Iterator<TextRows> pages = Pages.encode(fields, rows).iterator();
+    Iterator<TextRows> pages = Pages.encode(fields, rows, RowForm.VALUES).iterator();
     return new RowStream() {
       @Override
       public List<Field> fields() {

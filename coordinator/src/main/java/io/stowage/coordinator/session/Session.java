@@ -2,7 +2,6 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.order.Backend;
 import io.stowage.coordinator.order.Order;
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
@@ -155,8 +154,7 @@ public final class Session implements AutoCloseable {
           yield done;
         }
         case Reply.Rows(RowStream rows) -> new Reply.Rows(OpenRows.of(rows, entry));
-        case Reply.CopyOut(RowStream rows, CopyLines lines) ->
-            new Reply.CopyOut(OpenRows.of(rows, entry), lines);
+        case Reply.CopyOut(RowStream rows) -> new Reply.CopyOut(OpenRows.of(rows, entry));
         case Reply.CopyIn(int columns, CopySink sink) ->
             new Reply.CopyIn(
                 columns,

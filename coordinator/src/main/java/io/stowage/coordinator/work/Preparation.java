@@ -5,7 +5,7 @@ import io.stowage.catalog.job.Intent;
 import io.stowage.coordinator.admission.Footprint;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Order;
-import io.stowage.coordinator.reply.CopyLines;
+import io.stowage.coordinator.reply.Presentation;
 import io.stowage.coordinator.run.Product;
 import io.stowage.coordinator.run.Run;
 import io.stowage.coordinator.system.ConstantQuery;
@@ -68,10 +68,9 @@ public final class Preparation {
   }
 
   private Work query(Statement.Planned statement, Query query) {
-    if (statement instanceof Statement.CopyOut copy
-        && query.root().operator() instanceof Result result) {
+    if (query.root().operator() instanceof Result result) {
       // Checks the options against the fields while the job can still fail cleanly.
-      var _ = new CopyLines(result.fields(), copy.options());
+      var _ = Presentation.of(statement, result.fields());
     }
     Optional<Answer> constant =
         query.root().operator() instanceof Result result

@@ -16,6 +16,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +103,7 @@ public final class Site implements AutoCloseable {
           (Product.Rows) run(plan, Map.of(input.table().name(), input), aside, own, 0).product();
       List<DataType> types = result.fields().stream().map(Field::type).toList();
       return result.pieces().stream()
-          .flatMap(piece -> own.read(piece, types))
+          .flatMap(piece -> own.read(piece, types, RowForm.VALUES))
           .flatMap(page -> Pages.decode(result.fields(), page).stream())
           .toList();
     }

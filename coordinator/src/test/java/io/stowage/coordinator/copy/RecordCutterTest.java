@@ -4,16 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
-import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class RecordCutterTest {
-  /** Cuts after every record, having seen the input a byte at a time. */
+  /** Cuts after every record, alike whether it sees the input at once or a byte at a time. */
   private static List<String> cut(String options, String input) {
+    List<String> records = cut(options, input, 1);
+    assertThat(cut(options, input, input.length())).isEqualTo(records);
+    return records;
+  }
+
+  private static List<String> cut(String options, String input, int step) {
     var copy = (Statement.CopyIn) StatementParser.parseOne("COPY t FROM STDIN " + options);
     RecordCutter cutter = new RecordCutter(copy.options(), 1);
-    input.chars().forEach(c -> cutter.scan(ByteBuffer.wrap(new byte[] {(byte) c})));
+    for (int at = 0; at < input.length(); at += step) {
+      cutter.scan(input.substring(at, at + step).getBytes(StandardCharsets.UTF_8));
+    }
     return cutter.finish().stream()
         .map(
             part ->
@@ -39,6 +47,16 @@ class RecordCutterTest {
   void textIsNeverCutAfterABackslashAndStopsAtItsEndMark() {
     assertThat(cut("", "a\\\nb\n\"\\\\\n\\.\nc\n"))
         .containsExactly("1:a\\\nb\n", "3:\"\\\\\n", "4:\\.\n");
+  }
+
+  @Test
+  void aRecordMayEndInACarriageReturnAlone() {
+    assertThat(
+            cut(
+                "(FORMAT csv)",
+                "a long first record\r\"and a long\rsecond\"\r\nthird\\.\r\\.\rno more"))
+        .containsExactly(
+            "1:a long first record\r", "2:\"and a long\rsecond\"\r\n", "3:third\\.\r", "4:\\.\r");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.job;
 
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.Pages;
 import io.stowage.coordinator.reply.Reply;
@@ -15,8 +14,6 @@ import io.stowage.protocol.engine.TextRows;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.Statement;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -38,7 +35,7 @@ public record Client(Session session) {
           switch (session.execute(statement, List.of(parameters))) {
             case Reply.Done(Tag tag) -> tag.toString();
             case Reply.Rows(RowStream rows) -> read(rows);
-            case Reply.CopyOut(RowStream rows, CopyLines lines) -> read(rows, lines);
+            case Reply.CopyOut(RowStream rows) -> copied(rows);
             case Reply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
           };
     }
@@ -99,16 +96,10 @@ public record Client(Session session) {
     }
   }
 
-  private static String read(RowStream rows, CopyLines lines) {
+  private static String copied(RowStream rows) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (rows) {
-      CopyLines.Sink sink = (line, length) -> out.write(line, 0, length);
-      lines.header(sink);
-      for (TextRows page : pages(rows).toList()) {
-        lines.rows(page, sink);
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+      pages(rows).forEach(page -> page.forEach(out::write));
     }
     return out.toString(StandardCharsets.UTF_8);
   }

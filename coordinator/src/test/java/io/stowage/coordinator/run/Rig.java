@@ -29,6 +29,7 @@ import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.sql.bind.Binder;
@@ -166,7 +167,7 @@ final class Rig implements AutoCloseable {
   private static List<String> read(Product.Rows rows, Execution execution) {
     List<DataType> types = rows.fields().stream().map(Field::type).toList();
     return rows.pieces().stream()
-        .flatMap(piece -> execution.read(piece, types))
+        .flatMap(piece -> execution.read(piece, types, RowForm.VALUES))
         .flatMap(page -> Pages.decode(rows.fields(), page).stream())
         .map(
             row ->

@@ -1,6 +1,5 @@
 package io.stowage.gateway.query;
 
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
@@ -39,12 +38,12 @@ final class Copy {
   }
 
   /** Returns the number of rows. */
-  static long out(RowStream rows, CopyLines lines, Outbox out) throws IOException {
+  static long out(RowStream rows,  Outbox out) throws IOException {
     out.beginCopyOut(rows.fields().size());
-    lines.header(out::copyData);
+    
     long count = 0;
     for (Optional<TextRows> page = rows.next(); page.isPresent(); page = rows.next()) {
-      lines.rows(page.get(), out::copyData);
+      page.get().forEach(out::copyData);
       count += page.get().rows();
     }
     out.signal(Outbox.Signal.COPY_DONE);

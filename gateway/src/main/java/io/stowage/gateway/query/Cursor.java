@@ -18,7 +18,7 @@ import java.util.Optional;
  * sent.
  */
 final class Cursor {
-  private static final int NULL_LENGTH = -1;
+  
 
   private final RowStream rows;
   private final List<Field> fields;
@@ -53,7 +53,7 @@ final class Cursor {
       Optional<TextRows> next = rows.next();
       exhausted = next.isEmpty();
       if (next.isPresent()) {
-        page = ByteBuffer.wrap(next.get().values().toArray());
+        page = ByteBuffer.wrap(next.get().values().shared());
         rowsInPage = next.get().rows();
       }
     }
@@ -65,12 +65,14 @@ final class Cursor {
    * row's end.
    */
   private void sendAsItIs(Outbox out) throws IOException {
+    byte[] bytes = page.array();
     int start = page.position();
-    for (int column = 0; column < fields.size(); column++) {
-      int length = page.getInt();
-      page.position(page.position() + Math.max(length, 0));
+    int end = start;
+    for (int column = fields.size(); column > 0; column--) {
+      end += Integer.BYTES + Math.max(TextRows.lengthAt(bytes, end), 0);
     }
-    out.row(fields.size(), page.array(), start, page.position() - start);
+    page.position(end);
+    out.row(fields.size(), bytes, start, end - start);
   }
 
   private void sendConverted(Outbox out) throws IOException {
@@ -78,8 +80,8 @@ final class Cursor {
     DataOutputStream row = new DataOutputStream(bytes);
     for (int column = 0; column < fields.size(); column++) {
       int length = page.getInt();
-      if (length == NULL_LENGTH) {
-        row.writeInt(NULL_LENGTH);
+      if (length == TextRows.NULL_LENGTH) {
+        row.writeInt(TextRows.NULL_LENGTH);
       } else {
         byte[] text = new byte[length];
         page.get(text);

@@ -1,6 +1,5 @@
 package io.stowage.gateway.query;
 
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
@@ -67,8 +66,8 @@ final class Portal implements AutoCloseable {
       case Reply.Done(Tag tag) -> complete(tag);
       case Reply.CopyIn(int columns, CopySink sink) ->
           complete(Copy.in(columns, sink, client.in(), client.out()));
-      case Reply.CopyOut(RowStream rows, CopyLines lines) ->
-          complete(Tag.of(prepared.statement(), Copy.out(rows, lines, client.out())));
+      case Reply.CopyOut(RowStream rows) ->
+          complete(Tag.of(prepared.statement(), Copy.out(rows, client.out())));
       case Reply.Rows(RowStream rows) -> {
         fetch(rows, limit);
         spent = false;

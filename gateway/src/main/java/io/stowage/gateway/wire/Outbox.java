@@ -134,9 +134,9 @@ public final class Outbox {
     send('H', textColumns(columns));
   }
 
-  public void copyData(byte[] line, int length) throws IOException {
+  public void copyData(byte[] bytes, int from, int length) throws IOException {
     header('d', length);
-    put(line, 0, length);
+    put(bytes, from, length);
   }
 
   /** Ends a statement. */

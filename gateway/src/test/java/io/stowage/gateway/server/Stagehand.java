@@ -1,12 +1,14 @@
 package io.stowage.gateway.server;
 
+import io.stowage.protocol.engine.CopyLines;
+import io.stowage.protocol.engine.RowForm;
+import io.stowage.coordinator.reply.Presentation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.coordinator.order.Backend;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.order.Terms;
-import io.stowage.coordinator.reply.CopyLines;
 import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
@@ -100,9 +102,7 @@ final class Stagehand implements Backend, AutoCloseable {
       return new Reply.Done(Tag.of(statement, 1));
     }
     RowStream rows = read(order, cancellation);
-    return statement instanceof Statement.CopyOut copy
-        ? new Reply.CopyOut(rows, new CopyLines(rows.fields(), copy.options()))
-        : new Reply.Rows(rows);
+    return statement instanceof Statement.CopyOut ? new Reply.CopyOut(new Lines(rows, Presentation.of(statement, rows.fields()))) : new Reply.Rows(rows);
   }
 
   @Override
@@ -158,6 +158,35 @@ final class Stagehand implements Backend, AutoCloseable {
 
   private static List<Field> fields(List<DataType> types) {
     return types.stream().map(type -> new Field("n", type)).toList();
+  }
+
+  private static final class Lines implements RowStream {
+    private final RowStream rows;
+    private final RowForm.Lines form;
+    private Optional<TextRows> header;
+
+    Lines(RowStream rows, Presentation presentation) {
+      this.rows = rows;
+      this.form = (RowForm.Lines) presentation.form();
+      this.header = presentation.header();
+    }
+
+    @Override
+    public List<Field> fields() {
+      return rows.fields();
+    }
+
+    @Override
+    public Optional<TextRows> next() {
+      Optional<TextRows> page = header.or(() -> rows.next().map(values -> CopyLines.of(values, fields().size(), form)));
+      header = Optional.empty();
+      return page;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+    }
   }
 
   private final class Numbers implements RowStream {

@@ -95,7 +95,7 @@ final class TimeText {
     return !moment.startsWith("0000") && (length == DATE_END || digits(moment, 11, 13) < 24);
   }
 
-  /** Spares bulk loads the regular expression. */
+  /** Spares most casts the regular expression. */
   private static Moment parseUsual(String moment, String text) {
     long day = epochDay(digits(moment, 0, 4), digits(moment, 5, 7), digits(moment, 8, 10), text);
     long seconds =

@@ -11,6 +11,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.Failures;
@@ -96,8 +97,8 @@ final class NativeExecution implements Execution {
   }
 
   @Override
-  public Stream<TextRows> read(Piece piece, List<DataType> types) {
-    return ResultPages.stream(workers.link(piece.worker()), attempt, piece);
+  public Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form) {
+    return ResultPages.stream(workers.link(piece.worker()), attempt, piece, form);
   }
 
   @Override

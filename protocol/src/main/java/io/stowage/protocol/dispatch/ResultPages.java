@@ -1,11 +1,14 @@
 package io.stowage.protocol.dispatch;
 
 import io.stowage.model.stage.Piece;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.FaultException;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.Spliterator;
 import java.util.Spliterators;
 import java.util.concurrent.CompletableFuture;
@@ -13,45 +16,56 @@ import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
-import org.jspecify.annotations.Nullable;
 
-/** Reads a piece as text. While one page goes to the client, the next is on its way. */
+/**
+ * Reads a piece for a client. While one page goes to the client, the holder writes the next few.
+ */
 final class ResultPages extends Spliterators.AbstractSpliterator<TextRows> {
+  private static final int PAGES_AHEAD = 4;
+
   private final WorkerLink holder;
   private final long attempt;
   private final Piece piece;
-  private @Nullable CompletableFuture<TextPage> ahead;
+  private final RowForm form;
+  private final Deque<CompletableFuture<TextPage>> ahead = new ArrayDeque<>();
+  private int asked;
   private long rows;
 
-  private ResultPages(WorkerLink holder, long attempt, Piece piece) {
+  private ResultPages(WorkerLink holder, long attempt, Piece piece, RowForm form) {
     super(Long.MAX_VALUE, Spliterator.ORDERED);
     this.holder = holder;
     this.attempt = attempt;
     this.piece = piece;
-    this.ahead = holder.read(attempt, piece.task(), 0);
+    this.form = form;
+    ask();
   }
 
-  static Stream<TextRows> stream(WorkerLink holder, long attempt, Piece piece) {
+  static Stream<TextRows> stream(WorkerLink holder, long attempt, Piece piece, RowForm form) {
     return piece.measure().rows() == 0
         ? Stream.empty()
-        : StreamSupport.stream(new ResultPages(holder, attempt, piece), false);
+        : StreamSupport.stream(new ResultPages(holder, attempt, piece, form), false);
   }
 
   @Override
   public boolean tryAdvance(Consumer<? super TextRows> action) {
-    if (ahead == null) {
+    if (ahead.isEmpty()) {
       return false;
     }
-    TextPage page = await(ahead);
+    TextPage page = await(ahead.remove());
     rows += page.rows().rows();
-    if (page.next().isEmpty() && rows != piece.measure().rows()) {
+    while (asked < page.pages() && ahead.size() < PAGES_AHEAD) {
+      ask();
+    }
+    if (ahead.isEmpty() && rows != piece.measure().rows()) {
       throw FaultException.lost(
           piece.worker(), "sent %d of %d rows".formatted(rows, piece.measure().rows()), null);
     }
-    ahead =
-        page.next().isEmpty() ? null : holder.read(attempt, piece.task(), page.next().getAsInt());
     action.accept(page.rows());
     return true;
+  }
+
+  private void ask() {
+    ahead.add(holder.read(attempt, piece.task(), asked++, form));
   }
 
   private TextPage await(CompletableFuture<TextPage> page) {

@@ -40,7 +40,7 @@ public interface Execution extends AutoCloseable {
    * The rows of a held piece, in order, as a client gets them. It reads ahead by a bounded amount,
    * and throws a {@link StowageException} rather than end short.
    */
-  Stream<TextRows> read(Piece piece, List<DataType> types);
+  Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form);
 
   /** Has a worker that holds a file copy it to another; false if either fails. */
   CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to);

@@ -1,9 +1,44 @@
 package io.stowage.protocol.engine;
 
 import io.stowage.model.stage.Bytes;
+import java.nio.ByteBuffer;
+import java.util.List;
 
 /**
- * Some rows of a result. Each value is a big-endian 32-bit length, -1 for NULL, and then that many
- * bytes of PostgreSQL's text form: the body of a DataRow message.
+ * Some rows of a result, as the values that a {@link RowForm} makes of them. Each is a big-endian
+ * 32-bit length, or {@link #NULL_LENGTH}, and then that many bytes.
  */
-public record TextRows(int rows, Bytes values) {}
+public record TextRows(int rows, Bytes values) {
+  public static final int NULL_LENGTH = -1;
+
+  /** Takes a value. */
+  public interface Sink<E extends Exception> {
+    void take(byte[] bytes, int from, int length) throws E;
+  }
+
+  /** Values that are not NULL. */
+  public static TextRows of(int rows, List<byte[]> values) {
+    ByteBuffer out =
+        ByteBuffer.allocate(values.stream().mapToInt(value -> Integer.BYTES + value.length).sum());
+    values.forEach(value -> out.putInt(value.length).put(value));
+    return new TextRows(rows, Bytes.adopt(out.array()));
+  }
+
+  /** For the forms that have no NULLs. */
+  public <E extends Exception> void forEach(Sink<E> sink) throws E {
+    byte[] bytes = values.shared();
+    for (int at = 0; at < bytes.length; ) {
+      int length = lengthAt(bytes, at);
+      sink.take(bytes, at + Integer.BYTES, length);
+      at += Integer.BYTES + length;
+    }
+  }
+
+  /** In plain code, which a coordinator's quick compiler handles much better than a buffer. */
+  public static int lengthAt(byte[] bytes, int at) {
+    return bytes[at] << 24
+        | (bytes[at + 1] & 0xFF) << 16
+        | (bytes[at + 2] & 0xFF) << 8
+        | (bytes[at + 3] & 0xFF);
+  }
+}

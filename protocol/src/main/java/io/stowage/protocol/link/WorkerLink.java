@@ -10,6 +10,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -39,8 +40,8 @@ public interface WorkerLink {
   /** The blocks of a lane that did not come with its opening. */
   CompletableFuture<List<ByteBuffer>> fetch(BlockRange range);
 
-  /** Some rows of a held piece as text, from the start or from where the last page ended. */
-  CompletableFuture<TextPage> read(long attempt, int task, int position);
+  /** A page of a held piece. A piece that has rows has a page 0. */
+  CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form);
 
   /** Takes in copies. Every file that this parcel completes is synced when the future is done. */
   CompletableFuture<Void> store(Parcel parcel);

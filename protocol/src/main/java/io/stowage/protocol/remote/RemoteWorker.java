@@ -10,6 +10,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Directory;
@@ -68,10 +69,8 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
   }
 
   @Override
-  public CompletableFuture<TextPage> read(long attempt, int task, int position) {
-    var from =
-        WorkerProto.Position.newBuilder().setAttempt(attempt).setTask(task).setPosition(position);
-    return bounded(WorkerCalls.READ, from.build(), TextWire::decode);
+  public CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form) {
+    return bounded(WorkerCalls.READ, TextWire.encode(attempt, task, page, form), TextWire::decode);
   }
 
   @Override

@@ -58,7 +58,7 @@ public final class WorkerService {
             ExchangeWire::encodeBlocks)
         .starts(
             WorkerCalls.READ,
-            it -> worker.read(it.getAttempt(), it.getTask(), it.getPosition()),
+            it -> worker.read(it.getAttempt(), it.getTask(), it.getPage(), TextWire.decode(it)),
             TextWire::encode)
         .starts(WorkerCalls.STORE, it -> worker.store(FileWire.decode(it)), nothing)
         .starts(WorkerCalls.COPY, this::copy, WorkerService::copyOutcome)

@@ -61,11 +61,11 @@ public final class OutcomeWire {
   }
 
   static ByteString encode(Bytes bytes) {
-    return UnsafeByteOperations.unsafeWrap(bytes.toArray());
+    return UnsafeByteOperations.unsafeWrap(bytes.shared());
   }
 
   static Bytes decode(ByteString bytes) {
-    return Bytes.copyOf(bytes.toByteArray());
+    return Bytes.adopt(bytes.toByteArray());
   }
 
   private static StageProto.TaskReport encode(TaskReport report) {

@@ -4,10 +4,10 @@ import static io.stowage.protocol.wire.ValueWire.each;
 
 import io.stowage.model.table.Field;
 import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.TextPage;
 import java.util.List;
-import java.util.OptionalInt;
 
 /** Rows as text, to and from messages. */
 public final class TextWire {
@@ -40,18 +40,51 @@ public final class TextWire {
         message.getNullText());
   }
 
-  public static WorkerProto.TextPage encode(TextPage page) {
-    var message =
-        WorkerProto.TextPage.newBuilder()
-            .setRows(page.rows().rows())
-            .setValues(OutcomeWire.encode(page.rows().values()));
-    page.next().ifPresent(message::setNext);
+  public static WorkerProto.Position encode(long attempt, int task, int page, RowForm form) {
+    var message = WorkerProto.Position.newBuilder().setAttempt(attempt).setTask(task).setPage(page);
+    switch (form) {
+      case RowForm.Values _ -> {}
+      case RowForm.Blocks _ -> message.setBlocks(PlanProto.Nothing.getDefaultInstance());
+      case RowForm.Lines lines ->
+          message.setLines(
+              WorkerProto.Position.Lines.newBuilder()
+                  .setCsv(lines.csv())
+                  .setDelimiter(lines.delimiter())
+                  .setQuote(lines.quote())
+                  .setEscape(lines.escape())
+                  .setNullText(lines.nullText())
+                  .addAllAlwaysQuoted(lines.alwaysQuoted()));
+    }
     return message.build();
+  }
+
+  public static RowForm decode(WorkerProto.Position message) {
+    WorkerProto.Position.Lines lines = message.getLines();
+    return switch (message.getFormCase()) {
+      case FORM_NOT_SET -> RowForm.VALUES;
+      case BLOCKS -> new RowForm.Blocks();
+      case LINES ->
+          new RowForm.Lines(
+              lines.getCsv(),
+              (char) lines.getDelimiter(),
+              (char) lines.getQuote(),
+              (char) lines.getEscape(),
+              lines.getNullText(),
+              lines.getAlwaysQuotedList());
+    };
+  }
+
+  public static WorkerProto.TextPage encode(TextPage page) {
+    return WorkerProto.TextPage.newBuilder()
+        .setRows(page.rows().rows())
+        .setValues(OutcomeWire.encode(page.rows().values()))
+        .setPages(page.pages())
+        .build();
   }
 
   public static TextPage decode(WorkerProto.TextPage message) {
     return new TextPage(
         new TextRows(message.getRows(), OutcomeWire.decode(message.getValues())),
-        message.hasNext() ? OptionalInt.of(message.getNext()) : OptionalInt.empty());
+        message.getPages());
   }
 }

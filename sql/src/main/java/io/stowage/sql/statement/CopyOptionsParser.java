@@ -127,6 +127,7 @@ final class CopyOptionsParser {
     return switch (name.value().toLowerCase(Locale.ROOT)) {
       case "csv" -> Format.CSV;
       case "text" -> Format.TEXT;
+      case "blocks" -> Format.BLOCKS;
       default -> throw name.unsupported("a COPY format other than csv and text");
     };
   }

@@ -7,8 +7,17 @@ import java.util.Arrays;
 public final class ByteSink {
   private static final int MAX_BYTES = Integer.MAX_VALUE - 16;
 
-  private byte[] bytes = new byte[64];
+  private byte[] bytes;
   private int size;
+
+  public ByteSink() {
+    this(56);
+  }
+
+  /** With room for so many bytes to begin with. */
+  public ByteSink(int capacity) {
+    bytes = new byte[capacity + Long.BYTES];
+  }
 
   /** The first {@link #size} bytes count. Any write may replace the array. */
   public byte[] array() {
@@ -32,13 +41,16 @@ public final class ByteSink {
    * after them may be scribbled on.
    */
   public int claim(int count) {
-    long needed = (long) size + count + Long.BYTES;
-    if (needed > bytes.length) {
-      bytes =
-          Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, Math.toIntExact(needed), MAX_BYTES));
+    if (count > bytes.length - Long.BYTES - size) {
+      grow(count);
     }
     size += count;
     return size - count;
+  }
+
+  private void grow(int count) {
+    int needed = Math.toIntExact((long) size + count + Long.BYTES);
+    bytes = Arrays.copyOf(bytes, Math.clamp(2L * bytes.length, needed, MAX_BYTES));
   }
 
   /** As {@link #claim}, for bulk transfers. */

@@ -2,32 +2,33 @@ package io.stowage.storage.foreign;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.Marks;
+import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
+import java.nio.charset.StandardCharsets;
 import java.util.BitSet;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Splits CSV as COPY does, which no library does: a quote opens or closes a quoted stretch anywhere
  * in a cell, and whether a cell had one decides if it can be NULL.
  */
 final class CsvSplitter implements LineSplitter {
-  private static final int MAX_CELLS = 1 << 14;
-
   private final RowBytes bytes;
   private final Dialect.Csv dialect;
-  private final String nullText;
+  private final Marks outsideQuotes;
+  private final Marks withinQuotes;
+  private final byte[] nullText;
   private final BitSet forceNotNull = new BitSet();
   private final BitSet forceNull = new BitSet();
-  private final StringBuilder cell = new StringBuilder();
   private boolean quoted;
 
-  CsvSplitter(InputStream input, Dialect.Csv dialect, List<String> names) {
-    this.bytes = new RowBytes(input);
+  CsvSplitter(RowBytes bytes, Dialect.Csv dialect, List<String> names) {
+    this.bytes = bytes;
     this.dialect = dialect;
-    this.nullText = Line.toCell(dialect.nullText());
+    this.outsideQuotes = new Marks(dialect.delimiter(), dialect.quote());
+    this.withinQuotes = new Marks(dialect.escape(), dialect.quote());
+    this.nullText = dialect.nullText().getBytes(StandardCharsets.UTF_8);
     for (int position = 0; position < names.size(); position++) {
       forceNotNull.set(position, dialect.forceNotNull().contains(names.get(position)));
       forceNull.set(position, dialect.forceNull().contains(names.get(position)));
@@ -35,48 +36,42 @@ final class CsvSplitter implements LineSplitter {
   }
 
   @Override
-  public @Nullable Line next() throws IOException {
-    if (!bytes.startRow()) {
-      return null;
-    }
-    List<@Nullable String> cells = new ArrayList<>();
+  public boolean split(Cells cells) throws IOException {
     for (boolean more = true; more; ) {
-      if (cells.size() == MAX_CELLS) {
-        throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row has too many cells");
-      }
-      more = readCell();
-      boolean mayBeNull = quoted ? forceNull.get(cells.size()) : !forceNotNull.get(cells.size());
-      cells.add(mayBeNull && nullText.contentEquals(cell) ? null : cell.toString());
-    }
-    boolean endsData = cells.size() == 1 && !quoted && Line.END_OF_DATA.contentEquals(cell);
-    return endsData ? null : new Line(bytes.rowLine(), cells);
-  }
-
-  @Override
-  public long lineNumber() {
-    return bytes.rowLine();
-  }
-
-  /** Returns whether the row has another. */
-  private boolean readCell() throws IOException {
-    cell.setLength(0);
-    quoted = false;
-    for (int next = bytes.take(); next != dialect.delimiter(); next = bytes.take()) {
-      if (next == dialect.quote()) {
-        quoted = true;
-        readQuoted();
-      } else if (bytes.endsRow(next)) {
+      more = readCell(cells.sink());
+      if (!more && !quoted && cells.openRowIsEndMark()) {
         return false;
-      } else {
-        cell.append((char) next);
       }
+      cells.endCell(cells.openCellIs(nullText) && mayBeNull(cells.openWidth()));
     }
     return true;
   }
 
-  private void readQuoted() throws IOException {
+  private boolean mayBeNull(int position) {
+    return quoted ? forceNull.get(position) : !forceNotNull.get(position);
+  }
+
+  /** Returns whether the row has another. */
+  private boolean readCell(ByteSink cell) throws IOException {
+    quoted = false;
     while (true) {
-      int next = bytes.take();
+      int next = bytes.takeAfterPlain(outsideQuotes, cell);
+      if (next == dialect.delimiter()) {
+        return true;
+      } else if (next == dialect.quote()) {
+        quoted = true;
+        readQuoted(cell);
+      } else if (bytes.endsRow(next)) {
+        return false;
+      } else {
+        cell.putByte(next);
+      }
+    }
+  }
+
+  private void readQuoted(ByteSink cell) throws IOException {
+    while (true) {
+      int next = bytes.takeAfterPlain(withinQuotes, cell);
       if (next == RowBytes.END) {
         throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "a quote is never closed");
       }
@@ -85,7 +80,7 @@ final class CsvSplitter implements LineSplitter {
       } else if (next == dialect.quote()) {
         return;
       }
-      cell.append((char) next);
+      cell.putByte(next);
     }
   }
 }

@@ -1,75 +1,75 @@
 package io.stowage.storage.foreign;
 
+import io.stowage.model.type.Marks;
+import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
-import java.io.InputStream;
-import java.util.ArrayList;
-import java.util.List;
+import java.nio.charset.StandardCharsets;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Splits COPY's text format, which no CSV library reads. */
 final class EscapedSplitter implements LineSplitter {
-
   private static final Pattern ESCAPE =
       Pattern.compile("\\\\(?:([0-7]{1,3})|x(\\p{XDigit}{1,2})|(.))", Pattern.DOTALL);
 
   private final RowBytes bytes;
   private final char delimiter;
-  private final String nullText;
+  private final Marks marks;
+  private final byte[] nullText;
+  private boolean escaped;
 
-  EscapedSplitter(InputStream input, Dialect.Escaped dialect) {
-    this.bytes = new RowBytes(input);
+  EscapedSplitter(RowBytes bytes, Dialect.Escaped dialect) {
+    this.bytes = bytes;
     this.delimiter = dialect.delimiter();
-    this.nullText = Line.toCell(dialect.nullText());
+    this.marks = new Marks(delimiter, '\\');
+    this.nullText = dialect.nullText().getBytes(StandardCharsets.UTF_8);
   }
 
   @Override
-  public @Nullable Line next() throws IOException {
-    if (!bytes.startRow()) {
-      return null;
-    }
-    List<String> raw = new ArrayList<>();
+  public boolean split(Cells cells) throws IOException {
     for (boolean more = true; more; ) {
-      StringBuilder cell = new StringBuilder();
-      more = readCell(cell);
-      raw.add(cell.toString());
+      more = readCell(cells.sink());
+      if (!more && cells.openRowIsEndMark()) {
+        return false;
+      }
+      boolean isNull = cells.openCellIs(nullText);
+      if (escaped && !isNull) {
+        unescape(cells.sink(), cells.openStart());
+      }
+      cells.endCell(isNull);
     }
-    if (raw.size() == 1 && raw.getFirst().equals(Line.END_OF_DATA)) {
-      return null;
-    }
-    List<@Nullable String> cells = new ArrayList<>(raw.size());
-    raw.forEach(cell -> cells.add(cell.equals(nullText) ? null : unescape(cell)));
-    return new Line(bytes.rowLine(), cells);
-  }
-
-  @Override
-  public long lineNumber() {
-    return bytes.rowLine();
+    return true;
   }
 
   /**
    * Keeps the backslashes, since the text of NULL is matched with them. Returns whether the row has
    * another cell.
    */
-  private boolean readCell(StringBuilder cell) throws IOException {
-    for (int next = bytes.take(); next != delimiter; next = bytes.take()) {
-      if (bytes.endsRow(next)) {
-        return false;
+  private boolean readCell(ByteSink cell) throws IOException {
+    escaped = false;
+    while (true) {
+      int next = bytes.takeAfterPlain(marks, cell);
+      if (next == delimiter || bytes.endsRow(next)) {
+        return next == delimiter;
       }
-      cell.append((char) next);
+      cell.putByte(next);
       if (next == '\\' && bytes.peek() != RowBytes.END) {
-        cell.append((char) bytes.take());
+        escaped = true;
+        cell.putByte(bytes.take());
       }
     }
-    return true;
   }
 
-  private static String unescape(String cell) {
-    return cell.indexOf('\\') < 0
-        ? cell
-        : ESCAPE.matcher(cell).replaceAll(escape -> Matcher.quoteReplacement(meaningOf(escape)));
+  /** Each char stands for one byte meanwhile, since an escape may give a part of a character. */
+  private static void unescape(ByteSink cell, int start) {
+    String raw = new String(cell.array(), start, cell.size() - start, StandardCharsets.ISO_8859_1);
+    cell.truncate(start);
+    cell.put(
+        ESCAPE
+            .matcher(raw)
+            .replaceAll(escape -> Matcher.quoteReplacement(meaningOf(escape)))
+            .getBytes(StandardCharsets.ISO_8859_1));
   }
 
   private static String meaningOf(MatchResult escape) {

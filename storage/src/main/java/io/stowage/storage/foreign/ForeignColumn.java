@@ -9,7 +9,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.Function;
 
@@ -77,15 +76,7 @@ record ForeignColumn(DataType type, Function<ColumnReader, Vector> conversion) {
       long greatest = BigInteger.TEN.pow(type.precision()).longValueExact() - 1;
       return bounded(type, -greatest, greatest);
     }
-    return boxed(
-        type,
-        bytes -> {
-          BigDecimal value = new BigDecimal(new BigInteger(bytes), type.scale());
-          if (value.precision() > type.precision()) {
-            throw outOfRange(type);
-          }
-          return new Value.Exact(value);
-        });
+    return new ForeignColumn(type, reader -> ForeignValues.decimals(reader, type));
   }
 
   /** An instant becomes its time in UTC, and nanoseconds are cut off. */
@@ -109,7 +100,7 @@ record ForeignColumn(DataType type, Function<ColumnReader, Vector> conversion) {
                 reader,
                 value -> {
                   if (value < least || value > greatest) {
-                    throw outOfRange(type);
+                    throw ForeignValues.outOfRange(type);
                   }
                   return value;
                 }));
@@ -117,10 +108,5 @@ record ForeignColumn(DataType type, Function<ColumnReader, Vector> conversion) {
 
   private static ForeignColumn boxed(DataType type, Function<byte[], Value> meaning) {
     return new ForeignColumn(type, reader -> ForeignValues.binaries(reader, type, meaning));
-  }
-
-  private static StowageException outOfRange(DataType type) {
-    return new StowageException(
-        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a value is out of range for its type " + type);
   }
 }

@@ -4,6 +4,8 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Rows from outside, as batches. Bad input is a {@link StowageException} that says where it is. */
@@ -12,6 +14,13 @@ public interface ForeignRows extends AutoCloseable {
 
   /** The next rows, at least one, or null at the end. */
   @Nullable Batch next();
+
+  /** All the rest. */
+  default Stream<Batch> batches() {
+    return Stream.generate(() -> Optional.ofNullable(next()))
+        .takeWhile(Optional::isPresent)
+        .map(Optional::get);
+  }
 
   @Override
   void close();

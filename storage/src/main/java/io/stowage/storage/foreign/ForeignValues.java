@@ -8,10 +8,14 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
+import io.stowage.columns.vector.WideBuilder;
 import io.stowage.columns.vector.WideVector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.Words;
+import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.UUID;
@@ -76,11 +80,47 @@ final class ForeignValues {
       if (validity.isNull(row)) {
         builder.appendNull();
       } else {
-        Utf8.check(bytes, starts[row], ends[row]);
+
         builder.append(bytes, starts[row], ends[row]);
       }
     }
+    return Utf8.checked(builder.build());
+  }
+
+  /** Big-endian two's complement, of any length. Those with few digits need no objects. */
+  static Vector decimals(ColumnReader reader, DataType type) {
+    Validity validity = reader.getLeafValidity();
+    byte[] bytes = reader.getBinaryValues();
+    int[] starts = reader.getBinaryStarts();
+    int[] ends = reader.getBinaryEnds();
+    BigInteger beyond = BigInteger.TEN.pow(type.precision());
+    long small = beyond.min(BigInteger.ONE.shiftLeft(Long.SIZE - Byte.SIZE - 1)).longValue();
+    WideBuilder builder = new WideBuilder(reader.getRecordCount());
+    for (int row = 0; row < reader.getRecordCount(); row++) {
+      if (validity.isNull(row)) {
+        builder.appendNull();
+        continue;
+      }
+      long value = bytes[starts[row]];
+      for (int at = starts[row] + 1; at < ends[row] && Math.abs(value) < small; at++) {
+        value = value << Byte.SIZE | (bytes[at] & 0xFF);
+      }
+      if (Math.abs(value) < small) {
+        builder.append(value >> 63, value);
+        continue;
+      }
+      BigInteger large = new BigInteger(bytes, starts[row], ends[row] - starts[row]);
+      if (large.abs().compareTo(beyond) >= 0) {
+        throw outOfRange(type);
+      }
+      builder.append(large);
+    }
     return builder.build();
+  }
+
+  static StowageException outOfRange(DataType type) {
+    return new StowageException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "a value is out of range for its type " + type);
   }
 
   static Vector binaries(ColumnReader reader, DataType type, Function<byte[], Value> meaning) {

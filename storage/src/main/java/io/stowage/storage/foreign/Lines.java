@@ -3,78 +3,99 @@ package io.stowage.storage.foreign;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.storage.store.DiskErrors;
-import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one named input, whose errors all say which line they come from. */
 final class Lines implements AutoCloseable {
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
-
   private final String source;
   private final InputStream input;
+  private final List<String> names;
+  private final RowBytes bytes;
   private final LineSplitter splitter;
+  private Cells previous = new Cells();
   private long linesBefore;
   private boolean ended;
+
+  /** Waits until the rows before it have been handed on, since one of them may be wrong too. */
+  private @Nullable StowageException failure;
 
   Lines(String source, InputStream input, Dialect dialect, List<String> names) {
     this.source = source;
     this.input = input;
-    this.splitter = LineSplitter.of(input, dialect, names);
-  }
-
-  /** Passes over the byte order mark that some programs start a file with. */
-  static Lines open(Path file, Dialect dialect, List<String> names) {
-    try {
-      InputStream input = new BufferedInputStream(Files.newInputStream(file));
-      input.mark(BYTE_ORDER_MARK.length);
-      if (!Arrays.equals(input.readNBytes(BYTE_ORDER_MARK.length), BYTE_ORDER_MARK)) {
-        input.reset();
-      }
-      return new Lines(file.toString(), input, dialect, names);
-    } catch (IOException e) {
-      throw DiskErrors.of("read " + file, e);
-    }
+    this.names = names;
+    this.bytes = new RowBytes(input);
+    this.splitter = LineSplitter.of(bytes, dialect, names);
   }
 
   void startAt(long firstLine) {
     linesBefore = firstLine - 1;
   }
 
-  @Nullable Line next() {
+  /** One row of any width, with an empty text for NULL; or no cells at the end. */
+  List<String> header() {
+    Cells cells = new Cells();
+    return IntStream.range(0, split(cells) ? cells.openWidth() : 0)
+        .mapToObj(cell -> cells.isNull(cell) ? "" : cells.string(cell))
+        .toList();
+  }
+
+  /** The next rows, each with a cell for each name; or null at the end. */
+  @Nullable Cells next() {
+    Cells cells = previous.successor();
+    previous = cells;
     try {
-      Line line = ended ? null : splitter.next();
-      ended = line == null;
-      return line;
+      while (failure == null && !cells.isFull() && split(cells)) {
+        requireWidth(cells.openWidth());
+        cells.endRow(line());
+      }
+    } catch (StowageException e) {
+      failure = e;
+    }
+    if (cells.rows() == 0 && failure != null) {
+      throw failure;
+    }
+    return cells.rows() == 0 ? null : cells;
+  }
+
+  /** The bytes of the rows so far. */
+  long offset() {
+    return ended ? bytes.rowOffset() : bytes.offset();
+  }
+
+  private boolean split(Cells cells) {
+    try {
+      ended = ended || !bytes.startRow() || !splitter.split(cells);
+      return !ended;
     } catch (IOException e) {
       throw DiskErrors.of("read " + source, e);
     } catch (StowageException e) {
-      throw blame("line " + (linesBefore + splitter.lineNumber()), e);
+      throw blame("line " + line(), e);
     }
   }
 
-  /** The next row, which must have a cell for each of {@code names}. */
-  @Nullable Line next(List<String> names) {
-    Line line = next();
-    if (line == null || line.cells().size() == names.size()) {
-      return line;
+  private void requireWidth(int width) {
+    if (width != names.size()) {
+      String problem =
+          width > names.size()
+              ? "extra data after last expected column"
+              : "missing data for column \"%s\"".formatted(names.get(width));
+      throw blame("line " + line(), new StowageException(SqlState.BAD_COPY_FILE_FORMAT, problem));
     }
-    String problem =
-        line.cells().size() > names.size()
-            ? "extra data after last expected column"
-            : "missing data for column \"%s\"".formatted(names.get(line.cells().size()));
-    throw blame(
-        "line " + (linesBefore + line.number()),
-        new StowageException(SqlState.BAD_COPY_FILE_FORMAT, problem));
   }
 
-  StowageException blame(Line line, String column, StowageException cause) {
-    return blame("line %d, column %s".formatted(linesBefore + line.number(), column), cause);
+  private long line() {
+    return linesBefore + bytes.rowLine();
+  }
+
+  /** Safe from any thread. */
+  StowageException blame(Cells cells, int cell, StowageException cause) {
+    int width = names.size();
+    return blame(
+        "line %d, column %s".formatted(cells.line(cell / width), names.get(cell % width)), cause);
   }
 
   private StowageException blame(String place, StowageException cause) {

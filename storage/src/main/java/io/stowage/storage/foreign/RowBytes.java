@@ -2,20 +2,26 @@ package io.stowage.storage.foreign;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.type.Marks;
+import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** The bytes of an input, one at a time, with a limit to those of a row and a count of lines. */
+/** The bytes of an input, with a limit to those of a row and a count of lines. */
 final class RowBytes {
   static final int END = -1;
 
+  /** No row is much longer, so input without line breaks cannot exhaust memory. */
+  private static final int MAX_ROW_BYTES = 64 << 20;
+
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
+  private long bufferOffset;
   private int position;
   private int limit;
-  private int rowBytes;
   private long line = 1;
   private long rowLine = 1;
+  private long rowOffset;
 
   RowBytes(InputStream input) {
     this.input = input;
@@ -23,14 +29,24 @@ final class RowBytes {
 
   /** Whether there is another row. */
   boolean startRow() throws IOException {
-    rowBytes = 0;
     rowLine = line;
+    rowOffset = offset();
     return peek() != END;
   }
 
-  /** Where the row that was last begun starts. */
+  /** The line where the row that was last begun starts. */
   long rowLine() {
     return rowLine;
+  }
+
+  /** How many bytes precede the row that was last begun. */
+  long rowOffset() {
+    return rowOffset;
+  }
+
+  /** How many bytes have been taken. */
+  long offset() {
+    return bufferOffset + position;
   }
 
   /** Whether a byte that was just taken ends a row. It takes the second half of a CR LF. */
@@ -43,10 +59,15 @@ final class RowBytes {
     return taken == '\n' || taken == '\r' || taken == END;
   }
 
+  /** Copies some bytes that are no marks, and takes the one after them, which mostly is. */
+  int takeAfterPlain(Marks marks, ByteSink out) throws IOException {
+    int end = marks.find(buffer, position, limit);
+    out.put(buffer, position, end - position);
+    position = end;
+    return take();
+  }
+
   int take() throws IOException {
-    if (++rowBytes > Line.MAX_BYTES) {
-      throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row is too long");
-    }
     int next = peek();
     position += next == END ? 0 : 1;
     line += next == '\n' ? 1 : 0;
@@ -54,10 +75,16 @@ final class RowBytes {
   }
 
   int peek() throws IOException {
-    if (position == limit) {
-      position = 0;
-      limit = Math.max(input.read(buffer), 0);
+    return position < limit || refill() ? buffer[position] & 0xFF : END;
+  }
+
+  private boolean refill() throws IOException {
+    if (offset() - rowOffset > MAX_ROW_BYTES) {
+      throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row is too long");
     }
-    return position == limit ? END : buffer[position] & 0xFF;
+    bufferOffset = offset();
+    position = 0;
+    limit = Math.max(input.read(buffer), 0);
+    return limit > 0;
   }
 }

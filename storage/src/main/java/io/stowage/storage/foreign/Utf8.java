@@ -1,7 +1,9 @@
 package io.stowage.storage.foreign;
 
+import io.stowage.columns.vector.TextVector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.storage.encoding.Words;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
@@ -10,15 +12,38 @@ import java.nio.charset.StandardCharsets;
 final class Utf8 {
   private Utf8() {}
 
-  static void check(byte[] bytes, int from, int to) {
-    boolean ascii = true;
-    for (int at = from; at < to; at++) {
-      if (bytes[at] == 0) {
-        throw invalid(": 0x00");
-      }
-      ascii &= bytes[at] > 0;
+  /** Whether all the bytes are from 1 to 127. */
+  static boolean isAscii(byte[] bytes, int from, int to) {
+    long signs = 0;
+    int at = from;
+    for (; at <= to - Long.BYTES; at += Long.BYTES) {
+      long word = Words.getLong(bytes, at);
+      signs |= word | (word - 0x0101010101010101L);
     }
-    if (!ascii) {
+    for (; at < to; at++) {
+      signs |= bytes[at] | (bytes[at] - 1);
+    }
+    return (signs & 0x8080808080808080L) == 0;
+  }
+
+  static TextVector checked(TextVector flat) {
+    int unchecked = isAscii(flat.bytes(), 0, (int) flat.totalLength()) ? 0 : flat.size();
+    for (int row = 0; row < unchecked; row++) {
+      check(flat.bytes(), flat.start(row), flat.end(row));
+    }
+    return flat;
+  }
+
+  static void check(byte[] bytes, int from, int to) {
+    if (isAscii(bytes, from, to)) {
+      return;
+    }
+    // Making a string is much quicker than making a decoder, and shows where one would object.
+    String text = new String(bytes, from, to - from, StandardCharsets.UTF_8);
+    if (text.indexOf('\0') >= 0) {
+      throw invalid(": 0x00");
+    }
+    if (text.indexOf('\uFFFD') >= 0) {
       try {
         StandardCharsets.UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes, from, to - from));
       } catch (CharacterCodingException _) {

@@ -70,7 +70,13 @@ class DuckDbTest {
       assertSameRows(read(ParquetRows.open(ours)), expected);
     }
     assertSameRows(
-        read(TextRows.open(csv, Dialect.Csv.standard(true), RandomRows.fields(TYPES))), expected);
+        read(
+            TextRows.of(
+                "csv",
+                Files.newInputStream(csv),
+                Dialect.Csv.standard(true),
+                RandomRows.fields(TYPES))),
+        expected);
     assertSameRows(read(ParquetRows.open(parquet)), expected);
   }
 

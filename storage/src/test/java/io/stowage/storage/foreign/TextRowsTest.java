@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
@@ -89,6 +91,31 @@ class TextRowsTest {
   }
 
   @Test
+  void theFirstErrorInTheInputIsTheOneReported() {
+    assertRefused("1,a\n2,\0\nx,b\n3\n", SqlState.CHARACTER_NOT_IN_REPERTOIRE, "line 2, column f1");
+    assertRefused(
+        "1,a\n".repeat(5000) + "x,b\n3\n", SqlState.INVALID_TEXT_REPRESENTATION, "line 5001");
+  }
+
+  @Test
+  void aSurveySeesLateSurprisesAndFindsWhereTheRowsLie() throws IOException {
+    String rows = "1,1,1,\r\n".repeat(10_000) + "2,2.5,02,3\r\n";
+    Path file =
+        Files.writeString(folder.resolve("late.csv"), "\uFEFFa,b,c,d\r\n" + rows + "\\.\r\nmore");
+    TextSurvey survey = TextSurvey.of(List.of(file), Dialect.Csv.standard(true));
+    assertThat(survey.fields())
+        .extracting(Field::type)
+        .containsExactly(DataType.BIGINT, DataType.DOUBLE, DataType.TEXT, DataType.BIGINT);
+    assertThat(survey.records())
+        .containsExactly(new TextSurvey.Records(file, 12, 12 + rows.length()));
+
+    Files.writeString(file, "a,b,c,d\n" + rows + "1,1,é,1\n", StandardCharsets.ISO_8859_1);
+    assertThatThrownBy(() -> TextSurvey.of(List.of(file), Dialect.Csv.standard(true)))
+        .isInstanceOf(StowageException.class)
+        .hasMessageContaining("late.csv, line 10003, column c: invalid byte sequence");
+  }
+
+  @Test
   void refusesBytesThatAreNotUtf8() {
     assertThatThrownBy(() -> read(CSV, TYPES, "1,a\n2,é\n".getBytes(StandardCharsets.ISO_8859_1)))
         .hasMessageContaining("line 2, column f1: invalid byte sequence");
@@ -106,7 +133,7 @@ class TextRowsTest {
             folder.resolve("b.csv"),
             header
                 + "F,,99999999999999999999,1e3,01234,2024-02-29,2024-01-01 10:00:00,,2023-02-29\n");
-    assertThat(TypeInference.fieldsOf(List.of(first, second), Dialect.Csv.standard(true)))
+    assertThat(TextSurvey.of(List.of(first, second), Dialect.Csv.standard(true)).fields())
         .extracting(field -> field.name() + " " + field.type())
         .containsExactly(
             "flag BOOLEAN",

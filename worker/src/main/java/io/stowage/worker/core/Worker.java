@@ -14,6 +14,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Opening;
@@ -158,11 +159,11 @@ public final class Worker implements WorkerLink, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<TextPage> read(long attempt, int task, int position) {
+  public CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form) {
     return answer(
         () ->
             CompletableFuture.completedFuture(
-                RowText.page(attempts.holdings(attempt).piece(task), position)));
+                RowText.page(attempts.holdings(attempt).piece(task), page, form)));
   }
 
   @Override

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 
 /**
  * The output of one task, in the order that it came: the first batches as they are, and from the
@@ -20,12 +21,17 @@ public final class HeldPiece implements Resource {
   /** Batches are halved down to this weight, so that each fits a message whatever its texts. */
   static final long BATCH_BYTES = 1 << 20;
 
+  /** A page is batches that follow each other, until they weigh this much. */
+  private static final long PAGE_BYTES = 1 << 18;
+
   private final List<DataType> types;
   private final HoldingSpace space;
   private final BlockCodec codec;
   private final List<Batch> resident = new ArrayList<>();
   private final BlockStore overflow;
   private final Map<Arrangement, CompletableFuture<ArrangedPiece>> arrangements = new HashMap<>();
+  private final List<Integer> pageStarts = new ArrayList<>();
+  private long roomInPage;
   private long residentBytes;
   private boolean closed;
 
@@ -42,12 +48,24 @@ public final class HeldPiece implements Resource {
 
   public void append(Batch batch) {
     int rows = batch.rows();
-    if (rows > 1 && batch.measure(types).bytes() > BATCH_BYTES) {
+    long weight = batch.measure(types).bytes();
+    if (rows > 1 && weight > BATCH_BYTES) {
       append(batch.slice(0, rows / 2));
       append(batch.slice(rows / 2, rows));
-    } else if (overflow.count() > 0 || !tryKeep(batch.compact())) {
+      return;
+    }
+    paginate(weight);
+    if (overflow.count() > 0 || !tryKeep(batch.compact())) {
       overflow.append(codec.encode(batch));
     }
+  }
+
+  private synchronized void paginate(long weight) {
+    if (roomInPage <= 0) {
+      pageStarts.add(resident.size() + overflow.count());
+      roomInPage = PAGE_BYTES;
+    }
+    roomInPage -= weight;
   }
 
   private synchronized boolean tryKeep(Batch batch) {
@@ -66,6 +84,21 @@ public final class HeldPiece implements Resource {
       throw BlockStore.released();
     }
     return resident.size() + overflow.count();
+  }
+
+  public synchronized int pages() {
+    return pageStarts.size();
+  }
+
+  public List<Batch> page(int number) {
+    int from;
+    int to;
+    synchronized (this) {
+      int end = batches();
+      from = pageStarts.get(number);
+      to = number + 1 < pages() ? pageStarts.get(number + 1) : end;
+    }
+    return IntStream.range(from, to).mapToObj(this::batch).toList();
   }
 
   public Batch batch(int number) {

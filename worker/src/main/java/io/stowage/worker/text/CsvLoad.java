@@ -61,7 +61,7 @@ public final class CsvLoad {
                 Set.of(),
                 Set.of())
             : new Dialect.Escaped(chunk.delimiter(), chunk.nullText(), false);
-    return TextRows.of("COPY", new ByteArrayInputStream(chunk.utf8().toArray()), dialect, fields)
+    return TextRows.of("COPY", new ByteArrayInputStream(chunk.utf8().shared()), dialect, fields)
         .startingAt(chunk.firstLine());
   }
 }

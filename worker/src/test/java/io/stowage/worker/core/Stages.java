@@ -40,6 +40,7 @@ import io.stowage.model.type.Measure;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -224,7 +225,7 @@ public final class Stages {
   public List<List<String>> rows(Piece piece) {
     List<List<String>> rows = new ArrayList<>();
     execution
-        .read(piece, List.of(DataType.BIGINT, DataType.TEXT))
+        .read(piece, List.of(DataType.BIGINT, DataType.TEXT), RowForm.VALUES)
         .forEach(
             page -> {
               ByteBuffer values = ByteBuffer.wrap(page.values().toArray());

@@ -7,12 +7,14 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.worker.core.Stages;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +34,20 @@ class RowTextTest {
     check(
         DataType.TIMESTAMP,
         random.longs(500, -9999, 9999).mapToObj(n -> new Value.Whole(n * 250_000)));
-    check(DataType.DOUBLE, Stream.of(0.1, Double.NaN, -0.0).map(Value.Real::new));
+    check(
+        DataType.DOUBLE,
+        Stream.of(0.1, Double.NaN, -0.0, 0.0, 1e-4, 9e-5, 1e15, 1e15 - 1, 1e14 - 0.01)
+            .map(Value.Real::new));
+    check(
+        DataType.DOUBLE,
+        numbers.stream().map(n -> new Value.Real(n / Math.pow(10, random.nextInt(20)))));
+    check(
+        DataType.BIGINT,
+        LongStream.iterate(1, n -> n * 10)
+            .limit(19)
+            .boxed()
+            .flatMap(n -> Stream.of(n - 1, n))
+            .map(Value.Whole::new));
     check(DataType.TEXT, Stream.of("", "größe", "x".repeat(9000)).map(Value.Text::new));
     for (int scale : List.of(0, 2, 18, 38)) {
       check(
@@ -46,9 +61,10 @@ class RowTextTest {
 
   private static void check(DataType type, Stream<? extends Value> present) {
     List<Value> values = Stream.concat(Stream.of(Value.NULL), present).toList();
-    RowText text = new RowText(List.of(type));
-    text.append(Batch.of(values.size(), Vector.of(type, values)));
-    ByteBuffer written = ByteBuffer.wrap(text.rows().values().toArray());
+    Batch batch = Batch.of(values.size(), Vector.of(type, values));
+    ByteBuffer written =
+        ByteBuffer.wrap(
+            RowText.of(List.of(type), List.of(batch), RowForm.VALUES).values().toArray());
     for (Value value : values) {
       assertThat(Stages.value(written))
           .isEqualTo(value.equals(Value.NULL) ? "null" : ValueText.format(type, value));

@@ -20,6 +20,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.sql.bind.Binder;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
@@ -109,7 +110,7 @@ public record Jobs(Testbed testbed) {
     }
     List<DataType> types = fields.stream().map(Field::type).toList();
     return pieces.stream()
-        .flatMap(piece -> execution.read(piece, types))
+        .flatMap(piece -> execution.read(piece, types, RowForm.VALUES))
         .flatMap(page -> Pages.decode(fields, page).stream())
         .toList();
   }

@@ -10,6 +10,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.TextRows;
 import java.util.List;
@@ -77,8 +78,8 @@ final class Tap implements Execution {
   }
 
   @Override
-  public Stream<TextRows> read(Piece piece, List<DataType> types) {
-    return execution.read(piece, types);
+  public Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form) {
+    return execution.read(piece, types, form);
   }
 
   @Override

@@ -1,0 +1,64 @@
+package io.stowage.cli.transfer;
+
+import io.stowage.model.table.Field;
+import io.stowage.storage.foreign.Dialect;
+import io.stowage.storage.foreign.TextSurvey;
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.function.Consumer;
+import org.postgresql.copy.CopyIn;
+
+/** Sends the rows of CSV files as they are, once a survey has found them sound. */
+final class TextImporter extends Importer {
+  private final TextSurvey survey;
+  private final Dialect.Csv dialect;
+  private final byte[] buffer = new byte[1 << 18];
+
+  TextImporter(List<Path> files, Dialect.Csv dialect) {
+    this.survey = TextSurvey.of(files, dialect);
+    this.dialect = dialect;
+  }
+
+  @Override
+  List<Field> fields() {
+    return survey.fields();
+  }
+
+  @Override
+  Dialect.Csv dialect() {
+    return dialect;
+  }
+
+  @Override
+  void send(CopyIn copy, Consumer<Path> progress) throws SQLException, IOException {
+    for (TextSurvey.Records records : survey.records()) {
+      progress.accept(records.file());
+      send(records, copy);
+    }
+  }
+
+  /** Ends the last row, if the file does not, so that it stays apart from the next file's first. */
+  private void send(TextSurvey.Records records, CopyIn copy) throws SQLException, IOException {
+    byte last = '\n';
+    try (InputStream in = Files.newInputStream(records.file())) {
+      in.skipNBytes(records.from());
+      for (long left = records.to() - records.from(); left > 0; ) {
+        int count = in.read(buffer, 0, (int) Math.min(left, buffer.length));
+        if (count < 0) {
+          throw new EOFException(records.file() + " changed while it was read; import it again");
+        }
+        copy.writeToCopy(buffer, 0, count);
+        last = buffer[count - 1];
+        left -= count;
+      }
+    }
+    if (last != '\n') {
+      copy.writeToCopy(new byte[] {'\n'}, 0, 1);
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.stowage.storage.foreign;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import java.util.EnumSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Pattern;
+
+/**
+ * A type that a column of text may turn out to have, the narrowest first. Each takes less than its
+ * type's parser does, which would let a DATE drop a time of day.
+ */
+enum Candidate {
+  BOOLEAN(DataType.BOOLEAN, "true|false|t|f"),
+  BIGINT(DataType.BIGINT, "{whole}"),
+  DECIMAL(DataType.decimal(DataType.MAX_PRECISION, 0), "{whole}"),
+  DOUBLE(
+      DataType.DOUBLE,
+      "(?:{whole}(?:\\.\\d*+)?|[+-]?\\.\\d++)(?:e[+-]?\\d++)?|[+-]?(?:nan|inf|infinity)"),
+  DATE(DataType.DATE, "{day}"),
+  TIMESTAMP(DataType.TIMESTAMP, "{day}(?:[T ]\\d\\d:\\d\\d[:.\\d]*+Z?)?");
+
+  /** Digits with a leading zero are a code, not a number. */
+  private static final String WHOLE = "[+-]?(?:0|[1-9]\\d*+)";
+
+  private static final String DAY = "\\d{4}-\\d\\d-\\d\\d";
+
+  @SuppressWarnings("ImmutableEnumChecker") // It is a record of values.
+  private final DataType type;
+
+  private final Pattern shape;
+
+  Candidate(DataType type, String shape) {
+    this.type = type;
+    this.shape =
+        Pattern.compile(
+            " *(?:" + shape.replace("{whole}", WHOLE).replace("{day}", DAY) + ") *",
+            Pattern.CASE_INSENSITIVE);
+  }
+
+  DataType type() {
+    return type;
+  }
+
+  /** Those that suit all of a column's cells; none if the column has only NULLs. */
+  static Optional<Set<Candidate>> suiting(Cells cells, int column, int width) {
+    EnumSet<Candidate> left = EnumSet.allOf(Candidate.class);
+    Candidate narrowest = null;
+    for (int cell = column; cell < cells.rows() * width; cell += width) {
+      // After one value each that is left takes in those before it, so the narrowest speaks for
+      // all.
+      if (!cells.isNull(cell) && (narrowest == null || !narrowest.plainlySuits(cells, cell))) {
+        String text = cells.string(cell);
+        left.removeIf(candidate -> !candidate.suits(text));
+        if (left.isEmpty()) {
+          return Optional.of(left);
+        }
+        narrowest = left.iterator().next();
+      }
+    }
+    return narrowest == null ? Optional.empty() : Optional.of(left);
+  }
+
+  private boolean plainlySuits(Cells cells, int cell) {
+    byte[] bytes = cells.bytes();
+    int to = cells.end(cell);
+    if (UsualForms.read(type, bytes, cells.start(cell), to) == UsualForms.UNUSUAL) {
+      return false;
+    }
+    int first = cells.start(cell) + (bytes[cells.start(cell)] == '-' ? 1 : 0);
+    return bytes[first] != '0' || first + 1 == to || bytes[first + 1] == '.';
+  }
+
+  private boolean suits(String cell) {
+    try {
+      return shape.matcher(cell).matches() && !ValueText.parse(type, cell).equals(Value.NULL);
+    } catch (StowageException _) {
+      return false;
+    }
+  }
+}

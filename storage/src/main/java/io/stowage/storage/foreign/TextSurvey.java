@@ -1,0 +1,134 @@
+package io.stowage.storage.foreign;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.store.DiskErrors;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * What text files that come without a schema hold. Every row is read, since a guess from the first
+ * few would fail the import at the first surprise. So the records are known to suit the fields, and
+ * an error names its file and line.
+ *
+ * @param fields each of the narrowest type that suits all its values, or else TEXT. Without a
+ *     header they are column1, column2 and so on.
+ * @param records one for each file
+ */
+public record TextSurvey(List<Field> fields, List<Records> records) {
+  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+
+  /** Splitting, which takes one thread, cannot keep more than this many busy. */
+  private static final int JUDGES = 4;
+
+  /** The bytes of a file that are rows: no byte order mark, header or end mark. */
+  public record Records(Path file, long from, long to) {}
+
+  public static TextSurvey of(List<Path> files, Dialect dialect) {
+    List<String> names = namesIn(files.getFirst(), dialect);
+    Map<Integer, Set<Candidate>> suitable = new HashMap<>();
+    List<Records> records = new ArrayList<>();
+    for (Path file : files) {
+      List<String> own = namesIn(file, dialect);
+      if (!own.equals(names)) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "%s has the columns %s, but %s has %s".formatted(file, own, files.getFirst(), names));
+      }
+      records.add(observe(file, dialect, names, suitable));
+    }
+    List<Field> fields = new ArrayList<>();
+    for (int c = 0; c < names.size(); c++) {
+      Optional<Candidate> narrowest = suitable.getOrDefault(c, Set.of()).stream().findFirst();
+      fields.add(new Field(names.get(c), narrowest.map(Candidate::type).orElse(DataType.TEXT)));
+    }
+    return new TextSurvey(fields, records);
+  }
+
+  private static List<String> namesIn(Path file, Dialect dialect) {
+    try (Lines lines = open(file, startOf(file), dialect, List.of())) {
+      List<String> names = new ArrayList<>();
+      for (String cell : lines.header()) {
+        boolean named = dialect.header() && !cell.isBlank();
+        names.add(named ? cell.strip() : "column" + (names.size() + 1));
+      }
+      if (names.isEmpty()) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT, file + " is empty, so its columns are unknown");
+      }
+      return names;
+    }
+  }
+
+  /** Narrows, for each column that has had a value, the candidates that suit all of them. */
+  private static Records observe(
+      Path file, Dialect dialect, List<String> names, Map<Integer, Set<Candidate>> suitable) {
+    int start = startOf(file);
+    try (Lines lines = open(file, start, dialect, names)) {
+      if (dialect.header()) {
+        lines.header();
+      }
+      long from = start + lines.offset();
+      Stream.generate(() -> Optional.ofNullable(lines.next()))
+          .takeWhile(Optional::isPresent)
+          .gather(Gatherers.mapConcurrent(JUDGES, cells -> judge(lines, cells.get(), names.size())))
+          .forEachOrdered(
+              found -> found.forEach((c, left) -> suitable.merge(c, left, TextSurvey::both)));
+      return new Records(file, from, start + lines.offset());
+    }
+  }
+
+  private static Set<Candidate> both(Set<Candidate> some, Set<Candidate> others) {
+    some.retainAll(others);
+    return some;
+  }
+
+  private static Map<Integer, Set<Candidate>> judge(Lines lines, Cells cells, int width) {
+    int unchecked = cells.isAscii() ? 0 : cells.rows() * width;
+    for (int cell = 0; cell < unchecked; cell++) {
+      try {
+        cells.check(cell);
+      } catch (StowageException e) {
+        throw lines.blame(cells, cell, e);
+      }
+    }
+    Map<Integer, Set<Candidate>> found = new HashMap<>();
+    IntStream.range(0, width)
+        .forEach(c -> Candidate.suiting(cells, c, width).ifPresent(left -> found.put(c, left)));
+    return found;
+  }
+
+  /** Some programs start a file with a byte order mark. */
+  private static int startOf(Path file) {
+    try (InputStream input = Files.newInputStream(file)) {
+      int length = BYTE_ORDER_MARK.length;
+      return Arrays.equals(input.readNBytes(length), BYTE_ORDER_MARK) ? length : 0;
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + file, e);
+    }
+  }
+
+  private static Lines open(Path file, int start, Dialect dialect, List<String> names) {
+    try {
+      InputStream input = Files.newInputStream(file);
+      input.skipNBytes(start);
+      return new Lines(file.toString(), input, dialect, names);
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + file, e);
+    }
+  }
+}

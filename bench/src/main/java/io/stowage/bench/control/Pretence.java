@@ -63,7 +63,7 @@ record Pretence(Stage stage, Task task) {
         0,
         stage.sampling().map(sampling -> sample(sampling, output)).orElse(List.of()),
         files,
-        Collections.nCopies(fields, new FieldSummary(statistics, sketch)));
+        Collections.nCopies(fields, new FieldSummary(statistics, sketch, true)));
   }
 
   private Measure measure(PhysicalPlan node, List<Measure> nodes) {

@@ -25,7 +25,8 @@ public sealed interface Change {
     return switch (this) {
       case Create(Contents contents) -> new Create(contents.withFiles(files));
       case Replace(Contents contents) -> new Replace(contents.withFiles(files));
-      case Append old -> new Append(old.layoutVersion(), old.layout(), old.statistics(), files);
+      case Append old ->
+          new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
           new Rewrite(old.layoutVersion(), old.dataVersion(), old.layout(), old.kept(), files);
       case Drop drop -> drop;
@@ -87,10 +88,15 @@ public sealed interface Change {
    * More rows for a target that still has this layout version.
    *
    * @param layout as written: the table's, but with the bounds chosen if its range scheme was open
+   * @param uniqueKeys of the new rows, and so of the table if it had none
    * @param statistics of the new rows, one for each field
    */
   record Append(
-      long layoutVersion, Layout layout, List<FieldStatistics> statistics, List<DataFile> files)
+      long layoutVersion,
+      Layout layout,
+      List<List<Integer>> uniqueKeys,
+      List<FieldStatistics> statistics,
+      List<DataFile> files)
       implements Change {}
 
   /**

@@ -102,7 +102,12 @@ public final class Succession {
         Stream.concat(current.files().stream(), append.files().stream()).toList();
     return whole(
         table.name(),
-        new Change.Contents(table.fields(), append.layout(), List.of(), statistics, files),
+        new Change.Contents(
+            table.fields(),
+            append.layout(),
+            current.files().isEmpty() ? append.uniqueKeys() : List.of(),
+            statistics,
+            files),
         closes ? version : table.layoutVersion(),
         version);
   }

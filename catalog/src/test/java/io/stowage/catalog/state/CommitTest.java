@@ -84,6 +84,7 @@ class CommitTest {
           new Change.Append(
               before.layoutVersion(),
               before.layout(),
+              List.of(List.of(0)),
               statistics(10, 19),
               List.of(file(job, 0, Interval.ALL, w(1), w(2)))));
     }
@@ -178,6 +179,7 @@ class CommitTest {
     return new Change.Append(
         layoutVersion,
         partitioned(scheme),
+        List.of(),
         statistics(0, 9),
         List.of(file(job, 0, scheme.interval(1), w(0), w(1))));
   }

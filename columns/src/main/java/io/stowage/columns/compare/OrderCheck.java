@@ -12,6 +12,7 @@ public final class OrderCheck {
   private final RowOrder order;
   private @Nullable Batch lastRow;
   private int[] tied = new int[0];
+  private int longestTie;
 
   public OrderCheck(List<Direction> directions) {
     order = new RowOrder(directions);
@@ -22,9 +23,14 @@ public final class OrderCheck {
     if (keys.rows() == 0) {
       return true;
     }
-    boolean follows = lastRow == null || order.between(lastRow, keys).compare(0, 0) <= 0;
+    boolean follows = lastRow == null || isSorted(Batch.concat(List.of(lastRow, keys.slice(0, 1))));
     lastRow = keys.slice(keys.rows() - 1, keys.rows()).compact();
     return follows && isSorted(keys);
+  }
+
+  /** The most leading keys in which two of the rows so far agree. */
+  public int longestTie() {
+    return longestTie;
   }
 
   /** Goes key by key, each time over the rows that tie with the row before them so far. */
@@ -43,6 +49,7 @@ public final class OrderCheck {
           key.nulls() == null && key instanceof LongVector longs
               ? keepTies(longs.values(), direction.descending() ? -1 : 0, count)
               : keepTies(RowOrder.between(key, key, direction), count);
+      longestTie = Math.max(longestTie, count > 0 ? c + 1 : 0);
     }
     return count >= 0;
   }

@@ -215,7 +215,11 @@ public final class JobRunner {
     List<DataFile> files =
         stage.reports().stream().flatMap(report -> report.files().stream()).toList();
     return new Change.Contents(
-        fields, layout, write.uniqueKeys(), Summaries.merge(stage.reports(), fields.size()), files);
+        fields,
+        layout,
+        UniqueKeys.of(write.uniqueKeys(), layout, stage.reports()),
+        Summaries.merge(stage.reports(), fields.size()),
+        files);
   }
 
   private Figures figures(StageRun last) {

@@ -144,6 +144,7 @@ record Targets(Catalog catalog, Snapshot snapshot) {
     return new Change.Append(
         table.layoutVersion(),
         new Layout(written.layout().spread(), table.layout().order()),
+        written.uniqueKeys(),
         written.statistics(),
         written.files());
   }

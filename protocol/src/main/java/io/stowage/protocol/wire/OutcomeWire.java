@@ -81,7 +81,8 @@ public final class OutcomeWire {
       message.addSummaries(
           StageProto.FieldSummary.newBuilder()
               .setStatistics(TableWire.encode(summary.statistics()))
-              .setDistinctValues(encode(summary.distinctValues())));
+              .setDistinctValues(encode(summary.distinctValues()))
+              .setTied(summary.tied()));
     }
     return message.build();
   }
@@ -98,7 +99,9 @@ public final class OutcomeWire {
             message.getSummariesList(),
             it ->
                 new FieldSummary(
-                    TableWire.decode(it.getStatistics()), decode(it.getDistinctValues()))));
+                    TableWire.decode(it.getStatistics()),
+                    decode(it.getDistinctValues()),
+                    it.getTied())));
   }
 
   private static StageProto.Counters encode(Counters counters) {

@@ -14,6 +14,7 @@ public final class FieldCollector implements FieldObserver {
   private final ValueSample sample;
   private Bounds all = Bounds.EMPTY;
   private long bytes;
+  private boolean tied;
 
   public FieldCollector(DataType type) {
     this.type = type;
@@ -32,12 +33,18 @@ public final class FieldCollector implements FieldObserver {
     distinct.add(values);
   }
 
+  /** Takes note of what {@link FieldSummary#tied} tells. */
+  public void tied() {
+    tied = true;
+  }
+
   public FieldSummary summary() {
     DistinctSketch sketch = distinct.sketch();
     long estimate = Math.min(sketch.estimate(), all.values());
     return new FieldSummary(
         new FieldStatistics(
             all.nulls(), bytes, estimate, all.min(), all.max(), sample.heavy(all.values())),
-        sketch.ranks());
+        sketch.ranks(),
+        tied);
   }
 }

@@ -9,7 +9,9 @@ import io.stowage.model.stage.Destination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.store.NewFile;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** One file that is being written: a sorted run for one destination. */
 final class OpenRun implements AutoCloseable {
@@ -44,6 +46,11 @@ final class OpenRun implements AutoCloseable {
     }
     writer.write(batch);
     rows += batch.rows();
+  }
+
+  /** The most leading sort fields in which two of its rows agree. */
+  IntStream tiedFields() {
+    return Arrays.stream(sortFields).limit(order.longestTie());
   }
 
   long retainedBytes() {

@@ -146,6 +146,7 @@ public final class TableWriter implements AutoCloseable {
     OpenRun run = Objects.requireNonNull(open.get(destination));
     retainedBytes -= run.retainedBytes();
     WrittenFile written = run.finish();
+    run.tiedFields().forEach(field -> collectors.get(field).tied());
     complete.computeIfAbsent(destination, _ -> new ArrayList<>()).add(written);
     open.remove(destination);
   }

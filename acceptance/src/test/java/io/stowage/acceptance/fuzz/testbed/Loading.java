@@ -84,7 +84,8 @@ public record Loading(Testbed testbed) {
     testbed.publish(
         testbed.after(
             table,
-            new Change.Append(layoutVersion, rows.layout(), rows.statistics(), rows.files())));
+            new Change.Append(
+                layoutVersion, rows.layout(), rows.uniqueKeys(), rows.statistics(), rows.files())));
   }
 
   /** Records keys that the caller knows to be unique. */

@@ -20,7 +20,10 @@ class DifferentialTest {
     Tally tally = fuzzer.tally();
     assertThat(tally.of(Tally.JOBS)).isEqualTo(JOBS);
     assertThat(tally.of(Tally.WITH_ROWS)).isGreaterThan(2L * JOBS);
-    List<String> events = new ArrayList<>(List.of(Tally.TASKS_REPEATED, Tally.NEW_ATTEMPTS));
+    List<String> events =
+        new ArrayList<>(
+            List.of(
+                Tally.TASKS_REPEATED, Tally.NEW_ATTEMPTS, Tally.DEPENDENT_KEYS, Tally.PICKED_ROWS));
     for (Adaptation adaptation : Adaptation.values()) {
       events.add(Tally.nameOf(adaptation, false));
       events.add(Tally.nameOf(adaptation, true));

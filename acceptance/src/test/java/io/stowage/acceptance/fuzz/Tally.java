@@ -5,6 +5,11 @@ import static java.util.stream.Collectors.joining;
 import io.stowage.acceptance.fuzz.check.Adaptation;
 import io.stowage.acceptance.fuzz.check.Departures;
 import io.stowage.acceptance.fuzz.testbed.Outcome;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TopNPerGroup;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 
@@ -14,6 +19,8 @@ final class Tally {
   static final String WITH_ROWS = "runs that gave rows";
   static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
   static final String NEW_ATTEMPTS = "runs that needed a new attempt";
+  static final String DEPENDENT_KEYS = "plans with dependent keys";
+  static final String PICKED_ROWS = "plans that pick rows in place of a sort";
 
   private static final int JOBS_PER_REPORT = 2500;
 
@@ -35,6 +42,8 @@ final class Tally {
     add(WITH_ROWS, outcome.run().figures().outputRows() > 0);
     add(TASKS_REPEATED, outcome.crashed() && outcome.run().figures().retries() > 0);
     add(NEW_ATTEMPTS, outcome.attempts() > 1);
+    add(DEPENDENT_KEYS, outcome.run().plan().nodes().anyMatch(Tally::hasDependentKeys));
+    add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(Tally::picksRows));
     Departures.of(outcome)
         .forEach(
             departure ->
@@ -46,6 +55,17 @@ final class Tally {
         .map(node -> node.operator().getClass().getSimpleName())
         .distinct()
         .forEach(operator -> add("plans with " + operator, true));
+  }
+
+  private static boolean hasDependentKeys(PhysicalPlan node) {
+    return node.operator() instanceof HashAggregate(Aggregate hashed)
+        ? !hashed.dependent().isEmpty()
+        : node.operator() instanceof StreamAggregate stream
+            && !stream.aggregate().dependent().isEmpty();
+  }
+
+  private static boolean picksRows(PhysicalPlan node) {
+    return node.operator() instanceof TopNPerGroup && !node.delivered().order().isEmpty();
   }
 
   long of(String name) {

@@ -1,7 +1,6 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.hash.GroupTable;
 import io.stowage.execution.operator.Columns;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
@@ -13,12 +12,12 @@ final class Groups {
   private static final Batch NO_KEYS = Batch.of(1);
 
   private final int[] keys;
-  private final GroupTable table;
+  private final GroupKeys table;
   private final Accumulators accumulators;
 
   Groups(Aggregate aggregate, List<Column> columns) {
     keys = Columns.positions(aggregate.keys(), columns);
-    table = new GroupTable(Columns.types(aggregate.keys()));
+    table = new GroupKeys(aggregate);
     accumulators = new Accumulators(aggregate, columns);
   }
 

@@ -21,6 +21,7 @@ final class RunAggregate extends Pipe {
 
   private final List<Column> columns;
   private final int[] keys;
+  private final int[] telling;
   private final Accumulators accumulators;
   private final Reservation memory;
   private @Nullable Batch ahead;
@@ -31,6 +32,7 @@ final class RunAggregate extends Pipe {
     super(input);
     columns = aggregate.columns(List.of(input.columns()));
     keys = input.positionsOf(aggregate.keys());
+    telling = input.positionsOf(aggregate.telling());
     accumulators = new Accumulators(aggregate, input.columns());
     memory = context.reserve();
   }
@@ -43,13 +45,14 @@ final class RunAggregate extends Pipe {
   @Override
   public @Nullable Batch next() {
     for (Batch batch = ahead != null ? ahead : input.next(); batch != null; batch = ahead) {
-      Batch keyValues = batch.project(keys);
+      Batch keyValues = batch.project(telling);
       int runs = add(batch, KeyRuns.changes(keyValues));
       ahead = input.next();
-      boolean continues = ahead != null && KeyRuns.continues(keyValues, ahead.project(keys));
+      boolean continues = ahead != null && KeyRuns.continues(keyValues, ahead.project(telling));
       int closed = continues ? runs - 1 : runs;
       if (closed > 0) {
-        Batch results = keyValues.select(starts, closed).beside(accumulators.results(0, closed));
+        Batch results =
+            batch.project(keys).select(starts, closed).beside(accumulators.results(0, closed));
         accumulators.dropFirst(closed);
         return results;
       }

@@ -18,7 +18,7 @@ public final class StreamAggregateOperator extends Pipe {
     if (plan.segment().isEmpty()) {
       return new HashAggregateOperator(context, new HashAggregate(plan.aggregate()), input);
     }
-    return plan.segment().containsAll(plan.aggregate().keys())
+    return plan.segment().containsAll(plan.aggregate().telling())
         ? new RunAggregate(context, plan.aggregate(), input)
         : new SegmentAggregate(context, plan, input);
   }

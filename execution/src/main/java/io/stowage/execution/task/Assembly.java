@@ -3,6 +3,8 @@ package io.stowage.execution.task;
 import io.stowage.execution.aggregate.HashAggregateOperator;
 import io.stowage.execution.aggregate.PartialAggregateOperator;
 import io.stowage.execution.aggregate.StreamAggregateOperator;
+import io.stowage.execution.filter.KeyFilter;
+import io.stowage.execution.filter.Scout;
 import io.stowage.execution.join.BuildSide;
 import io.stowage.execution.join.HashJoinOperator;
 import io.stowage.execution.join.MergeJoinOperator;
@@ -19,6 +21,7 @@ import io.stowage.execution.rowwise.ProjectOperator;
 import io.stowage.execution.sort.MergeOperator;
 import io.stowage.execution.sort.SortOperator;
 import io.stowage.execution.sort.TopNOperator;
+import io.stowage.execution.window.FirstOfGroupOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
 import io.stowage.execution.window.WindowOperator;
 import io.stowage.model.plan.Exchange;
@@ -27,6 +30,7 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
@@ -34,6 +38,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Result;
 import io.stowage.model.plan.Series;
+import io.stowage.model.plan.Side;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
@@ -45,7 +50,10 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** Builds the operators of one task, each behind its meter. */
 final class Assembly {
@@ -53,6 +61,7 @@ final class Assembly {
   private final Leaves leaves;
   private final Meters meters;
   private final SharedBuilds builds;
+  private final Filters filters = new Filters();
 
   Assembly(TaskContext context, Leaves leaves, Meters meters, SharedBuilds builds) {
     this.context = context;
@@ -62,12 +71,13 @@ final class Assembly {
   }
 
   Operator build(Node node) {
-    return meters.meter(node, operator(node));
+    return filters.over(node, meters.meter(node, operator(node)));
   }
 
   private Operator operator(Node node) {
     return switch (node.plan().operator()) {
-      case TableScan scan -> combine(node, leaves.files(context, node, scan.scan()));
+      case TableScan scan ->
+          combine(node, leaves.files(context, node, scan.scan(), filters.sievesOf(node)));
       case HeldScan _, Exchange _ -> combine(node, leaves.held(context, node));
       case Values values -> GeneratedRows.of(values, leaves.stretch(node));
       case Series series -> GeneratedRows.of(series, leaves.stretch(node));
@@ -75,14 +85,15 @@ final class Assembly {
       case Project project -> ProjectOperator.of(project, input(node));
       case Expand expand -> new ExpandOperator(expand, coalesced(node.input()));
       case HashJoin join -> hashJoin(node, join);
-      case MergeJoin join ->
-          new MergeJoinOperator(
-              context, join, coalesced(node.input()), coalesced(node.inputs().getLast()));
+      case MergeJoin join -> mergeJoin(node, join);
       case HashAggregate plan -> new HashAggregateOperator(context, plan, input(node));
       case StreamAggregate plan -> new StreamAggregateOperator(context, plan, input(node));
       case PartialAggregate plan -> new PartialAggregateOperator(context, plan, input(node));
       case Window window -> new WindowOperator(context, window, input(node));
-      case TopNPerGroup plan -> new TopNPerGroupOperator(context, plan, input(node));
+      case TopNPerGroup plan ->
+          node.order().isEmpty()
+              ? new TopNPerGroupOperator(context, plan, input(node))
+              : new FirstOfGroupOperator(plan, input(node));
       case Limit limit -> new LimitOperator(limit.offset(), limit.count(), input(node));
       case PartialLimit limit -> new LimitOperator(0, limit.count(), input(node));
       case TopN top -> new TopNOperator(context, top, input(node));
@@ -123,32 +134,69 @@ final class Assembly {
     return branches;
   }
 
+  /** The smaller input is read first, unless the other's rows are returned whatever it finds. */
+  private Operator mergeJoin(Node node, MergeJoin merge) {
+    Join join = merge.join();
+    Side first =
+        Collections.min(
+            List.of(Side.values()),
+            Comparator.comparing((Side side) -> join.kind().keepsUnmatched(side.other()))
+                .thenComparingLong(side -> side.of(node.inputs()).plan().estimate().rows()));
+    Scout scout = new Scout(context, join, first, coalesced(first.of(node.inputs())));
+    Operator second =
+        filtered(
+            first.other().of(node.inputs()),
+            () -> scout.reportSorted(merge.directions().getFirst()));
+    List<Operator> inputs = first.pair(scout, new Coalesce(second));
+    return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast());
+  }
+
   private Operator hashJoin(Node node, HashJoin join) {
     boolean keepOrder = !node.order().isEmpty();
     Node build = join.build().of(node.inputs());
+    Node probe = join.build().other().of(node.inputs());
     if (!(build.plan().distribution() instanceof Distribution.Replicated)
         || join.join().kind().tracksMatchesOf(join.build())) {
-      return new HashJoinOperator(
-          context, join, build(node.input()), build(node.inputs().getLast()), keepOrder);
+      Scout scout = new Scout(context, join.join(), join.build(), build(build));
+      List<Operator> inputs = join.build().pair(scout, filtered(probe, scout::report));
+      return new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
     }
-    Node probe = join.build().other().of(node.inputs());
     return new Deferred(
         node.columns(),
-        () -> new HashJoinOperator(context, join, shared(join, build), build(probe), keepOrder));
+        () -> {
+          SharedBuilds.Build shared = shared(join, build);
+          return new HashJoinOperator(
+              context, join, shared.side(), filtered(probe, shared::filters), keepOrder);
+        });
   }
 
-  private BuildSide shared(HashJoin join, Node build) {
+  /** A join's input, which is built only when the other input has told what to filter it by. */
+  private Operator filtered(Node node, Supplier<List<KeyFilter>> learned) {
+    return new Deferred(
+        node.columns(),
+        () -> {
+          filters.place(node, learned.get());
+          return build(node);
+        });
+  }
+
+  private SharedBuilds.Build shared(HashJoin join, Node build) {
     SharedBuilds.Build shared =
         builds.get(
             build.number(),
             meters.cancellation(),
             lasting -> {
-              try (Operator rows = new Assembly(lasting, leaves, meters, builds).build(build)) {
+              try (Scout rows =
+                  new Scout(
+                      lasting,
+                      join.join(),
+                      join.build(),
+                      new Assembly(lasting, leaves, meters, builds).build(build))) {
                 return new SharedBuilds.Build(
-                    BuildSide.load(lasting, join, rows), meters.of(build));
+                    BuildSide.load(lasting, join, rows), rows.report(), meters.of(build));
               }
             });
     meters.adopt(build, shared.measures());
-    return shared.side();
+    return shared;
   }
 }

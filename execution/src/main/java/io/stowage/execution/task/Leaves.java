@@ -20,6 +20,7 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.storage.read.ScanSpec;
+import io.stowage.storage.read.Sieve;
 import io.stowage.storage.read.TableReader;
 import java.util.ArrayList;
 import java.util.List;
@@ -50,10 +51,10 @@ final class Leaves {
   }
 
   /** A stream for each of a scan's files. */
-  List<Operator> files(TaskContext context, Node node, Scan scan) {
+  List<Operator> files(TaskContext context, Node node, Scan scan, List<Sieve> sieves) {
     Stage.Shape shape =
         Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
-    ScanSpec spec = new ScanSpec(shape, scan);
+    ScanSpec spec = new ScanSpec(shape, scan, sieves);
     List<Operator> streams = new ArrayList<>();
     for (DataFile file : source(node, Source.Files.class).files()) {
       if (shape.layout().spread() instanceof Spread.Partitioned spread
@@ -61,7 +62,8 @@ final class Leaves {
         Scan wider = withFields(scan, spread.keys(), shape);
         List<Operand> keys =
             spread.keys().stream().<Operand>map(key -> wider.columnOf(key).orElseThrow()).toList();
-        Operator all = new FileRows(context, reader, new ScanSpec(shape, wider), file, wider);
+        Operator all =
+            new FileRows(context, reader, new ScanSpec(shape, wider, sieves), file, wider);
         Distribution.Partitioned routed = new Distribution.Partitioned(spread.scheme(), keys, true);
         streams.add(ProjectOperator.keeping(scan.columns(), inside(routed, file.interval(), all)));
       } else {

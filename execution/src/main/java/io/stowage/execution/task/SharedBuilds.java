@@ -1,5 +1,6 @@
 package io.stowage.execution.task;
 
+import io.stowage.execution.filter.KeyFilter;
 import io.stowage.execution.join.BuildSide;
 import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Resource;
@@ -23,8 +24,8 @@ import java.util.function.Function;
 final class SharedBuilds implements Resource {
   private static final long MILLIS_BETWEEN_CANCEL_CHECKS = 50;
 
-  /** A loaded side, and what its nodes returned. */
-  record Build(BuildSide side, List<Measure> measures) {}
+  /** A loaded side, the filters that it gives the other, and what its nodes returned. */
+  record Build(BuildSide side, List<KeyFilter> filters, List<Measure> measures) {}
 
   private final Facilities facilities;
   private final Map<Integer, ReentrantLock> locks = new ConcurrentHashMap<>();

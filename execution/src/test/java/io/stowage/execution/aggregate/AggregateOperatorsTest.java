@@ -55,7 +55,8 @@ class AggregateOperatorsTest {
   @Property(tries = 300)
   void hashAggregateAgreesWithTheDefinitions(@ForAll long seed) {
     Samples samples = new Samples(seed);
-    RandomAggregate job = RandomAggregate.draw(samples);
+    RandomAggregate drawn = RandomAggregate.draw(samples);
+    RandomAggregate job = seed % 2 == 0 ? drawn : drawn.withDependentKey();
     try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
       Operator input = Streams.source(samples, job.columns(), job.rows());
       List<List<Value>> rows =

@@ -10,6 +10,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,6 +34,27 @@ record RandomAggregate(Aggregate aggregate, List<Column> columns, List<List<Valu
             .map(row -> row.stream().map(RandomAggregate::tamed).toList())
             .toList();
     return new RandomAggregate(Aggregate.of(keys, calls), columns, rows);
+  }
+
+  /** With the last key made to depend on the others, if there are others. */
+  RandomAggregate withDependentKey() {
+    int last = aggregate.keys().size() - 1;
+    if (last < 1) {
+      return this;
+    }
+    Map<List<Value>, Value> firsts = new HashMap<>();
+    List<List<Value>> changed = new ArrayList<>();
+    for (List<Value> row : rows) {
+      changed.add(new ArrayList<>(row));
+      changed
+          .getLast()
+          .set(
+              last,
+              firsts.computeIfAbsent(
+                  Streams.key(row.subList(0, last)), _ -> Streams.key(row).get(last)));
+    }
+    return new RandomAggregate(
+        aggregate.toldBy(aggregate.keys().subList(0, last)), columns, changed);
   }
 
   private static Value tamed(Value value) {

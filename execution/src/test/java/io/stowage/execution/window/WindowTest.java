@@ -30,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -103,6 +104,25 @@ class WindowTest {
               (row, times) ->
                   assertThat(available.getOrDefault(row, 0L)).isGreaterThanOrEqualTo(times));
     }
+  }
+
+  @Property(tries = 100)
+  void firstOfGroupPicksWhatASortWouldPutFirst(@ForAll Random random) {
+    Sample sample = sample(random);
+    List<Column> keys = sample.columns().subList(0, random.nextInt(2));
+    List<SortKey> groups = Sample.anyOrder(random, keys);
+    List<SortKey> order =
+        Sample.anyOrder(random, sample.columns().subList(1, 2 + random.nextInt(2)));
+    List<SortKey> both = Stream.concat(groups.stream(), order.stream()).toList();
+    TopNPerGroup plan = new TopNPerGroup(keys, order, new Window.RankLimit(Kind.ROW_NUMBER, 1));
+    TreeSet<List<Value>> firsts = new TreeSet<>(sample.comparator(groups));
+    sample.sorted(both).rows().forEach(firsts::add);
+
+    assertThat(
+            Sample.drain(new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
+                .rows())
+        .usingElementComparator(sample.comparator(both))
+        .isEqualTo(List.copyOf(firsts));
   }
 
   @Test

@@ -119,11 +119,15 @@ final class OperatorText {
   }
 
   private String aggregate(Aggregate aggregate) {
-    return columns(aggregate.keys()) + following(aggregate.calls(), calls::aggregate);
+    String dependent =
+        aggregate.dependent().isEmpty() ? "" : " with" + columns(aggregate.dependent());
+    return columns(aggregate.telling())
+        + dependent
+        + following(aggregate.calls(), calls::aggregate);
   }
 
   private String streamAggregate(StreamAggregate stream) {
-    boolean hashes = !stream.segment().containsAll(stream.aggregate().keys());
+    boolean hashes = !stream.segment().containsAll(stream.aggregate().telling());
     String segment = hashes ? " within" + columns(stream.segment()) : "";
     return "StreamAggregate" + aggregate(stream.aggregate()) + segment;
   }

@@ -10,12 +10,20 @@ import java.util.stream.Stream;
  * One row for each group of rows with equal keys, NULLs being equal; without keys, exactly one row.
  *
  * @param states present if the input comes from a {@link PartialAggregate}
+ * @param dependent in a physical plan, keys that the others determine. They are neither hashed nor
+ *     compared, but taken from a group's first row.
  */
-public record Aggregate(List<Column> keys, List<AggregateCall> calls, Optional<States> states)
+public record Aggregate(
+    List<Column> keys, List<AggregateCall> calls, Optional<States> states, List<Column> dependent)
     implements LogicalOperator {
   public Aggregate {
     keys = List.copyOf(keys);
     calls = List.copyOf(calls);
+    dependent = List.copyOf(dependent);
+  }
+
+  public Aggregate(List<Column> keys, List<AggregateCall> calls, Optional<States> states) {
+    this(keys, calls, states, List.of());
   }
 
   /**
@@ -31,6 +39,17 @@ public record Aggregate(List<Column> keys, List<AggregateCall> calls, Optional<S
 
   public static Aggregate of(List<Column> keys, List<AggregateCall> calls) {
     return new Aggregate(keys, calls, Optional.empty());
+  }
+
+  /** The keys that tell groups apart. */
+  public List<Column> telling() {
+    return keys.stream().filter(key -> !dependent.contains(key)).toList();
+  }
+
+  /** This aggregate, with these keys telling its groups apart. */
+  public Aggregate toldBy(List<Column> telling) {
+    return new Aggregate(
+        keys, calls, states, keys.stream().filter(key -> !telling.contains(key)).toList());
   }
 
   /** The distinct columns that are read from rows that carry no state, keys first. */

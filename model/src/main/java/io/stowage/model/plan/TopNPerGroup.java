@@ -7,6 +7,9 @@ import java.util.List;
 /**
  * Drops rows that cannot be within a window's rank limit, before they are moved or sorted. It takes
  * and returns rows in any order, and may let more rows through than the limit needs.
+ *
+ * <p>If it claims an order, its input is sorted by the keys and one row of each group is wanted. It
+ * then picks that row as the group goes by, and nothing is left to sort.
  */
 public record TopNPerGroup(List<Column> keys, List<SortKey> order, Window.RankLimit limit)
     implements PhysicalOperator {

@@ -24,7 +24,12 @@ public record Window(
   }
 
   /** Only rows whose rank of this kind is at most {@code limit} are wanted. */
-  public record RankLimit(WindowCall.Ranking.Kind kind, long limit) {}
+  public record RankLimit(WindowCall.Ranking.Kind kind, long limit) {
+    /** Whether a single row of each group is wanted, even among peers. */
+    public boolean isOneRow() {
+      return kind == WindowCall.Ranking.Kind.ROW_NUMBER && limit == 1;
+    }
+  }
 
   @Override
   public List<Column> columns(List<List<Column>> inputs) {

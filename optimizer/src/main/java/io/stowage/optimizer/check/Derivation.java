@@ -81,7 +81,7 @@ final class Derivation {
       case StreamAggregate aggregate -> Grouping.streamed(aggregate, only(inputs));
       case PartialAggregate partial -> Grouping.partial(partial, only(inputs));
       case Window window -> Grouping.window(window, only(inputs));
-      case TopNPerGroup top -> Ordering.topPerGroup(top, only(inputs));
+      case TopNPerGroup top -> Ordering.topPerGroup(top, only(inputs), claim);
       case Limit limit -> Ordering.limit(limit, only(inputs));
       case TopN top -> Ordering.top(top, only(inputs));
       case PartialLimit _ -> Ordering.firstRows(only(inputs));

@@ -73,6 +73,11 @@ final class Grouping {
   private static Rows aggregate(Aggregate aggregate, Rows input, List<SortKey> order) {
     List<Column> keys = aggregate.keys();
     requireArguments(aggregate, input);
+    Rejection.require(
+        aggregate.dependent().isEmpty()
+            || (!aggregate.telling().isEmpty()
+                && input.facts().determine(aggregate.telling(), aggregate.dependent())),
+        "it would merge groups that differ in a key which it takes for dependent");
     if (!input.isReplicated()) {
       requireTogether(keys, input);
     }

@@ -1,5 +1,6 @@
 package io.stowage.optimizer.check;
 
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialLimit;
@@ -9,8 +10,10 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
+import io.stowage.model.property.Delivered;
 import io.stowage.model.stage.Metering;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Sorts and limits. Copies of replicated rows could break ties differently, so none is cut short.
@@ -29,10 +32,21 @@ final class Ordering {
     return firstRows(input).delivering(input.distribution(), top.order());
   }
 
-  static Rows topPerGroup(TopNPerGroup top, Rows input) {
+  static Rows topPerGroup(TopNPerGroup top, Rows input, Delivered claim) {
     input.requireReadable(top.keys());
     input.requireSortable(top.order());
-    return firstRows(input).delivering(input.distribution(), List.of());
+    if (claim.order().isEmpty()) {
+      return firstRows(input).delivering(input.distribution(), List.of());
+    }
+    Rejection.require(
+        top.limit().isOneRow(), "it keeps an order only if it keeps one row of a group");
+    List<SortKey> groups = input.orderWithin(top.keys());
+    input.require(
+        input.facts().determine(groups.stream().map(SortKey::column).toList(), top.keys()),
+        () -> "rows sorted by its keys");
+    return firstRows(input)
+        .delivering(
+            input.distribution(), Stream.concat(groups.stream(), top.order().stream()).toList());
   }
 
   static Rows firstRows(Rows input) {

@@ -58,6 +58,10 @@ public final class Work {
     return probeTable(input) + input.rows() * COMPARISON + buildTable(kept);
   }
 
+  public static double firstOfGroups(Estimate input, Estimate kept) {
+    return stream(input) + input.rows() * COMPARISON + copy(kept);
+  }
+
   public static double write(Estimate rows) {
     return rows.bytes() * 2;
   }

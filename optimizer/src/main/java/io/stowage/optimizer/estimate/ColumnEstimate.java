@@ -1,10 +1,13 @@
 package io.stowage.optimizer.estimate;
 
+import io.stowage.model.expr.Expr;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.optimizer.fact.Comparison;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -15,17 +18,36 @@ import java.util.Optional;
  * @param bytes the mean weight of a value, NULLs included
  * @param span the least and greatest value as numbers, if they are known and are numbers
  * @param heavy the share of the rows that each very frequent value has
+ * @param source the rows that the values are taken from, if a join may have repeated them
  */
 public record ColumnEstimate(
     double distinct,
     double nullShare,
     double bytes,
     Optional<Span> span,
-    Map<Value, Double> heavy) {
+    Map<Value, Double> heavy,
+    Optional<Source> source) {
   private static final int GUESSED_LENGTH = 16;
 
   /** A closed range on the number line. */
-  public record Span(double min, double max) {}
+  public record Span(double min, double max) {
+    Span cutAt(double bound, boolean upper) {
+      double at = Math.clamp(bound, min, max);
+      return upper ? new Span(min, at) : new Span(at, max);
+    }
+  }
+
+  /** The columns of one source make no more combinations than it has rows. */
+  public record Source(int id, double rows) {}
+
+  ColumnEstimate(
+      double distinct,
+      double nullShare,
+      double bytes,
+      Optional<Span> span,
+      Map<Value, Double> heavy) {
+    this(distinct, nullShare, bytes, span, heavy, Optional.empty());
+  }
 
   static ColumnEstimate of(FieldStatistics field, long tableRows) {
     double rows = Math.max(1, tableRows);
@@ -74,11 +96,28 @@ public record ColumnEstimate(
   public ColumnEstimate withDistinct(double values) {
     return values >= distinct
         ? this
-        : new ColumnEstimate(Math.max(1, values), nullShare, bytes, span, heavy);
+        : new ColumnEstimate(Math.max(1, values), nullShare, bytes, span, heavy, source);
+  }
+
+  ColumnEstimate from(Optional<Source> other) {
+    return new ColumnEstimate(distinct, nullShare, bytes, span, heavy, other);
+  }
+
+  /** The column with its span cut to the bounds among these conditions on it. */
+  ColumnEstimate within(List<Expr> conditions) {
+    Optional<Span> cut = span;
+    for (Expr condition : conditions) {
+      Optional<Comparison> bound = Comparison.of(condition).filter(Comparison::isBound);
+      Optional<Double> at = bound.flatMap(comparison -> number(comparison.value()));
+      if (at.isPresent()) {
+        cut = cut.map(whole -> whole.cutAt(at.get(), bound.orElseThrow().isUpperBound()));
+      }
+    }
+    return new ColumnEstimate(distinct, nullShare, bytes, cut, heavy, source);
   }
 
   /** The column once each of its values is in one row only. */
   ColumnEstimate withoutRepeats() {
-    return new ColumnEstimate(distinct, 0, bytes, span, Map.of());
+    return new ColumnEstimate(distinct, 0, bytes, span, Map.of(), source);
   }
 }

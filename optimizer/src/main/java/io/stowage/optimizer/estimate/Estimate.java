@@ -4,10 +4,14 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Operand;
 import io.stowage.model.type.Measure;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /** A guess at an operator's output. */
@@ -59,22 +63,40 @@ public final class Estimate {
     return known != null ? known : ColumnEstimate.guess(column.type(), rows);
   }
 
-  /**
-   * How many combinations of these keys there are. Keys tend to be correlated, so later ones count
-   * less.
-   */
+  /** How many combinations of these keys there are. */
   public double groups(Collection<? extends Operand> keys) {
-    double[] counts =
-        keys.stream()
-            .flatMap(Expr::columns)
-            .mapToDouble(key -> column(key).distinct())
-            .sorted()
-            .toArray();
-    double groups = 1;
-    for (int i = 0; i < counts.length; i++) {
-      groups *= Math.pow(counts[counts.length - 1 - i], i < 2 ? 1 : 0.5);
+    List<Double> counts = new ArrayList<>();
+    Map<ColumnEstimate.Source, List<Double>> bySource = new HashMap<>();
+    keys.stream()
+        .flatMap(Expr::columns)
+        .map(this::column)
+        .forEach(
+            key ->
+                key.source()
+                    .map(source -> bySource.computeIfAbsent(source, _ -> new ArrayList<>()))
+                    .orElse(counts)
+                    .add(key.distinct()));
+    bySource.forEach((source, own) -> counts.add(Math.min(source.rows(), combinations(own))));
+    return Math.min(combinations(counts), rows);
+  }
+
+  /** Keys tend to be correlated, so those with fewer values count less. */
+  private static double combinations(List<Double> counts) {
+    counts.sort(Comparator.reverseOrder());
+    double product = 1;
+    for (int i = 0; i < counts.size(); i++) {
+      product *= Math.pow(counts.get(i), i < 2 ? 1 : 0.5);
     }
-    return Math.min(groups, rows);
+    return product;
+  }
+
+  /** These rows, as the source of their columns' values. */
+  public Estimate asSource() {
+    Optional<ColumnEstimate.Source> source =
+        columns.keySet().stream()
+            .findFirst()
+            .map(first -> new ColumnEstimate.Source(first.id(), rows));
+    return of(rows, List.copyOf(columns.keySet()), key -> column(key).from(source));
   }
 
   /** The share of the rows that the most frequent combination of these keys has. */
@@ -105,7 +127,12 @@ public final class Estimate {
           // A column that was cut down to the guessed rows grows with them.
           double distinct = old.distinct() >= rows ? Math.max(1, measure.rows()) : old.distinct();
           return new ColumnEstimate(
-              distinct, old.nullShare(), old.bytes() * scale, old.span(), old.heavy());
+              distinct,
+              old.nullShare(),
+              old.bytes() * scale,
+              old.span(),
+              old.heavy(),
+              old.source());
         });
   }
 }

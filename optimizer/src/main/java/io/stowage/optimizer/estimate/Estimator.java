@@ -1,10 +1,8 @@
 package io.stowage.optimizer.estimate;
 
-import io.stowage.model.expr.Call;
+import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -18,8 +16,6 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.table.TableStatistics;
-import io.stowage.model.type.DataType;
-import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -35,11 +31,6 @@ public final class Estimator {
   /** Even a semi or anti join that seems to keep nothing is taken to keep this share. */
   private static final double LEAST_KEPT = 0.05;
 
-  private static final Map<String, Double> VALUES_OF_DATE_FIELD =
-      Map.of(
-          "year", 10.0, "quarter", 4.0, "month", 12.0, "week", 53.0, "day", 31.0, "dow", 7.0,
-          "hour", 24.0);
-
   private Estimator() {}
 
   /** What a scan reads, before its filter. */
@@ -54,11 +45,14 @@ public final class Estimator {
   }
 
   public static Estimate held(HeldScan scan, List<Column> heldColumns, Estimate held) {
-    return Estimate.of(
-        held.rows(),
-        scan.columns(),
-        column ->
-            held.column(heldColumns.get(scan.positions().get(scan.columns().indexOf(column)))));
+    Estimate read =
+        Estimate.of(
+            held.rows(),
+            scan.columns(),
+            column ->
+                held.column(heldColumns.get(scan.positions().get(scan.columns().indexOf(column)))));
+    // Readers that rename the columns may be joined to each other.
+    return heldColumns.containsAll(scan.columns()) ? read : read.asSource();
   }
 
   /** Rows that differ in every column. */
@@ -81,40 +75,18 @@ public final class Estimator {
         rows,
         columns,
         column -> {
-          double kept =
-              Selectivity.of(Expr.and(tests.getOrDefault(column, List.of())), input::column);
+          List<Expr> own = tests.getOrDefault(column, List.of());
+          double kept = Selectivity.of(Expr.and(own), input::column);
           ColumnEstimate before = input.column(column);
-          return before.withDistinct(Math.min(rows, before.distinct() * kept));
+          return before.withDistinct(Math.min(rows, before.distinct() * kept)).within(own);
         });
   }
 
   public static Estimate project(Project project, Estimate input) {
     Map<Column, ColumnEstimate> values = new HashMap<>();
-    project.assignments().forEach(a -> values.put(a.column(), value(a.value(), input)));
+    project.assignments().forEach(a -> values.put(a.column(), Computed.of(a.value(), input)));
     return Estimate.of(
         input.rows(), project.columns(List.of()), c -> Objects.requireNonNull(values.get(c)));
-  }
-
-  private static ColumnEstimate value(Expr value, Estimate input) {
-    return switch (value) {
-      case Column column -> input.column(column);
-      case Literal literal -> ColumnEstimate.guess(literal.type(), 1);
-      case Call call ->
-          ColumnEstimate.guess(
-              call.type(),
-              Math.min(mostValues(call), input.groups(call.columns().distinct().toList())));
-    };
-  }
-
-  private static double mostValues(Call call) {
-    if (call.function() == ScalarFunction.MODULO && call.argument(1) instanceof Literal divisor) {
-      return ColumnEstimate.number(divisor.value()).map(Math::abs).orElse(Double.MAX_VALUE);
-    }
-    if (call.function() == ScalarFunction.EXTRACT
-        && call.argument(0) instanceof Literal(Value.Text(String field), DataType _)) {
-      return VALUES_OF_DATE_FIELD.getOrDefault(field, Double.MAX_VALUE);
-    }
-    return call.function() == ScalarFunction.DATE_TRUNC ? 1000 : Double.MAX_VALUE;
   }
 
   public static Estimate expand(Expand expand, Estimate input) {
@@ -130,7 +102,7 @@ public final class Estimator {
                   expand.variants().stream()
                       .map(v -> v.get(position))
                       .distinct()
-                      .mapToDouble(v -> value(v, input).distinct())
+                      .mapToDouble(v -> Computed.of(v, input).distinct())
                       .sum());
         });
   }
@@ -171,24 +143,31 @@ public final class Estimator {
 
   /** The rows of an aggregate with this many groups. */
   public static Estimate aggregate(Aggregate aggregate, double groups, Estimate input) {
+    // It takes 1 + 2 + ... + n rows to make n different counts.
+    double counts = Math.sqrt(2 * input.rows());
     return Estimate.of(
         groups,
         aggregate.columns(List.of()),
         column ->
             aggregate.keys().contains(column)
                 ? input.column(column).withoutRepeats().withDistinct(groups)
-                : ColumnEstimate.guess(column.type(), groups));
+                : ColumnEstimate.guess(
+                    column.type(), isCount(column, aggregate) ? Math.min(groups, counts) : groups));
+  }
+
+  private static boolean isCount(Column column, Aggregate aggregate) {
+    return aggregate.calls().stream()
+        .anyMatch(
+            call -> call.output().equals(column) && call.function() == AggregateFunction.COUNT);
   }
 
   /** What all tasks' partial aggregates ship: states, or their input if that weighs less. */
-  public static Estimate states(
-      PartialAggregate partial, Estimate input, Estimate groups, int tasks) {
+  public static Estimate states(PartialAggregate partial, Estimate input, Estimate groups) {
     Aggregate aggregate = partial.aggregate();
     List<Column> shipped = new ArrayList<>(partial.columns(List.of()));
     shipped.removeIf(
         column -> aggregate.inputs().contains(column) && !aggregate.keys().contains(column));
-    Estimate states =
-        Estimate.of(groupsInTasks(input.rows(), groups.rows(), tasks), shipped, groups::column);
+    Estimate states = Estimate.of(groups.rows(), shipped, groups::column);
     return states.bytes() < input.bytes() ? states : input;
   }
 
@@ -237,10 +216,5 @@ public final class Estimator {
           return new ColumnEstimate(
               distinct, nulls / rows, bytes / rows, Optional.empty(), Map.of());
         });
-  }
-
-  /** How many groups are found, summed over tasks that each see a random share of the rows. */
-  public static double groupsInTasks(double rows, double groups, int tasks) {
-    return Math.min(rows, -Math.expm1(-rows / tasks / groups) * groups * tasks);
   }
 }

@@ -1,7 +1,6 @@
 package io.stowage.optimizer.memo;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Operand;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -34,8 +33,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Turns logical plans into groups, deriving each group's facts, estimate and offers once. */
 public final class Memo {
@@ -147,7 +144,8 @@ public final class Memo {
     return switch (expression.operator()) {
       case Scan scan ->
           Estimator.filter(
-              scan.filter(), columns, Estimator.table(scan, knowledge.statisticsOf(scan)));
+                  scan.filter(), columns, Estimator.table(scan, knowledge.statisticsOf(scan)))
+              .asSource();
       case HeldScan scan -> Estimator.held(scan, held(scan).columns(), held(scan).estimate());
       case Values values -> Estimator.distinctRows(values.rows().size(), columns);
       case Series series -> Estimator.distinctRows(series.count(), columns);
@@ -157,52 +155,14 @@ public final class Memo {
       case Join join -> Estimator.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate ->
           Estimator.aggregate(
-              aggregate, groups(expression.input(), aggregate.keys()), inputs.getFirst());
+              aggregate, GroupCount.of(expression.input(), aggregate.keys()), inputs.getFirst());
       case Limit limit -> Estimator.limit(limit, columns, inputs.getFirst());
       case UnionAll union -> Estimator.union(union, inputs);
       case Window window ->
           Estimator.window(
-              window, columns, groups(expression.input(), window.keys()), inputs.getFirst());
+              window, columns, GroupCount.of(expression.input(), window.keys()), inputs.getFirst());
       case Result _, Write _ -> Estimator.extended(columns, inputs.getFirst());
     };
-  }
-
-  /** How many groups the keys make of a result. */
-  public static double groups(Group input, List<Column> keys) {
-    if (input.facts().isUnique(keys)) {
-      return input.estimate().rows();
-    }
-    double apart = input.estimate().groups(input.facts().essential(keys));
-    List<Group> below = input.expressions(1).getFirst().inputs();
-    // The columns of grouping sets are blanked out together, which their counts one by one do not
-    // tell.
-    if (input.operator() instanceof Expand expand) {
-      return Math.min(
-          apart,
-          expand.variants().stream()
-              .mapToDouble(
-                  variant -> groups(below.getFirst(), sources(keys, expand.varied(), variant)))
-              .sum());
-    }
-    if (input.operator() instanceof UnionAll union) {
-      return Math.min(
-          apart,
-          IntStream.range(0, below.size())
-              .mapToDouble(
-                  i -> groups(below.get(i), sources(keys, union.columns(), union.sources().get(i))))
-              .sum());
-    }
-    return apart;
-  }
-
-  /** The input columns behind the keys, given the value of each column that an operator defines. */
-  private static List<Column> sources(
-      List<Column> keys, List<Column> defined, List<? extends Operand> values) {
-    return keys.stream()
-        .flatMap(
-            key ->
-                defined.contains(key) ? values.get(defined.indexOf(key)).columns() : Stream.of(key))
-        .toList();
   }
 
   private Offers offers(Expression expression, Estimate estimate) {

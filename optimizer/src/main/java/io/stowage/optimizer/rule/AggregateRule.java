@@ -15,6 +15,7 @@ import io.stowage.optimizer.estimate.Estimator;
 import io.stowage.optimizer.fact.ColumnSet;
 import io.stowage.optimizer.fact.Facts;
 import io.stowage.optimizer.memo.Group;
+import io.stowage.optimizer.memo.GroupCount;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.OfferDerivation;
 import io.stowage.optimizer.property.Required;
@@ -23,6 +24,7 @@ import io.stowage.optimizer.search.Goal;
 import io.stowage.optimizer.search.Recipe;
 import io.stowage.optimizer.search.Step;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -66,7 +68,7 @@ final class AggregateRule {
         recipes.add(
             hashed(
                 goal,
-                aggregate,
+                aggregate.toldBy(telling(aggregate, input, List.of())),
                 ask(input, Required.unordered(distribution)),
                 input.estimate(),
                 distribution));
@@ -111,6 +113,7 @@ final class AggregateRule {
     if ((sorted.isEmpty() && !whole) || !facts.determines(segment, sorted)) {
       return Optional.empty();
     }
+    List<Column> leading = fewest(segment, input);
     Estimate groups = goal.group().estimate();
     // Hashing a segment at a time keeps the table small, which is worth about a third.
     double work =
@@ -121,10 +124,34 @@ final class AggregateRule {
     return Optional.of(
         Step.over(
             ask(input, required),
-            new StreamAggregate(aggregate, segment),
+            new StreamAggregate(aggregate.toldBy(telling(aggregate, input, leading)), leading),
             cost,
             groups,
             goal.required()));
+  }
+
+  /** Keys that determine all others, and among them the given ones. */
+  private static List<Column> telling(Aggregate aggregate, Group input, List<Column> given) {
+    List<Column> others =
+        aggregate.keys().stream()
+            .filter(key -> !input.facts().determines(given, List.of(key)))
+            .toList();
+    List<Column> telling = Stream.concat(given.stream(), fewest(others, input).stream()).toList();
+    return telling.isEmpty() || aggregate.states().isPresent() ? aggregate.keys() : telling;
+  }
+
+  /**
+   * The keys without those that narrower ones determine. Constants stay if there is nothing else.
+   */
+  private static List<Column> fewest(List<Column> keys, Group input) {
+    List<Column> essential =
+        input
+            .facts()
+            .essential(
+                keys.stream()
+                    .sorted(Comparator.comparingDouble(key -> input.estimate().column(key).bytes()))
+                    .toList());
+    return essential.isEmpty() ? keys : keys.stream().filter(essential::contains).toList();
   }
 
   private Step hashed(
@@ -149,7 +176,11 @@ final class AggregateRule {
     PartialAggregate partial = new PartialAggregate(finishing);
     Estimate states =
         Estimator.states(
-            partial, input.estimate(), goal.group().estimate(), costs.cluster().slices());
+            partial,
+            input.estimate(),
+            goal.group()
+                .estimate()
+                .withRows(GroupCount.inTasks(input, aggregate.keys(), costs.cluster().slices())));
     Step shrink =
         new Step(
             partial,

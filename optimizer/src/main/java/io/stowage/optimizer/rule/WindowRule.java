@@ -6,9 +6,8 @@ import io.stowage.model.plan.Window;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.Work;
 import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.estimate.Estimator;
 import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.memo.Memo;
+import io.stowage.optimizer.memo.GroupCount;
 import io.stowage.optimizer.memo.OfferDerivation;
 import io.stowage.optimizer.property.Required;
 import io.stowage.optimizer.property.Wanted;
@@ -18,7 +17,9 @@ import io.stowage.optimizer.search.Step;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -50,9 +51,10 @@ final class WindowRule {
         Goal arranged = Goal.moving(input, new Required(distribution, order));
         recipes.add(step(goal, window, arranged, input.estimate(), distribution));
         if (window.rankLimit().isPresent()
-            && enforcers.mayShrink(input)
+            && policy.reuse()
             && Enforcers.canMove(input, arranged.required())) {
           recipes.addAll(overTopRows(goal, window, arranged));
+          overFirstRows(goal, window, arranged).ifPresent(recipes::add);
         }
       }
     }
@@ -81,34 +83,60 @@ final class WindowRule {
     Window.RankLimit limit = window.rankLimit().orElseThrow();
     TopNPerGroup top = new TopNPerGroup(window.keys(), window.order(), limit);
     Estimate all = input.estimate();
-    double groups = Memo.groups(input, window.keys());
+    double groups = GroupCount.of(input, window.keys());
     Wanted distribution = arranged.distribution();
 
     Estimate kept = all.withRows(Math.min(all.rows(), groups * limit.limit()));
     Required together = Required.unordered(distribution);
-    double cost = costs.of(Work.topNPerGroup(all, kept), all, distribution);
-    Step inPlace =
-        enforcers.sorted(
-            Step.over(Goal.inPlace(input, together), top, cost, kept, together),
+    BiFunction<Recipe, Estimate, Recipe> onceTogether =
+        (rows, size) -> {
+          double cost = costs.of(Work.topNPerGroup(size, kept), size, distribution);
+          Step sorted =
+              enforcers.sorted(
+                  Step.over(rows, top, cost, kept, together), kept, arranged.required());
+          return step(goal, window, sorted, kept, distribution);
+        };
+    List<Recipe> recipes =
+        new ArrayList<>(List.of(onceTogether.apply(Goal.moving(input, together), all)));
+    if (enforcers.mayShrink(input)) {
+      double found = GroupCount.inTasks(input, window.keys(), costs.cluster().slices());
+      Estimate sent = all.withRows(Math.min(all.rows(), found * limit.limit()));
+      Step shrunk =
+          Step.over(Goal.anyhow(input), top, Work.topNPerGroup(all, sent), sent, Required.NOTHING);
+      recipes.add(
+          step(
+              goal,
+              window,
+              enforcers.moved(shrunk, sent, arranged.required()),
+              sent,
+              distribution));
+      recipes.add(onceTogether.apply(enforcers.exchange(shrunk, sent, together), sent));
+    }
+    return recipes;
+  }
+
+  /** One row of each group is in order as soon as the groups are. */
+  private Optional<Recipe> overFirstRows(Goal goal, Window window, Goal arranged) {
+    Group input = arranged.group();
+    Window.RankLimit limit = window.rankLimit().orElseThrow();
+    List<SortKey> groups = input.matcher().startWithin(arranged.order(), window.keys());
+    List<SortKey> delivered = Stream.concat(groups.stream(), window.order().stream()).toList();
+    if (!limit.isOneRow()
+        || groups.size() == arranged.order().size()
+        || !input.facts().determines(groups.stream().map(SortKey::column).toList(), window.keys())
+        || !input.matcher().implies(delivered, arranged.order())) {
+      return Optional.empty();
+    }
+    Estimate all = input.estimate();
+    Estimate kept = all.withRows(GroupCount.of(input, window.keys()));
+    Step first =
+        Step.over(
+            Goal.inPlace(input, arranged.required().withOrder(groups)),
+            new TopNPerGroup(window.keys(), window.order(), limit),
+            costs.of(Work.firstOfGroups(all, kept), all, arranged.distribution()),
             kept,
             arranged.required());
-
-    Estimate sent =
-        all.withRows(
-            Math.min(
-                all.rows(),
-                Estimator.groupsInTasks(all.rows(), groups, costs.cluster().slices())
-                    * limit.limit()));
-    Step beforeMoving =
-        Step.over(Goal.anyhow(input), top, Work.topNPerGroup(all, sent), sent, Required.NOTHING);
-    return List.of(
-        step(goal, window, inPlace, kept, distribution),
-        step(
-            goal,
-            window,
-            enforcers.moved(beforeMoving, sent, arranged.required()),
-            sent,
-            distribution));
+    return Optional.of(step(goal, window, first, kept, arranged.distribution()));
   }
 
   private Step step(Goal goal, Window window, Recipe input, Estimate rows, Wanted distribution) {

@@ -211,6 +211,37 @@ class PlanCheckerTest {
   }
 
   @Test
+  void pickingRowsMakesAnOrderOnlyOfOneRowForEachOfSortedGroups() {
+    BiFunction<String, WindowCall.Ranking.Kind, PhysicalPlan> picking =
+        (key, kind) -> {
+          Window.RankLimit first = new Window.RankLimit(kind, 1);
+          WindowCall rank = new WindowCall.Ranking(p.column("rank"), kind);
+          PhysicalPlan picked =
+              p.node(
+                  new TopNPerGroup(p.columns(key), p.order("av"), first),
+                  "hash(ak)/4 sorted(%s, av)".formatted(key),
+                  scan("byK", "a"));
+          return p.node(
+              new Window(p.columns(key), p.order("av"), List.of(rank), Optional.of(first)),
+              "scattered",
+              picked);
+        };
+    p.accepts(picking.apply("ak", WindowCall.Ranking.Kind.ROW_NUMBER));
+    p.rejects("TopNPerGroup", "one row", picking.apply("ak", WindowCall.Ranking.Kind.RANK));
+    p.rejects(
+        "TopNPerGroup",
+        "sorted by its keys",
+        picking.apply("ak, aj", WindowCall.Ranking.Kind.ROW_NUMBER));
+  }
+
+  @Test
+  void aKeyIsDependentOnlyIfTheOthersDetermineIt() {
+    HashAggregate byFirst = new HashAggregate(p.counting("ak, aj").toldBy(p.columns("ak")));
+    p.accepts(p.node(byFirst, "scattered", scan("keyed", "a")));
+    p.rejects("HashAggregate", "dependent", p.node(byFirst, "scattered", scan("byK", "a")));
+  }
+
+  @Test
   void anyOfAColumnsContradictoryConstantsLinksTwoRoutings() {
     PhysicalPlan six = p.filter(p.test("ak", EQUAL, "6"), "hash(ak)/4", scan("byK", "a"));
     PhysicalPlan a = p.filter(p.test("ak", EQUAL, "7"), "hash(7)/4", six);

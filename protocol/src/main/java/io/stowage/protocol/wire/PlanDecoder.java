@@ -159,7 +159,8 @@ final class PlanDecoder {
             .map(
                 states ->
                     new Aggregate.States(
-                        terms.column(states.getMarker()), terms.columns(states.getColumnsList()))));
+                        terms.column(states.getMarker()), terms.columns(states.getColumnsList()))),
+        terms.columns(message.getDependentList()));
   }
 
   private Window window(PlanProto.Window message) {

@@ -175,6 +175,7 @@ final class PlanEncoder {
     var message =
         PlanProto.Aggregate.newBuilder()
             .addAllKeys(terms.columns(aggregate.keys()))
+            .addAllDependent(terms.columns(aggregate.dependent()))
             .addAllCalls(each(aggregate.calls(), terms::aggregateCall));
     aggregate
         .states()

@@ -58,6 +58,10 @@ record Windows(Dice dice, Scalars scalars) {
     Relation narrow = input.keeping(concat(kept, dice.some(input.columns(), dice.between(0, 2))));
     List<Ordered> total = narrow.total(order);
     SequencedMap<Attribute, String> calls = new LinkedHashMap<>();
+    if (dice.percent(20)) {
+      add(calls, new Scalars.Typed("row_number()" + window(keys, total, ""), Family.WHOLE));
+      return narrow.extended(calls, bait).where(calls.firstEntry().getKey() + " = 1");
+    }
     for (Attribute argument : dice.some(narrow.columns(), dice.oneOf(1, 1, 2))) {
       add(calls, positionCall(argument, keys, total));
     }

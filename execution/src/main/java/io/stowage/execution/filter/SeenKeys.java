@@ -1,0 +1,79 @@
+package io.stowage.execution.filter;
+
+import io.stowage.columns.vector.LongVector;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Resource;
+import io.stowage.model.type.Direction;
+import java.util.Arrays;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that one key of a join has had so far: all of them while they are few, and their
+ * range.
+ */
+final class SeenKeys implements Resource {
+  private static final int MOST_KEPT = 1 << 18;
+
+  private final Reservation memory;
+  private long @Nullable [] values = new long[0];
+  private int count;
+  private long min = Long.MAX_VALUE;
+  private long max = Long.MIN_VALUE;
+
+  SeenKeys(Reservation memory) {
+    this.memory = memory;
+  }
+
+  void add(LongVector keys) {
+    long[] added = keys.values();
+    long[] kept = roomFor(keys.size());
+    for (int row = 0; row < keys.size(); row++) {
+      if (!keys.isNull(row)) {
+        min = Math.min(min, added[row]);
+        max = Math.max(max, added[row]);
+        if (kept != null) {
+          kept[count++] = added[row];
+        }
+      }
+    }
+  }
+
+  /** The values of an input that has ended; nothing if it had none. */
+  Optional<KeySet> all() {
+    if (min > max) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        values == null ? KeySet.range(min, max) : KeySet.of(values, count, min, max));
+  }
+
+  /** The values that an input in this order can have, however it goes on. */
+  Optional<KeySet> onward(Direction direction) {
+    if (min > max) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        direction.descending()
+            ? KeySet.range(Long.MIN_VALUE, max)
+            : KeySet.range(min, Long.MAX_VALUE));
+  }
+
+  private long @Nullable [] roomFor(int more) {
+    if (values != null && count + more > values.length) {
+      int length = Math.min(MOST_KEPT, 2 * (count + more));
+      if (count + more <= length && memory.tryResize((long) Long.BYTES * length)) {
+        values = Arrays.copyOf(values, length);
+      } else {
+        close();
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public void close() {
+    values = null;
+    memory.close();
+  }
+}

@@ -23,10 +23,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.apache.calcite.plan.RelOptUtil;
 import org.apache.calcite.rel.BiRel;
+import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.core.Correlate;
 import org.apache.calcite.rel.core.CorrelationId;
 import org.apache.calcite.rel.core.JoinRelType;
+import org.apache.calcite.rel.logical.LogicalJoin;
 import org.apache.calcite.rex.RexNode;
 
 /**
@@ -35,6 +38,7 @@ import org.apache.calcite.rex.RexNode;
  */
 final class Joins {
   private final Lowering lowering;
+  private final Leaves leaves;
   private final ColumnIds ids;
 
   /** Thrown to the outermost Correlate when conditions cannot be lifted out of a subquery. */
@@ -48,7 +52,8 @@ final class Joins {
   private record Joining(
       BiRel rel, JoinRelType type, RexNode condition, Optional<CorrelationId> row) {}
 
-  Joins(Lowering lowering, ColumnIds ids) {
+  Joins(Lowering lowering, Leaves leaves, ColumnIds ids) {
+    this.leaves = leaves;
     this.lowering = lowering;
     this.ids = ids;
   }
@@ -103,7 +108,7 @@ final class Joins {
   }
 
   private Membership.Tested tested(Joining join, List<Term> left, Context context) {
-    Relation right = inColumns(lowering.lower(join.rel().getRight(), context));
+    Relation right = inColumns(subquery(join.rel().getRight(), context));
     List<Expr> conjuncts = conditions(join, concat(left, right.fields()), context);
     // The decorrelator adds the null-safe equalities; they select candidates and are never NULL.
     Predicate<Expr> selects =
@@ -113,6 +118,18 @@ final class Joins {
     return new Membership.Tested(
         pullUp(join, right.plan(), context).and(conjuncts.stream().filter(selects).toList()),
         conjuncts.stream().filter(selects.negate()).toList());
+  }
+
+  /** NOT IN reads its subquery twice, so nested ones would double the plan at every level. */
+  private Relation subquery(RelNode query, Context context) {
+    return hasMarkJoin(query) && RelOptUtil.getVariablesUsed(query).isEmpty()
+        ? leaves.shared(query)
+        : lowering.lower(query, context);
+  }
+
+  private static boolean hasMarkJoin(RelNode rel) {
+    return (rel instanceof LogicalJoin join && join.getJoinType() == JoinRelType.LEFT_MARK)
+        || rel.getInputs().stream().anyMatch(Joins::hasMarkJoin);
   }
 
   private Relation pair(Joining join, PlanBuilder plan, List<Term> leftFields, Context context) {

@@ -13,7 +13,7 @@ import io.stowage.sql.calcite.Leaf;
 import io.stowage.sql.calcite.Origin;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.typing.Term;
-import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,12 +25,12 @@ import org.apache.calcite.rel.RelNode;
 import org.apache.calcite.rel.logical.LogicalFilter;
 import org.apache.calcite.rel.logical.LogicalProject;
 
-/** Lowers the leaves of one query, and collects the WITH queries that are computed once. */
+/** Lowers the leaves of one query, and collects the subplans that are computed once. */
 final class Leaves {
   private final ColumnIds ids;
   private final Function<RelNode, Relation> lowering;
   private final SortedMap<Integer, LogicalPlan> shared = new TreeMap<>();
-  private final Map<Origin.With, Held> held = new HashMap<>();
+  private final IdentityHashMap<RelNode, Held> held = new IdentityHashMap<>();
 
   /** A shared subplan, with fields in terms of its own columns. */
   private record Held(int id, Relation relation) {}
@@ -54,7 +54,7 @@ final class Leaves {
       case Origin.With with ->
           with.readers() == 1 || isPlainScan(with.query())
               ? lowering.apply(with.query())
-              : read(with);
+              : shared(with.query());
     };
   }
 
@@ -75,14 +75,15 @@ final class Leaves {
     };
   }
 
-  private Relation read(Origin.With with) {
-    Held source = held.get(with);
+  /** One more reading of a query that is computed once. It must not read an outer row. */
+  Relation shared(RelNode query) {
+    Held source = held.get(query);
     if (source == null) {
       // Lowered first, so that the shared subplans which it reads get lower ids.
-      Relation relation = lowering.apply(with.query());
+      Relation relation = lowering.apply(query);
       source = new Held(shared.size(), relation);
       shared.put(source.id(), relation.plan());
-      held.put(with, source);
+      held.put(query, source);
     }
     Map<Column, Column> copies = new LinkedHashMap<>();
     source.relation().plan().columns().forEach(column -> copies.put(column, ids.like(column)));

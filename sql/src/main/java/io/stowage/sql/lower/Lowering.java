@@ -45,7 +45,7 @@ public final class Lowering {
   private final Analysis analysis;
   private final ColumnIds ids = new ColumnIds();
   private final Leaves leaves = new Leaves(ids, rel -> lower(rel, Context.TOP));
-  private final Joins joins = new Joins(this, ids);
+  private final Joins joins = new Joins(this, leaves, ids);
 
   /**
    * A query that lacks only its root.

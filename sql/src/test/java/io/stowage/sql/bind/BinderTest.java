@@ -129,6 +129,16 @@ class BinderTest {
     assertThat(scans("SELECT " + repeated(350, "k", " + ") + " FROM t")).isEqualTo(1);
   }
 
+  @Test
+  void nestedNotInsReadEachSubqueryOnce() {
+    assertThat(
+            scans(
+                "SELECT k FROM t WHERE k = 1 OR k NOT IN (".repeat(30)
+                    + "SELECT k FROM t"
+                    + ")".repeat(30)))
+        .isEqualTo(32);
+  }
+
   @TestFactory
   Stream<DynamicTest> absurdNestingIsRefused() {
     return Stream.of(
@@ -138,10 +148,12 @@ class BinderTest {
             "SELECT k" + "::int".repeat(5000) + " FROM t",
             "SELECT " + repeated(5000, "k", " + ") + " FROM t",
             "SELECT 1 FROM " + repeated(5000, "t t%d", " CROSS JOIN "),
-            "SELECT k FROM t WHERE k NOT IN (".repeat(40) + "SELECT k FROM t" + ")".repeat(40),
-            "SELECT k FROM t WHERE k = 1 OR k NOT IN (".repeat(12)
-                + "SELECT k FROM t"
-                + ")".repeat(12),
+            IntStream.range(0, 13)
+                .mapToObj(
+                    i ->
+                        "SELECT k FROM t t%d WHERE k = t%d.k AND k NOT IN ("
+                            .formatted(i, Math.max(0, i - 1)))
+                .collect(Collectors.joining("", "", "SELECT k FROM t" + ")".repeat(13))),
             "SELECT " + "nullif(".repeat(60) + "k" + ", 1)".repeat(60) + " FROM t",
             "SELECT "
                 + "CASE ".repeat(60)

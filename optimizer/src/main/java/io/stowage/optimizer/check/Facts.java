@@ -205,6 +205,42 @@ final class Facts {
     return padded;
   }
 
+  /** Some of what follows for these columns, in few facts that mention no others. */
+  Facts about(List<Column> columns) {
+    BitSet kept = variables.of(columns);
+    kept.set(identity);
+    Facts summary = new Facts(variables, identity);
+    summary.defined.or(variables.of(columns));
+    for (BitSet members : classes) {
+      BitSet named = variables.literals();
+      named.or(kept);
+      named.and(members);
+      if (named.intersects(kept)) {
+        summary.classes.add(named);
+      }
+    }
+    kept.stream().filter(variable -> isNotNull(classOf(variable))).forEach(summary.notNull::set);
+    for (BitSet premise : premises(columns)) {
+      BitSet implied = closure(premise);
+      implied.and(kept);
+      summary.addDependency(premise, implied);
+    }
+    return summary;
+  }
+
+  /** Nothing, each column alone, the identity, and a key of which no part can be spared. */
+  private List<BitSet> premises(List<Column> columns) {
+    BitSet key = variables.of(columns);
+    List<BitSet> premises = new ArrayList<>(List.of(new BitSet(), identity()));
+    for (int variable : key.stream().toArray()) {
+      premises.add(just(variable));
+      key.clear(variable);
+      key.set(variable, !closure(key).get(identity));
+    }
+    premises.add(key);
+    return premises;
+  }
+
   /** The same facts about other variables. */
   Facts renumbered(IntUnaryOperator numbering) {
     UnaryOperator<BitSet> each =

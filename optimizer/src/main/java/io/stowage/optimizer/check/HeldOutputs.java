@@ -2,8 +2,6 @@ package io.stowage.optimizer.check;
 
 import static java.util.stream.Collectors.toSet;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Operand;
 import io.stowage.model.layout.Scheme;
@@ -19,16 +17,11 @@ import java.util.function.UnaryOperator;
 
 /** The held plans checked so far, and what a reader of one gets. */
 final class HeldOutputs {
-  /**
-   * Each reader gets its own copy of the facts, so they double with every step that joins the one
-   * before to itself, and their memory grows with the square of their number.
-   */
-  private static final int MOST_COPIED_FACTS = 1 << 15;
+  /** Each reader gets its own copy of the facts, so they could double with every held plan. */
+  private static final int MOST_FACTS_KEPT_WHOLE = 256;
 
   private final Map<Integer, Rows> outputs = new HashMap<>();
   private final Map<Integer, Integer> readers = new HashMap<>();
-
-  private int copiedFacts;
 
   HeldOutputs(JobPlan plan) {
     if (!plan.held().isEmpty()) {
@@ -44,19 +37,15 @@ final class HeldOutputs {
 
   void add(int id, Rows rows) {
     Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
-    outputs.put(id, rows);
+    boolean multiplies =
+        readers.getOrDefault(id, 0) > 1 && rows.facts().size() > MOST_FACTS_KEPT_WHOLE;
+    outputs.put(id, multiplies ? rows.knowing(rows.facts().about(rows.columns())) : rows);
   }
 
   Rows read(HeldScan scan, Delivered claim) {
     Rows held = outputs.get(scan.held());
     if (held == null) {
       throw new Rejection("it reads a plan that does not come before it");
-    }
-    copiedFacts += held.facts().size();
-    if (copiedFacts > MOST_COPIED_FACTS) {
-      throw new StowageException(
-          SqlState.STATEMENT_TOO_COMPLEX,
-          "the query's plan is too large to check; make tables of some of its WITH queries");
     }
     Rows rows = renamed(held, scan);
     rows.requireSortable(claim.order());

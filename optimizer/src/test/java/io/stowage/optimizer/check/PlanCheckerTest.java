@@ -5,10 +5,7 @@ import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.LESS;
 import static io.stowage.model.expr.ScalarFunction.LESS_OR_EQUAL;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Call;
@@ -352,12 +349,8 @@ class PlanCheckerTest {
   }
 
   @Test
-  void selfJoinsThatWouldFillTheHeapWithFactsAreRefused() {
-    p.accepts(selfJoins(8));
-    assertThatThrownBy(() -> p.accepts(selfJoins(30)))
-        .isInstanceOfSatisfying(
-            StowageException.class,
-            e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_TOO_COMPLEX));
+  void factsDoNotDoubleWithEverySelfJoin() {
+    p.accepts(selfJoins(60));
   }
 
   private PhysicalPlan selfJoins(int steps) {

@@ -40,7 +40,10 @@ record Adversity(Dice dice, Testbed testbed) {
         pinned,
         new Settings(Planner.AWARE, true, dice.percent(90), widths, budget),
         new Limits(
-            dice.oneOf(3, 20, 1 << 19), 256 << 20, dice.oneOf(1 << 12, 1 << 16, 1 << 30, 1 << 30)),
+            dice.oneOf(3, 20, 1 << 19),
+            256 << 20,
+            dice.oneOf(1 << 12, 1 << 16, 1 << 30, 1 << 30),
+            dice.oneOf(1, 2, 64)),
         Optional.empty());
   }
 

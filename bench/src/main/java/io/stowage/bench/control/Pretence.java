@@ -89,9 +89,9 @@ record Pretence(Stage stage, Task task) {
       case Source.Files(List<DataFile> files) -> files.stream().mapToLong(DataFile::rows).sum();
       case Source.Pieces(List<Piece> pieces) -> rowsOf(pieces);
       case Source.Stretch stretch -> Math.ceilDiv(node.estimate().rows(), stretch.count());
-      case Source.Senders _ ->
+      case Source.Senders senders ->
           Math.ceilDiv(
-              rowsOf(stage.senders().getOrDefault(number, List.of())),
+              rowsOf(senders.own().orElse(stage.senders().getOrDefault(number, List.of()))),
               node.operator() instanceof Exchange(Movement.Repartition _)
                   ? stage.cuts().map(Scheme::partitions).orElse(1)
                   : 1);

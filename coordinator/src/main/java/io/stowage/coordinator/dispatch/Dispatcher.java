@@ -2,10 +2,14 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.tiling.Feed;
 import io.stowage.coordinator.tiling.Homes;
+import io.stowage.coordinator.tiling.Relays;
 import io.stowage.coordinator.tiling.Unavailable;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -39,6 +43,9 @@ import java.util.stream.Stream;
 public final class Dispatcher {
   private static final int MOST_LAUNCHES = 8;
 
+  /** Stages of relays have ids of their own, apart from the plan's. */
+  private static final int FIRST_RELAY_ID = 1 << 21;
+
   private final long attempt;
   private final Execution execution;
   private final Holdings holdings;
@@ -51,6 +58,8 @@ public final class Dispatcher {
   private final BlockingQueue<Call> ended = new LinkedBlockingQueue<>();
 
   private Unavailable lastRefusal = Unavailable.noWorker();
+  private int nextRelayId = FIRST_RELAY_ID;
+  private long relayedBytes;
   private long repeatedBytes;
   private int retries;
 
@@ -64,10 +73,45 @@ public final class Dispatcher {
     this.messages = new Messages(attempt, holdings, firstTask);
   }
 
-  /** Runs these stages side by side until each of their slots has reported. */
-  public void run(List<StageRun> stages) throws InterruptedException {
+  /**
+   * Runs these stages side by side until each of their slots has reported.
+   *
+   * @param fan as for {@link Relays#of}
+   */
+  public void run(List<StageRun> stages, int fan) throws InterruptedException {
+    List<StageRun> relays =
+        stages.stream().flatMap(stage -> relaysFor(stage, fan).stream()).toList();
+    run(relays);
+    relayedBytes +=
+        relays.stream()
+            .flatMap(stage -> stage.reports().stream())
+            .mapToLong(report -> report.counters().wireBytes())
+            .sum();
+    run(stages);
+  }
+
+  private void run(List<StageRun> stages) throws InterruptedException {
     stages.forEach(holdings::add);
     complete(stages.stream().flatMap(stage -> stage.runs().stream()).toList(), SlotRun::isReported);
+  }
+
+  /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
+  private List<StageRun> relaysFor(StageRun stage, int fan) {
+    List<StageRun> stages = new ArrayList<>();
+    Homes homes = new Homes(holdings.topology(), attempt + nextRelayId);
+    stage
+        .receivers()
+        .forEach(
+            (node, receivers) -> {
+              PhysicalPlan exchange = stage.plan().nodes().toList().get(node);
+              List<Piece> senders =
+                  holdings.pieces(((HeldScan) exchange.input().operator()).held());
+              Relays.of(
+                      exchange, senders, receivers.stream().map(SlotRun::slot).toList(), fan, homes)
+                  .ifPresent(
+                      relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));
+            });
+    return stages;
   }
 
   /** Makes again whatever these finished stages have lost. */
@@ -81,6 +125,11 @@ public final class Dispatcher {
   /** Frees a stage's output, which must not be read again. */
   public void release(StageRun stage) {
     execution.release(stage.pieces());
+  }
+
+  /** The wire bytes that went to relays, and so crossed twice. */
+  public long relayedBytes() {
+    return relayedBytes;
   }
 
   /** The shuffled bytes of tasks whose work had been done before. */
@@ -145,6 +194,8 @@ public final class Dispatcher {
             case Feed.Local(int held, List<Integer> pieces) ->
                 lost(pieces.stream().map(holdings.stage(held).runs()::get));
             case Feed.Aligned(int held, List<Integer> pieces) ->
+                lost(pieces.stream().map(holdings.stage(held).runs()::get));
+            case Feed.Shares(int held, List<Integer> pieces, boolean _) ->
                 lost(pieces.stream().map(holdings.stage(held).runs()::get));
             case Feed.Files _, Feed.Stretch _ -> List.<SlotRun>of();
           });

@@ -2,7 +2,6 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.tiling.Feed;
 import io.stowage.coordinator.tiling.Homes;
-import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
@@ -51,11 +50,9 @@ final class Messages {
                 node,
                 holdings.pieces(held).stream()
                     .filter(piece -> piece.measure().rows() > 0)
-                    .map(
-                        piece ->
-                            new Piece(piece.task(), piece.worker(), Interval.ALL, piece.measure()))
+                    .map(Piece::asSender)
                     .toList()));
-    return new Stage(attempt, run.id(), run.plan(), cuts, tables, senders, run.sampling());
+    return new Stage(attempt, run.id(), run.planAsSent(), cuts, tables, senders, run.sampling());
   }
 
   Task task(SlotRun run, WorkerId worker, Homes homes) {

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.coordinator.tiling.Feed;
 import io.stowage.coordinator.tiling.Slot;
 import io.stowage.coordinator.tiling.Unavailable;
 import io.stowage.coordinator.tiling.Whereabouts;
@@ -8,6 +9,7 @@ import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.WorkerId;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -16,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class SlotRun {
   private final StageRun stage;
   private final int index;
-  private final Slot slot;
+  private Slot slot;
 
   /** Workers that run it now, or that declined it. */
   private final Set<WorkerId> running = new HashSet<>();
@@ -42,6 +44,10 @@ final class SlotRun {
 
   Slot slot() {
     return slot;
+  }
+
+  void refeed(int node, Feed feed) {
+    slot = slot.with(Map.of(node, feed));
   }
 
   int launches() {

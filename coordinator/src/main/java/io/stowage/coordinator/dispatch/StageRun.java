@@ -1,13 +1,19 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.coordinator.tiling.Feed;
+import io.stowage.coordinator.tiling.Relays;
 import io.stowage.coordinator.tiling.Slot;
+import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.Measure;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /** One stage of an attempt: its slots, and what has come of each. */
@@ -17,12 +23,14 @@ public final class StageRun {
   private final Optional<Stage.Sampling> sampling;
   private final List<Slot> slots;
   private final List<SlotRun> runs;
+  private PhysicalPlan planAsSent;
   private List<Piece> pieces = List.of();
   private boolean disturbed;
 
   public StageRun(int id, PhysicalPlan plan, Optional<Stage.Sampling> sampling, List<Slot> slots) {
     this.id = id;
     this.plan = plan;
+    this.planAsSent = plan;
     this.sampling = sampling;
     this.slots = slots;
     this.runs =
@@ -67,6 +75,41 @@ public final class StageRun {
   /** Whether any task ran elsewhere than planned, or more than once. */
   public boolean wasDisturbed() {
     return disturbed;
+  }
+
+  /** The plan, in which exchanges that have relays read those. */
+  PhysicalPlan planAsSent() {
+    return planAsSent;
+  }
+
+  /** The slots that read all senders of an exchange, by its node. */
+  Map<Integer, List<SlotRun>> receivers() {
+    Map<Integer, List<SlotRun>> receivers = new TreeMap<>();
+    for (SlotRun run : runs) {
+      run.slot()
+          .feeds()
+          .forEach(
+              (node, feed) -> {
+                if (feed instanceof Feed.Senders) {
+                  receivers.computeIfAbsent(node, _ -> new ArrayList<>()).add(run);
+                }
+              });
+    }
+    return receivers;
+  }
+
+  /** Has an exchange read relays in place of its senders, and returns the stage that they are. */
+  StageRun reroute(int node, List<SlotRun> receivers, Relays relays, int relayId) {
+    PhysicalPlan scan = relays.plan().input();
+    // Relays hold just the columns that the exchange carries.
+    HeldScan relayed = HeldScan.whole(((HeldScan) scan.operator()).held(), scan.columns());
+    planAsSent =
+        planAsSent.replacing(
+            scan, new PhysicalPlan(relayed, List.of(), scan.delivered(), scan.estimate()));
+    for (int i = 0; i < receivers.size(); i++) {
+      receivers.get(i).refeed(node, new Feed.Shares(relayId, relays.readBy().get(i), false));
+    }
+    return new StageRun(relayId, relays.plan(), Optional.empty(), relays.slots());
   }
 
   List<SlotRun> runs() {

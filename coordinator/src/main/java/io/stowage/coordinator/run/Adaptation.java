@@ -104,7 +104,7 @@ record Adaptation(
                 List.of(input),
                 input.delivered(),
                 input.estimate());
-        yield seat(subtree, Fragments.replace(stage, input, aligned), reader);
+        yield seat(subtree, stage.replacing(input, aligned), reader);
       }
       case Tiling.Apart(PhysicalPlan input) -> runFirst(input, subtree, stage);
       case Tiling.Tiled(List<Slot> slots) -> {

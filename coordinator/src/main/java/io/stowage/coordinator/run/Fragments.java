@@ -14,7 +14,6 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Finds the parts of a plan that can run now, and cuts them out. */
@@ -72,25 +71,10 @@ final class Fragments {
         .collect(Collectors.toCollection(TreeSet::new));
   }
 
-  /**
-   * The tree with one node, known by identity, replaced. Untouched subtrees keep their identity.
-   */
-  static PhysicalPlan replace(PhysicalPlan tree, PhysicalPlan node, PhysicalPlan replacement) {
-    if (isSame(tree, node)) {
-      return replacement;
-    }
-    List<PhysicalPlan> inputs =
-        tree.inputs().stream().map(input -> replace(input, node, replacement)).toList();
-    return IntStream.range(0, inputs.size())
-            .allMatch(i -> isSame(inputs.get(i), tree.inputs().get(i)))
-        ? tree
-        : tree.withInputs(inputs);
-  }
-
   static JobPlan replace(JobPlan plan, PhysicalPlan node, PhysicalPlan replacement) {
     SequencedMap<Integer, PhysicalPlan> held = new LinkedHashMap<>();
-    plan.held().forEach((id, tree) -> held.put(id, replace(tree, node, replacement)));
-    return new JobPlan(held, replace(plan.root(), node, replacement));
+    plan.held().forEach((id, tree) -> held.put(id, tree.replacing(node, replacement)));
+    return new JobPlan(held, plan.root().replacing(node, replacement));
   }
 
   /** The id under which a subtree is held, if it is a whole held plan. */

@@ -108,7 +108,7 @@ public final class JobRunner {
       if (wave.isEmpty()) {
         continue;
       }
-      dispatcher.run(wave);
+      dispatcher.run(wave, limits.fan());
       excessBytes += ledger.close(wave);
       wave.forEach(this::count);
       if (Fragments.isSame(wave.getLast().plan(), replanner.plan().root())) {
@@ -172,7 +172,7 @@ public final class JobRunner {
       long rowsPerTask = 1 + (long) (2 * bytes / rowBytes / slots.size());
       StageRun stage =
           new StageRun(nextCountId++, limited(input, rowsPerTask), Optional.empty(), slots);
-      dispatcher.run(List.of(stage));
+      dispatcher.run(List.of(stage), limits.fan());
       dispatcher.release(stage);
       count(stage);
       shown =
@@ -234,7 +234,7 @@ public final class JobRunner {
             counters.sortedRows(),
             counters.spilledBytes(),
             ledger.shuffledBytes(),
-            counters.wireBytes(),
+            counters.wireBytes() + dispatcher.relayedBytes(),
             counters.replicaBytes()),
         ledger.naiveBytes(),
         excessBytes + dispatcher.repeatedBytes(),

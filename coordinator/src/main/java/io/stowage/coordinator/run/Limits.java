@@ -6,11 +6,12 @@ package io.stowage.coordinator.run;
  * @param hotKeyRows the fewest rows of one join key that are worth splitting the join for
  * @param replicatedBytes the largest table that may be replicated
  * @param workerMemory what one job may count on at one worker
+ * @param fan how many workers one may deal with in an exchange of few bytes, before relays step in
  */
-public record Limits(long hotKeyRows, long replicatedBytes, long workerMemory) {
+public record Limits(long hotKeyRows, long replicatedBytes, long workerMemory, int fan) {
   public static final long REPLICATED_BYTES = 256 << 20;
 
   public static Limits of(long workerMemory) {
-    return new Limits(1 << 19, REPLICATED_BYTES, workerMemory);
+    return new Limits(1 << 19, REPLICATED_BYTES, workerMemory, 64);
   }
 }

@@ -52,6 +52,7 @@ final class Coverage {
       case Feed.Files files -> files.files().stream().map(DataFile::id).toList();
       case Feed.Local local -> local.pieces();
       case Feed.Aligned aligned -> aligned.pieces();
+      case Feed.Shares shares -> shares.pieces();
       case Feed.Senders _, Feed.Stretch _ -> List.of();
     };
   }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.tiling;
 
+import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
@@ -25,6 +26,9 @@ public sealed interface Feed {
   /** The task's share of every piece. */
   record Senders(int held) implements Feed {}
 
+  /** The task's share of these pieces, on the way to or from {@link Relays}. */
+  record Shares(int held, List<Integer> pieces, boolean inTransit) implements Feed {}
+
   record Stretch(int index, int count) implements Feed {}
 
   /** The only workers that can read this; empty if any can. */
@@ -35,7 +39,7 @@ public sealed interface Feed {
           common(
               local.pieces().stream()
                   .map(i -> List.of(whereabouts.pieces(local.held()).get(i).worker())));
-      case Aligned _, Senders _, Stretch _ -> Optional.empty();
+      case Aligned _, Senders _, Shares _, Stretch _ -> Optional.empty();
     };
   }
 
@@ -56,7 +60,12 @@ public sealed interface Feed {
           new Source.Pieces(pieces.stream().map(whereabouts.pieces(held)::get).toList());
       case Aligned(int held, List<Integer> pieces) ->
           new Source.Pieces(pieces.stream().map(whereabouts.pieces(held)::get).toList());
-      case Senders _ -> new Source.Senders();
+      case Senders _ -> Source.Senders.OF_STAGE;
+      case Shares(int held, List<Integer> pieces, boolean inTransit) ->
+          new Source.Senders(
+              Optional.of(
+                  pieces.stream().map(whereabouts.pieces(held)::get).map(Piece::asSender).toList()),
+              inTransit);
       case Stretch(int index, int count) -> new Source.Stretch(index, count);
     };
   }

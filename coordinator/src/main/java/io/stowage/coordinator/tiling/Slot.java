@@ -43,7 +43,7 @@ public record Slot(
                     && confinement.map(allowed -> allowed.contains(worker)).orElse(true));
   }
 
-  Slot with(Map<Integer, Feed> more) {
+  public Slot with(Map<Integer, Feed> more) {
     Map<Integer, Feed> all = new TreeMap<>(feeds);
     all.putAll(more);
     return new Slot(cuts, partition, all, preferred);

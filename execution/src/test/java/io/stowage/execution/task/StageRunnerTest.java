@@ -84,7 +84,7 @@ class StageRunnerTest {
   private static final Column B = Sample.column(1, DataType.BIGINT);
   private static final List<SortKey> BY_A = List.of(SortKey.ascending(A));
   private static final Source WHOLE = new Source.Stretch(0, 1);
-  private static final Source SENDERS = new Source.Senders();
+  private static final Source SENDERS = Source.Senders.OF_STAGE;
 
   @TempDir Path folder;
   private Facilities facilities;

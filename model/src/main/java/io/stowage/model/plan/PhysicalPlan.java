@@ -5,6 +5,7 @@ import io.stowage.model.property.Delivered;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.type.Measure;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -32,6 +33,21 @@ public record PhysicalPlan(
 
   public PhysicalPlan withInputs(List<PhysicalPlan> replacements) {
     return new PhysicalPlan(operator, replacements, delivered, estimate);
+  }
+
+  /**
+   * The tree with one node, known by identity, replaced. Untouched subtrees keep their identity.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  public PhysicalPlan replacing(PhysicalPlan node, PhysicalPlan replacement) {
+    if (this == node) {
+      return replacement;
+    }
+    List<PhysicalPlan> replaced =
+        inputs.stream().map(input -> input.replacing(node, replacement)).toList();
+    return IntStream.range(0, inputs.size()).allMatch(i -> replaced.get(i) == inputs.get(i))
+        ? this
+        : withInputs(replaced);
   }
 
   /** This node and all below it, parents first. A stage numbers its nodes in this order, from 0. */

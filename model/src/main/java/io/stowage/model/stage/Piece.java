@@ -10,4 +10,9 @@ import io.stowage.model.type.Measure;
  * @param task the {@linkplain Task#id() run of the task} that produced it
  * @param interval that task's interval
  */
-public record Piece(int task, WorkerId worker, Interval interval, Measure measure) {}
+public record Piece(int task, WorkerId worker, Interval interval, Measure measure) {
+  /** Without its interval, which no receiver of an exchange asks for. */
+  public Piece asSender() {
+    return new Piece(task, worker, Interval.ALL, measure);
+  }
+}

@@ -2,6 +2,7 @@ package io.stowage.model.stage;
 
 import io.stowage.model.table.DataFile;
 import java.util.List;
+import java.util.Optional;
 
 /** What one leaf of a stage reads in one task. */
 public sealed interface Source {
@@ -26,6 +27,14 @@ public sealed interface Source {
   /** For a series or for values: the {@code index}-th of {@code count} equal stretches. */
   record Stretch(int index, int count) implements Source {}
 
-  /** For any other exchange: what the stage's senders have for this task. */
-  record Senders() implements Source {}
+  /**
+   * For any other exchange: what its senders have for this task.
+   *
+   * @param own the senders, if they are not the stage's
+   * @param inTransit whether the task is a relay. Rows are delivered once, to their receiver, so
+   *     what a relay takes in counts as wire bytes only.
+   */
+  record Senders(Optional<List<Piece>> own, boolean inTransit) implements Source {
+    public static final Senders OF_STAGE = new Senders(Optional.empty(), false);
+  }
 }

@@ -16,6 +16,7 @@ import io.stowage.protocol.rpc.Address;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 
 /**
@@ -150,7 +151,10 @@ public final class StageWire {
       case Source.Pieces(List<Piece> pieces) -> message.setPieces(encode(pieces, workers));
       case Source.Stretch(int index, int count) ->
           message.getStretchBuilder().setIndex(index).setCount(count);
-      case Source.Senders _ -> message.setSenders(PlanProto.Nothing.getDefaultInstance());
+      case Source.Senders(Optional<List<Piece>> own, boolean inTransit) -> {
+        var senders = message.getSendersBuilder().setInTransit(inTransit);
+        own.ifPresent(pieces -> senders.setOwn(encode(pieces, workers)));
+      }
     }
     return message.build();
   }
@@ -161,7 +165,12 @@ public final class StageWire {
       case PIECES -> new Source.Pieces(decode(message.getPieces(), workers));
       case STRETCH ->
           new Source.Stretch(message.getStretch().getIndex(), message.getStretch().getCount());
-      case SENDERS -> new Source.Senders();
+      case SENDERS ->
+          new Source.Senders(
+              given(message.getSenders().hasOwn(), message.getSenders().getOwn())
+                  .map(own -> decode(own, workers)),
+              message.getSenders().getInTransit());
+
       case KIND_NOT_SET -> throw missing("source");
     };
   }

@@ -40,6 +40,10 @@ record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement)
     return movement instanceof Movement.Broadcast;
   }
 
+  boolean onlyRelays(Task task) {
+    return task.sources().get(node) instanceof Source.Senders senders && senders.inTransit();
+  }
+
   boolean keepsOrder() {
     return !plan.delivered().order().isEmpty();
   }
@@ -53,7 +57,7 @@ record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement)
           .map(piece -> aligned(task, piece))
           .toList();
     }
-    if (source == null) {
+    if (!(source instanceof Source.Senders(Optional<List<Piece>> own, boolean _))) {
       return List.of();
     }
     Arrangement arrangement =
@@ -64,7 +68,10 @@ record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement)
                     new Arrangement.Route(stage.cuts().orElse(scheme), keys, OptionalInt.empty()))
                 : Optional.empty());
     int partition = arrangement.route().isPresent() ? task.partition() : 0;
-    return Objects.requireNonNull(stage.senders().get(node), "an exchange lacks its senders")
+    return own
+        .orElseGet(
+            () ->
+                Objects.requireNonNull(stage.senders().get(node), "an exchange lacks its senders"))
         .stream()
         .filter(piece -> piece.measure().rows() > 0)
         .map(piece -> new Want(piece, arrangement, partition))

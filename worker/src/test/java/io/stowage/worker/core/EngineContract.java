@@ -218,7 +218,7 @@ public abstract class EngineContract {
         stages.run(
             gather,
             1,
-            _ -> stages.task(WORKERS.get(1), 0, Map.of(0, new Source.Senders()), List.of()));
+            _ -> stages.task(WORKERS.get(1), 0, Map.of(0, Source.Senders.OF_STAGE), List.of()));
     assertThat(served.bytes()).as("served while every slot is busy").isEqualTo(input.bytes());
 
     running.cancel(false);

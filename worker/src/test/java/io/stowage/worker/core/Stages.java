@@ -148,7 +148,10 @@ public final class Stages {
         tasks,
         i ->
             task(
-                workerOf(i), cuts.isPresent() ? i : 0, Map.of(0, new Source.Senders()), List.of()));
+                workerOf(i),
+                cuts.isPresent() ? i : 0,
+                Map.of(0, Source.Senders.OF_STAGE),
+                List.of()));
   }
 
   /** Writes numbers on the first worker. */

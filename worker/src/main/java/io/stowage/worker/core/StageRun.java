@@ -12,9 +12,12 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.Futures;
 import io.stowage.worker.exchange.StageInputs;
 import io.stowage.worker.exchange.Surroundings;
 import io.stowage.worker.held.HeldPiece;
+import io.stowage.worker.replica.Outbox;
+import io.stowage.worker.replica.Replicator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -32,7 +35,16 @@ final class StageRun {
   private final Cancellation cancellation = new Cancellation();
   private final StageInputs inputs;
   private final StageRunner runner;
+  private final Outbox outbox;
   private volatile @Nullable Fault jobError;
+
+  /** A task that has left its slot, and whose files are on their way. */
+  private record Computed(TaskResult result, CompletableFuture<Replicator.Secured> secured) {
+    CompletableFuture<TaskOutcome> outcome() {
+      return secured.thenApply(
+          safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes())));
+    }
+  }
 
   StageRun(Workshop shop, Attempt attempt, Stage stage, List<Task> tasks) {
     this.shop = shop;
@@ -46,23 +58,26 @@ final class StageRun {
             new Surroundings(
                 shop.self(), shop.workers(), attempt.holdings(), shop.space(), cancellation));
     this.runner = new StageRunner(stage, shop.facilities());
+    this.outbox = new Outbox(shop.replicator());
   }
 
   /** The tasks stop if the result is cancelled, or failed from outside. */
   CompletableFuture<List<TaskOutcome>> start() {
     CompletableFuture<Void> opened = inputs.open();
-    List<CompletableFuture<TaskResult>> computed =
+    List<CompletableFuture<Computed>> computed =
         tasks.stream()
             .map(
-                task -> opened.thenApplyAsync(_ -> compute(task), shop.slots().of(stage.attempt())))
+                task ->
+                    opened.thenApplyAsync(
+                        _ -> secure(compute(task)), shop.slots().of(stage.attempt())))
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
-            .map(each -> each.thenCompose(this::secure).exceptionally(this::failed))
+            .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
             .toList();
-    CompletableFuture<?> freed = allOf(computed).handle((_, _) -> free());
+    CompletableFuture<?> freed = Futures.allOf(computed).handle((_, _) -> wrapUp());
     CompletableFuture<List<TaskOutcome>> result =
-        CompletableFuture.allOf(freed, allOf(outcomes))
+        CompletableFuture.allOf(freed, Futures.allOf(outcomes))
             .thenApply(_ -> outcomes.stream().map(CompletableFuture::resultNow).toList());
     var _ =
         result.whenComplete(
@@ -93,11 +108,8 @@ final class StageRun {
     }
   }
 
-  private CompletableFuture<TaskOutcome> secure(TaskResult result) {
-    return shop.replicator()
-        .secure(result.written())
-        .thenApply(
-            safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes())));
+  private Computed secure(TaskResult result) {
+    return new Computed(result, outbox.secure(result.written()));
   }
 
   /** An error of the job's dooms the other tasks too: they stop, and report the same. */
@@ -110,12 +122,9 @@ final class StageRun {
     return new TaskOutcome.Failed(fault);
   }
 
-  private @Nullable Void free() {
+  private @Nullable Void wrapUp() {
+    outbox.flush();
     Resource.closeAll(List.of(runner, inputs));
     return null;
-  }
-
-  private static CompletableFuture<Void> allOf(List<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

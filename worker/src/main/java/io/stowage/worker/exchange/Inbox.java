@@ -7,6 +7,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Arrangement;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.link.Futures;
 import io.stowage.protocol.link.Lane;
 import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.WorkerLink;
@@ -81,26 +82,11 @@ final class Inbox implements Resource {
     Collections.shuffle(shuffled, new SplittableRandom(around.self().hashCode()));
     Queue<Set<Want>> unasked = new ConcurrentLinkedQueue<>(shuffled);
     CompletableFuture<Void> opened =
-        allOrFirstFailure(
+        Futures.allOrFirstFailure(
             IntStream.range(0, Math.min(FAN_IN, shuffled.size()))
                 .mapToObj(_ -> askInTurn(unasked, room))
                 .toList());
     return opened.thenCompose(_ -> settle());
-  }
-
-  static CompletableFuture<Void> allOrFirstFailure(List<CompletableFuture<Void>> futures) {
-    CompletableFuture<Void> all =
-        CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
-    for (CompletableFuture<Void> future : futures) {
-      var _ =
-          future.whenComplete(
-              (_, failure) -> {
-                if (failure != null) {
-                  all.completeExceptionally(failure);
-                }
-              });
-    }
-    return all;
   }
 
   /** All that the pieces of one holder's lanes weigh. Blocks on this worker stay where they are. */

@@ -9,6 +9,7 @@ import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
+import io.stowage.protocol.link.Futures;
 import io.stowage.worker.held.PieceRows;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ public final class StageInputs implements Resource {
 
   /** Opens every exchange. No task should take a slot before this is done: it would only wait. */
   public CompletableFuture<Void> open() {
-    return Inbox.allOrFirstFailure(inboxes.values().stream().map(Inbox::open).toList());
+    return Futures.allOrFirstFailure(inboxes.values().stream().map(Inbox::open).toList());
   }
 
   public HeldInputs of(Task task) {

@@ -12,24 +12,23 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Measure;
 import io.stowage.protocol.link.Arrangement;
-import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a piece in one stable pass. It takes a round of batches at a time and empties it partition
- * by partition, so its memory does not grow with the partitions, and blocks are as large as a round
- * allows.
+ * Routes a piece in one stable pass. Each batch is dealt out while it is in the cache, to a block
+ * under way for each partition. A block is encoded when it is full, and all are when together they
+ * weigh too much, so memory does not grow with the partitions.
  */
 final class Arranger {
-  private static final long LARGEST_ROUND_BYTES = 16 << 20;
+  private static final long MOST_UNFINISHED_BYTES = 16 << 20;
 
   private final Arrangement arrangement;
   private final List<Column> columns;
   private final List<DataType> types;
   private final BlockCodec codec;
   private final ArrangedPiece result;
-
-  private record Routed(Batch batch, Split split) {}
+  private final @Nullable BatchBuilder[] unfinished;
 
   private Arranger(Arrangement arrangement, ArrangedPiece result) {
     this.arrangement = arrangement;
@@ -37,14 +36,15 @@ final class Arranger {
     this.types = Columns.types(columns);
     this.codec = new BlockCodec(types);
     this.result = result;
+    this.unfinished = new BatchBuilder[arrangement.partitions()];
   }
 
   static ArrangedPiece arrange(HeldPiece piece, Arrangement arrangement, HoldingSpace space) {
     ArrangedPiece result = new ArrangedPiece(space);
     boolean filled = false;
     try (Operator rows = new PieceRows(piece, arrangement.scan())) {
-      long roundBytes = Math.min(LARGEST_ROUND_BYTES, space.largestItem() / 2);
-      new Arranger(arrangement, result).fill(rows, roundBytes);
+      long byteLimit = Math.min(MOST_UNFINISHED_BYTES, space.largestItem() / 2);
+      new Arranger(arrangement, result).fill(rows, piece.measure(), byteLimit);
       filled = true;
       return result;
     } finally {
@@ -54,7 +54,7 @@ final class Arranger {
     }
   }
 
-  private void fill(Operator rows, long roundBytes) {
+  private void fill(Operator rows, Measure all, long byteLimit) {
     if (arrangement.partitions() == 1) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         emit(0, batch);
@@ -63,18 +63,18 @@ final class Arranger {
     }
     Arrangement.Route route = arrangement.route().orElseThrow();
     Router router = Router.of(route.cuts());
-    List<Routed> round = new ArrayList<>();
-    long bytes = 0;
+    long rowsAtOnce = Math.min(all.rows(), byteLimit / 2 / (1 + all.bytes() / (1 + all.rows())));
+    int share =
+        (int)
+            Math.min(
+                rowsAtOnce / unfinished.length,
+                Batch.TARGET_ROWS + Batch.TARGET_ROWS / unfinished.length);
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-      round.add(new Routed(batch, split(batch, route, router)));
-      bytes +=
-          batch.retainedBytes() + Integer.BYTES * ((long) batch.rows() + arrangement.partitions());
-      if (bytes >= roundBytes) {
-        empty(round);
-        bytes = 0;
+      if (deal(batch, split(batch, route, router), share + share / 8 + 1) > byteLimit) {
+        finishAll();
       }
     }
-    empty(round);
+    finishAll();
   }
 
   private Split split(Batch batch, Arrangement.Route route, Router router) {
@@ -90,32 +90,39 @@ final class Arranger {
     return Split.of(partitions, arrangement.partitions());
   }
 
-  private void empty(List<Routed> round) {
-    for (int partition = 0; partition < arrangement.partitions(); partition++) {
-      for (int from = 0; from < round.size(); ) {
-        from = emitBlock(partition, round, from);
+  /** Returns what the unfinished blocks weigh. A new one starts with room for so many rows. */
+  private long deal(Batch batch, Split split, int capacity) {
+    long bytes = 0;
+    for (int partition = 0; partition < unfinished.length; partition++) {
+      BatchBuilder block = unfinished[partition];
+      if (split.count(partition) > 0) {
+        if (block == null) {
+          block = new BatchBuilder(types, capacity);
+          unfinished[partition] = block;
+        }
+        block.appendRows(batch, split.rows(), split.start(partition), split.end(partition));
+      }
+      if (block != null && block.rows() >= Batch.TARGET_ROWS) {
+        finish(partition);
+      } else if (block != null) {
+        bytes += block.retainedBytes();
       }
     }
-    round.clear();
+    return bytes;
   }
 
-  /** Joins a partition's rows of some batches into one block, and returns the next batch. */
-  private int emitBlock(int partition, List<Routed> round, int from) {
-    int rows = 0;
-    int to = from;
-    while (to < round.size() && rows < Batch.TARGET_ROWS) {
-      rows += round.get(to++).split().count(partition);
+  private void finishAll() {
+    for (int partition = 0; partition < unfinished.length; partition++) {
+      finish(partition);
     }
-    if (rows > 0) {
-      BatchBuilder block = new BatchBuilder(types, rows);
-      for (Routed routed : round.subList(from, to)) {
-        Split split = routed.split();
-        block.appendRows(
-            routed.batch(), split.rows(), split.start(partition), split.end(partition));
-      }
+  }
+
+  private void finish(int partition) {
+    BatchBuilder block = unfinished[partition];
+    unfinished[partition] = null;
+    if (block != null) {
       emit(partition, block.build());
     }
-    return to;
   }
 
   private void emit(int partition, Batch batch) {

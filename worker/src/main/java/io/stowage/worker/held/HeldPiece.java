@@ -4,6 +4,7 @@ import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.Resource;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Measure;
 import io.stowage.protocol.link.Arrangement;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,6 +33,7 @@ public final class HeldPiece implements Resource {
   private final Map<Arrangement, CompletableFuture<ArrangedPiece>> arrangements = new HashMap<>();
   private final List<Integer> pageStarts = new ArrayList<>();
   private long roomInPage;
+  private Measure measure = Measure.ZERO;
   private long residentBytes;
   private boolean closed;
 
@@ -48,16 +50,21 @@ public final class HeldPiece implements Resource {
 
   public void append(Batch batch) {
     int rows = batch.rows();
-    long weight = batch.measure(types).bytes();
-    if (rows > 1 && weight > BATCH_BYTES) {
+    Measure weight = batch.measure(types);
+    if (rows > 1 && weight.bytes() > BATCH_BYTES) {
       append(batch.slice(0, rows / 2));
       append(batch.slice(rows / 2, rows));
       return;
     }
-    paginate(weight);
+    paginate(weight.bytes());
+    measure = measure.plus(weight);
     if (overflow.count() > 0 || !tryKeep(batch.compact())) {
       overflow.append(codec.encode(batch));
     }
+  }
+
+  Measure measure() {
+    return measure;
   }
 
   private synchronized void paginate(long weight) {

@@ -7,6 +7,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Arrangement;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.FaultException;
+import io.stowage.protocol.link.Futures;
 import io.stowage.protocol.link.Lane;
 import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.Portion;
@@ -59,8 +60,7 @@ public final class Holdings implements Resource {
     for (Lane lane : opening.lanes()) {
       var _ = arranged.computeIfAbsent(lane.task(), task -> arranged(task, opening.arrangement()));
     }
-    return CompletableFuture.allOf(arranged.values().toArray(CompletableFuture<?>[]::new))
-        .thenApply(_ -> portions(opening, arranged));
+    return Futures.allOf(arranged.values()).thenApply(_ -> portions(opening, arranged));
   }
 
   private static List<Portion> portions(

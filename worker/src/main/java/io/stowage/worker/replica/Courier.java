@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Sends files to other workers in parcels, small files sharing one, and with it one sync. */
 public final class Courier implements AutoCloseable {
-  private static final int PARCEL_BYTES = 2 << 20;
+  static final int PARCEL_BYTES = 2 << 20;
   private static final int PARTS_PER_PARCEL = 256;
 
   /** A limit for each peer, so that one that hangs holds up no other's copies. */
@@ -51,6 +51,20 @@ public final class Courier implements AutoCloseable {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  /** As {@link #send}, from another holder. */
+  CompletableFuture<Void> order(List<DataFile> files, WorkerId from, WorkerId to) {
+    return workers
+        .link(from)
+        .copy(files, to)
+        .thenAccept(
+            fault -> {
+              if (fault.isPresent()) {
+                throw new StowageException(
+                    SqlState.IO_ERROR, "worker %s made no copy: %s".formatted(from, fault.get()));
+              }
+            });
   }
 
   private void pack(List<DataFile> files, WorkerId to) {

@@ -8,52 +8,54 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.rpc.Causes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Takes some files to the other members of their copyset. Spares stand in only for the second copy,
- * which the job waits for; repair makes up for a third.
+ * which the job waits for; repair makes up for a third. Each worker that has the files passes them
+ * on too, so a table that is replicated on 600 workers reaches them in ten steps.
  */
 final class Fanout {
+  /** The writer sends so many copies at a time, and every other holder one. */
   private static final int SIDE_BY_SIDE = 2;
-  private static final long PATIENCE_MILLIS = 1500;
-
-  /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
-  private static final long SLOW_BYTES_PER_MILLI = 4000;
 
   private final Courier courier;
+  private final WorkerId self;
   private final List<DataFile> files;
-  private final long bytes;
   private final Deque<WorkerId> members;
   private final Deque<WorkerId> spares;
   private final List<WorkerId> holders = new ArrayList<>();
+  private final Deque<WorkerId> idleSenders = new ArrayDeque<>();
   private final CompletableFuture<Void> second = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final boolean needed;
   private int underWay;
   private String lastRefusal = "";
 
+  private record Leg(WorkerId from, WorkerId to) {}
+
   Fanout(Courier courier, WorkerId self, List<DataFile> files, Destination destination) {
     this.courier = courier;
+    this.self = self;
     this.files = files;
-    this.bytes = files.stream().mapToLong(DataFile::size).sum();
     Set<WorkerId> seen = new HashSet<>(Set.of(self));
     this.members = new ArrayDeque<>(destination.copies().stream().filter(seen::add).toList());
     this.spares = new ArrayDeque<>(destination.spares().stream().filter(seen::add).toList());
     this.needed = !members.isEmpty() || !spares.isEmpty();
     holders.add(self);
+    idleSenders.addAll(Collections.nCopies(SIDE_BY_SIDE, self));
   }
 
-  /** Starts sending. The result is done when another worker has synced the files. */
-  synchronized CompletableFuture<Void> start() {
-    advance();
-    watch();
+  /** The first copies go with the consignment. The result is done when one of them is synced. */
+  CompletableFuture<Void> start(Consignment consignment) {
+    nextLegs().forEach(leg -> follow(leg, consignment.add(files, leg.to())));
+    settle();
     return second;
   }
 
@@ -68,66 +70,97 @@ final class Fanout {
 
   /** The bytes of the copies made, under way and still to be sent. */
   synchronized long replicaBytes() {
-    return bytes * (holders.size() - 1 + underWay + members.size());
+    return files.stream().mapToLong(DataFile::size).sum()
+        * (holders.size() - 1 + underWay + members.size());
+  }
+
+  /** Tries one more worker if there is no second copy yet, and tells whether it did. */
+  boolean tryOneMore() {
+    Leg leg;
+    synchronized (this) {
+      Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
+      if (!lacksSecond() || candidates.isEmpty()) {
+        return false;
+      }
+      leg = new Leg(self, candidates.removeFirst());
+      underWay++;
+    }
+    send(leg);
+    return true;
   }
 
   private boolean lacksSecond() {
     return needed && holders.size() < 2;
   }
 
-  /** What waits for the futures looks at other fanouts, so it must not run under this lock. */
-  private void advance() {
-    while (underWay < SIDE_BY_SIDE && !members.isEmpty()) {
-      send(members.removeFirst());
+  private synchronized List<Leg> nextLegs() {
+    List<Leg> legs = new ArrayList<>();
+    while (!idleSenders.isEmpty() && !members.isEmpty()) {
+      legs.add(new Leg(idleSenders.removeFirst(), members.removeFirst()));
     }
-    if (underWay == 0 && lacksSecond() && !spares.isEmpty()) {
-      send(spares.removeFirst());
+    if (legs.isEmpty() && underWay == 0 && lacksSecond() && !spares.isEmpty()) {
+      legs.add(new Leg(idleSenders.removeFirst(), spares.removeFirst()));
     }
-    if (!lacksSecond()) {
-      Thread.startVirtualThread(() -> second.complete(null));
-    } else if (underWay == 0) {
-      StowageException failure =
-          new StowageException(
-              SqlState.INSUFFICIENT_RESOURCES,
-              "no other machine took a second copy of file %s (%s)"
-                  .formatted(files.getFirst().id(), lastRefusal));
-      Thread.startVirtualThread(() -> second.completeExceptionally(failure));
-    }
-    if (underWay == 0) {
-      Thread.startVirtualThread(() -> ended.complete(null));
-    }
+    underWay += legs.size();
+    return legs;
   }
 
-  /** Each time that patience runs out without a second copy, one more worker is tried. */
-  private void watch() {
-    CompletableFuture<Boolean> arrived =
-        second
-            .handle((_, _) -> true)
-            .completeOnTimeout(
-                false, PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI, TimeUnit.MILLISECONDS);
-    var _ = arrived.thenRun(this::tryOneMore);
+  private void send(Leg leg) {
+    follow(
+        leg,
+        leg.from().equals(self)
+            ? courier.send(files, leg.to())
+            : courier.order(files, leg.from(), leg.to()));
   }
 
-  private synchronized void tryOneMore() {
-    Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
-    if (lacksSecond() && !candidates.isEmpty()) {
-      send(candidates.removeFirst());
-      watch();
+  private void follow(Leg leg, CompletableFuture<Void> copied) {
+    var _ =
+        copied.whenComplete(
+            (_, failure) -> {
+              arrived(leg, failure).forEach(this::send);
+              settle();
+            });
+  }
+
+  /** A holder that fails may be at fault itself, so the writer tries that member once more. */
+  private synchronized List<Leg> arrived(Leg leg, @Nullable Throwable failure) {
+    if (failure != null && !leg.from().equals(self)) {
+      return List.of(new Leg(self, leg.to()));
     }
-  }
-
-  private void send(WorkerId to) {
-    underWay++;
-    var _ = courier.send(files, to).whenComplete((_, failure) -> finished(to, failure));
-  }
-
-  private synchronized void finished(WorkerId to, @Nullable Throwable failure) {
     underWay--;
+    if (Collections.frequency(idleSenders, leg.from()) < SIDE_BY_SIDE) {
+      idleSenders.addLast(leg.from());
+    }
     if (failure == null) {
-      holders.add(to);
+      holders.add(leg.to());
+      idleSenders.addLast(leg.to());
     } else {
       lastRefusal = String.valueOf(Causes.explain(failure).getMessage());
     }
-    advance();
+    return nextLegs();
+  }
+
+  /** What waits for the futures looks at other fanouts, so it must not run under this lock. */
+  private void settle() {
+    boolean safe;
+    boolean over;
+    String refusal;
+    synchronized (this) {
+      safe = !lacksSecond();
+      over = underWay == 0;
+      refusal = lastRefusal;
+    }
+    if (safe) {
+      second.complete(null);
+    } else if (over) {
+      second.completeExceptionally(
+          new StowageException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "no other machine took a second copy of file %s (%s)"
+                  .formatted(files.getFirst().id(), refusal)));
+    }
+    if (over) {
+      ended.complete(null);
+    }
   }
 }

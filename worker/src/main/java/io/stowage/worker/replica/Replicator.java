@@ -3,21 +3,29 @@ package io.stowage.worker.replica;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Futures;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.write.WrittenFile;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Makes what tasks wrote durable: synced here and on one other worker, with the rest to follow. */
 public final class Replicator {
+  private static final long PATIENCE_MILLIS = 1500;
+
+  /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
+  private static final long SLOW_BYTES_PER_MILLI = 4000;
+
   private final WorkerId self;
   private final FileStore store;
   private final Courier courier;
@@ -26,6 +34,17 @@ public final class Replicator {
 
   /** Files that are safe, with their holders so far, and the bytes of all their copies. */
   public record Secured(List<DataFile> files, long replicaBytes) {}
+
+  /** One task's files, and who waits for them. */
+  record Request(List<WrittenFile> written, CompletableFuture<Secured> secured) {
+    List<FileId> ids() {
+      return written.stream().map(each -> each.file().id()).toList();
+    }
+
+    long bytes() {
+      return written.stream().mapToLong(each -> each.file().size()).sum();
+    }
+  }
 
   private record Writer(long attempt, int task) {}
 
@@ -39,24 +58,51 @@ public final class Replicator {
   }
 
   /** Syncs and sends side by side, and on no task slot: both mostly wait. */
-  public CompletableFuture<Secured> secure(List<WrittenFile> written) {
-    if (written.isEmpty()) {
-      return CompletableFuture.completedFuture(new Secured(List.of(), 0));
-    }
-    List<FileId> ids = written.stream().map(each -> each.file().id()).toList();
-    List<Fanout> fanouts = fanoutsOf(written);
+  void secure(List<Request> requests) {
+    List<FileId> ids = requests.stream().flatMap(request -> request.ids().stream()).toList();
     CompletableFuture<Void> synced =
         CompletableFuture.runAsync(() -> store.sync(ids), Thread::startVirtualThread);
-    return allOf(Stream.concat(Stream.of(synced), fanouts.stream().map(Fanout::start)))
-        .thenApply(
-            _ -> {
-              background.put(
-                  new Writer(ids.getFirst().attempt(), ids.getFirst().task()),
-                  allOf(fanouts.stream().map(Fanout::ended))
-                      .thenApply(_ -> new Ended(filesOf(fanouts, ids), clock.instant())));
-              long bytes = fanouts.stream().mapToLong(Fanout::replicaBytes).sum();
-              return new Secured(filesOf(fanouts, ids), bytes);
-            });
+    Consignment consignment = new Consignment();
+    List<Fanout> all = new ArrayList<>();
+    for (Request request : requests) {
+      List<Fanout> fanouts = fanoutsOf(request.written());
+      CompletableFuture<Void> copied =
+          Futures.allOf(fanouts.stream().map(each -> each.start(consignment)).toList());
+      Futures.forward(
+          synced.thenCombine(copied, (_, _) -> secured(request.ids(), fanouts)), request.secured());
+      all.addAll(fanouts);
+    }
+    consignment.dispatch(courier);
+    long bytes = requests.stream().mapToLong(Request::bytes).sum();
+    watch(
+        all,
+        Futures.allOf(requests.stream().map(Request::secured).toList()),
+        PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI);
+  }
+
+  private Secured secured(List<FileId> ids, List<Fanout> fanouts) {
+    background.put(
+        new Writer(ids.getFirst().attempt(), ids.getFirst().task()),
+        Futures.allOf(fanouts.stream().map(Fanout::ended).toList())
+            .thenApply(_ -> new Ended(filesOf(fanouts, ids), clock.instant())));
+    return new Secured(
+        filesOf(fanouts, ids), fanouts.stream().mapToLong(Fanout::replicaBytes).sum());
+  }
+
+  /** Each time that patience runs out without a second copy, one more worker is tried. */
+  private static void watch(
+      List<Fanout> fanouts, CompletableFuture<Void> secured, long patienceMillis) {
+    var _ =
+        secured
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS)
+            .thenRun(
+                () -> {
+                  List<Fanout> trying = fanouts.stream().filter(Fanout::tryOneMore).toList();
+                  if (!trying.isEmpty()) {
+                    watch(trying, secured, patienceMillis);
+                  }
+                });
   }
 
   /** Files that go to the same workers travel together. */
@@ -89,16 +135,12 @@ public final class Replicator {
         tasks.stream()
             .flatMap(task -> Stream.ofNullable(background.get(new Writer(attempt, task))))
             .toList();
-    return allOf(known.stream())
+    return Futures.allOf(known)
         .thenApply(_ -> known.stream().flatMap(each -> each.resultNow().files().stream()).toList());
   }
 
   /** Forgets the tasks whose copies ended before {@code cutoff}. */
   public void expire(Instant cutoff) {
     background.values().removeIf(each -> each.isDone() && each.resultNow().at().isBefore(cutoff));
-  }
-
-  private static CompletableFuture<Void> allOf(Stream<? extends CompletableFuture<?>> futures) {
-    return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }
 }

@@ -17,6 +17,9 @@ import java.util.Map;
 import java.util.ResourceBundle;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +29,10 @@ public final class SystemTwins {
 
   public static Thread start(Thread.Builder real, Runnable work) {
     return Thread.startVirtualThread(work);
+  }
+
+  public static ExecutorService newCachedThreadPool(ThreadFactory real) {
+    return Executors.newVirtualThreadPerTaskExecutor();
   }
 
   public static long nextLong(ThreadLocalRandom real) {

@@ -18,6 +18,7 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.table.TableStatistics;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -165,8 +166,9 @@ public final class Estimator {
   public static Estimate states(PartialAggregate partial, Estimate input, Estimate groups) {
     Aggregate aggregate = partial.aggregate();
     List<Column> shipped = new ArrayList<>(partial.columns(List.of()));
-    shipped.removeIf(
-        column -> aggregate.inputs().contains(column) && !aggregate.keys().contains(column));
+    Set<Column> folded = new HashSet<>(aggregate.inputs());
+    aggregate.keys().forEach(folded::remove);
+    shipped.removeAll(folded);
     Estimate states = Estimate.of(groups.rows(), shipped, groups::column);
     return states.bytes() < input.bytes() ? states : input;
   }

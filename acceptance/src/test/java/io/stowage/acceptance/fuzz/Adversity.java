@@ -14,6 +14,7 @@ import io.stowage.model.type.Value;
 import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import io.stowage.optimizer.cost.Widths;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,7 +44,8 @@ record Adversity(Dice dice, Testbed testbed) {
             dice.oneOf(3, 20, 1 << 19),
             256 << 20,
             dice.oneOf(1 << 12, 1 << 16, 1 << 30, 1 << 30),
-            dice.oneOf(1, 2, 64)),
+            dice.oneOf(1, 2, 64),
+            dice.percent(15) ? Duration.ZERO : Conditions.NO_TIME_LIMIT),
         Optional.empty());
   }
 

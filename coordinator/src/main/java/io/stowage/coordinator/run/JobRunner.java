@@ -114,7 +114,7 @@ public final class JobRunner {
       if (Fragments.isSame(wave.getLast().plan(), replanner.plan().root())) {
         return finish(wave.getLast());
       }
-      replanner.advance(wave);
+      replanner.advance(wave, limits.replanning());
     }
     throw new StowageException(
         SqlState.INTERNAL_ERROR,

@@ -84,13 +84,19 @@ final class Replanner {
             () -> plan.held().keySet().stream().max(Integer::compare).orElse(0) + 1 + offset);
   }
 
-  /** Replaces finished stages by their measured outputs, and plans the rest again. */
-  void advance(List<StageRun> stages) {
+  /**
+   * Replaces finished stages by their measured outputs, and plans the rest again. A job of very
+   * many waves stops doing that when it has taken long {@code enough}, and keeps the plan that it
+   * has.
+   */
+  void advance(List<StageRun> stages, Duration enough) {
     for (StageRun stage : stages) {
       plan = Fragments.hold(plan, stage.plan(), stage.id(), stage.plan(), finished());
       measured.put(stage.id(), stage.output());
     }
-    replan(Optional.empty());
+    if (time().compareTo(enough) < 0) {
+      replan(Optional.empty());
+    }
   }
 
   void heed(Move.Replan move) {

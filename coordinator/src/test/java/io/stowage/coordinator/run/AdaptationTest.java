@@ -130,7 +130,12 @@ final class AdaptationTest {
     rig.run(
         "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 2 = 0 THEN 7 ELSE i % 50000 END AS k FROM generate_series(1, 200000) g(i)");
     rig.limits =
-        new Limits(1000, rig.limits.replicatedBytes(), rig.limits.workerMemory(), rig.limits.fan());
+        new Limits(
+            1000,
+            rig.limits.replicatedBytes(),
+            rig.limits.workerMemory(),
+            rig.limits.fan(),
+            rig.limits.replanning());
     String sql = "SELECT s.id, d.n FROM skewed s JOIN dims d ON d.k = s.k";
     Rig.Ran ran = agreesWithNaive(sql);
 
@@ -172,7 +177,12 @@ final class AdaptationTest {
   @Test
   void aTableTooLargeToReplicateIsRefusedBeforeItMoves() {
     rig.limits =
-        new Limits(rig.limits.hotKeyRows(), 1000, rig.limits.workerMemory(), rig.limits.fan());
+        new Limits(
+            rig.limits.hotKeyRows(),
+            1000,
+            rig.limits.workerMemory(),
+            rig.limits.fan(),
+            rig.limits.replanning());
 
     assertThatThrownBy(() -> rig.run("CREATE TABLE t REPLICATED AS SELECT * FROM facts"))
         .hasMessageContaining("may be replicated");

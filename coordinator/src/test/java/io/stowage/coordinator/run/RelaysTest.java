@@ -88,7 +88,13 @@ final class RelaysTest {
 
   private void useRelays() {
     Limits were = rig.limits;
-    rig.limits = new Limits(were.hotKeyRows(), were.replicatedBytes(), were.workerMemory(), FAN);
+    rig.limits =
+        new Limits(
+            were.hotKeyRows(),
+            were.replicatedBytes(),
+            were.workerMemory(),
+            FAN,
+            rig.limits.replanning());
   }
 
   /** The workers that read each piece, by its task. */

@@ -4,6 +4,7 @@ import io.stowage.coordinator.run.Limits;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Tables;
 import io.stowage.optimizer.Settings;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 
@@ -14,9 +15,15 @@ import java.util.Optional;
  */
 public record Conditions(
     Map<String, Manifest> pinned, Settings settings, Limits limits, Optional<Crash> crash) {
+  /** No clock may end re-planning, or a seed would not repeat. */
+  public static final Duration NO_TIME_LIMIT = Duration.ofHours(1);
 
   public static Conditions calm(Map<String, Manifest> pinned) {
-    return new Conditions(pinned, Settings.DEFAULT, Limits.of(1 << 30), Optional.empty());
+    return new Conditions(
+        pinned,
+        Settings.DEFAULT,
+        new Limits(1 << 19, Limits.REPLICATED_BYTES, 1 << 30, 64, NO_TIME_LIMIT),
+        Optional.empty());
   }
 
   public Tables tables() {

@@ -13,6 +13,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.ongres.scram</groupId>
+      <artifactId>scram-common</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.stowage</groupId>
       <artifactId>stowage-columns</artifactId>
     </dependency>

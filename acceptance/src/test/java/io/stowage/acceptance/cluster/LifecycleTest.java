@@ -46,6 +46,9 @@ final class LifecycleTest {
       assertThat(Files.getPosixFilePermissions(cluster.folder().resolve("secrets")))
           .isEqualTo(PosixFilePermissions.fromString("rw-------"));
 
+      cluster.execute("CREATE USER ann PASSWORD 'ebb'");
+      RealCluster.connect(cluster.urls().getLast(), "ann", "ebb").close();
+
       List<String> victims = List.of("catalog-0", "catalog-1", "worker-0");
       victims.forEach(name -> cluster.signal("KILL", node(before, name)));
       cluster.signal("STOP", node(before, "worker-3"));
@@ -59,6 +62,9 @@ final class LifecycleTest {
           .containsExactly("down", node(before, "worker-3").pid());
       assertThat(node(during, "catalog-2").state()).isEqualTo("joining");
 
+      // The admin's login needs no quorum.
+      cluster.connect().close();
+
       empty(node(before, "catalog-0"));
       empty(node(before, "worker-0"));
       assertThat(cluster.stowage("up").succeeded())
@@ -71,6 +77,7 @@ final class LifecycleTest {
           .allMatch(node -> node.state().equals("down") && node.pid() == 0);
       cluster.stowage("up").succeeded();
       assertThat(cluster.rows(SUM)).containsExactly("500500");
+      RealCluster.connect(cluster.urls().getLast(), "ann", "ebb").close();
     }
   }
 

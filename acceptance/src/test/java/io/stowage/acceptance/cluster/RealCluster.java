@@ -73,10 +73,12 @@ public final class RealCluster implements AutoCloseable {
   }
 
   public static Connection connect(URI url) throws SQLException {
+    return connect(url, "admin", url.getUserInfo().substring("admin:".length()));
+  }
+
+  public static Connection connect(URI url, String user, String password) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/stowage".formatted(url.getHost(), url.getPort()),
-        "admin",
-        url.getUserInfo().substring("admin:".length()));
+        "jdbc:postgresql://%s:%d/stowage".formatted(url.getHost(), url.getPort()), user, password);
   }
 
   public void execute(String sql) throws SQLException {

@@ -1,10 +1,12 @@
 package io.stowage.catalog.client;
 
+import io.stowage.catalog.access.Need;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
+import io.stowage.model.access.Users;
 import io.stowage.model.table.Tables;
 import java.util.Collection;
 import java.util.List;
@@ -31,7 +33,8 @@ public interface Catalog {
 
   /** The tables of these names that exist, from one state of the catalog. */
   default Tables tables(Collection<String> names) {
-    return Tables.of(call(new Query.ReadTables(List.copyOf(names))).tables());
+    List<Need> needs = names.stream().map(name -> new Need(name, Need.Right.NONE)).toList();
+    return Tables.of(call(new Query.ReadTables(Users.ADMIN, needs)).tables());
   }
 
   default Topology topology() {

@@ -16,6 +16,7 @@ import com.fasterxml.jackson.databind.jsontype.NamedType;
 import com.fasterxml.jackson.dataformat.smile.databind.SmileMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
 import io.stowage.catalog.request.Request;
+import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
@@ -125,7 +126,8 @@ public final class Codec {
     }
 
     private static boolean isChoice(Class<?> type) {
-      return type.isSealed() && type.getPackageName().startsWith("io.stowage.catalog");
+      return type == Decree.class
+          || (type.isSealed() && type.getPackageName().startsWith("io.stowage.catalog"));
     }
   }
 }

@@ -20,7 +20,10 @@ public sealed interface Beginning {
       long attempt, Map<String, Manifest> inputs, Optional<Table> target, long topologyVersion)
       implements Beginning {}
 
-  /** These tables changed or went since the plan was made. Nothing was begun. */
+  /**
+   * These tables changed, went or were closed to the user since the plan was made. Nothing was
+   * begun.
+   */
   record Stale(List<String> tables) implements Beginning {}
 
   /** The job has ended, has another owner, or has had a later turn. */

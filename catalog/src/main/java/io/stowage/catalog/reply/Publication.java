@@ -9,7 +9,10 @@ public sealed interface Publication {
   /** The change is visible and the job done, by this commit or an earlier sending of it. */
   record Published(Job job) implements Publication {}
 
-  /** The target is not as the change expects. Plan and begin again. */
+  /**
+   * The target is not as the change expects, or no longer the user's to change. Plan and begin
+   * again.
+   */
   record Conflict(String reason) implements Publication {}
 
   /**

@@ -9,4 +9,4 @@ import io.stowage.model.table.Table;
  * @param minCopies the fewest live machines that hold any one file; for a table without files, as
  *     many as a new file would get
  */
-public record TableSummary(Table table, long bytes, int minCopies) {}
+public record TableSummary(Table table, String owner, long bytes, int minCopies) {}

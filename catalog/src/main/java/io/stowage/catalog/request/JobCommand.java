@@ -11,6 +11,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.Admission;
 import io.stowage.catalog.reply.Beginning;
 import io.stowage.catalog.reply.Publication;
+import io.stowage.model.access.Decree;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +33,9 @@ public sealed interface JobCommand<R> extends Command<R> {
 
   /** Records a job as refused, in one log entry, unless its key already has a job. */
   record Refuse(Submission submission, Failure reason) implements Arrival {}
+
+  /** Records a job, carries out its decree and ends it as done or failed, all in one log entry. */
+  record Enact(Submission submission, Decree decree) implements Arrival {}
 
   /**
    * Many arrivals in one log entry. Each gets the answer that it would get by itself, or none if it

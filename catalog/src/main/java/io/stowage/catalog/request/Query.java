@@ -1,5 +1,9 @@
 package io.stowage.catalog.request;
 
+import io.stowage.catalog.access.Grant;
+import io.stowage.catalog.access.Need;
+import io.stowage.catalog.access.Sight;
+import io.stowage.catalog.access.User;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.catalog.reply.Garbage;
@@ -22,8 +26,8 @@ public sealed interface Query<R> extends Request<R> {
   /** The most rows that one page of a listing has, whatever limit was asked for. */
   int MAX_PAGE = 1000;
 
-  /** Tables for planning, without their files. */
-  record ReadTables(List<String> names) implements Query<TablesRead> {}
+  /** Tables for planning, without their files. Rejected unless the user has all that is needed. */
+  record ReadTables(String user, List<Need> needs) implements Query<TablesRead> {}
 
   /** A table with its files and their present holders. Nothing is pinned. */
   record ReadManifest(String table) implements Query<Optional<Manifest>> {}
@@ -60,6 +64,14 @@ public sealed interface Query<R> extends Request<R> {
 
   /** How many unfinished jobs each live coordinator has, by its name and then by user. */
   record CountJobs() implements Query<Map<String, Map<String, Integer>>> {}
+
+  record ReadUser(String name) implements Query<Optional<User>> {}
+
+  record ListUsers() implements Query<List<User>> {}
+
+  record ListGrants() implements Query<List<Grant>> {}
+
+  record ReadSight(String user) implements Query<Sight> {}
 
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements Query<Optional<Origin>> {}

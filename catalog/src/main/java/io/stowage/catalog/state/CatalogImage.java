@@ -2,6 +2,9 @@ package io.stowage.catalog.state;
 
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.CodedOutputStream;
+import io.stowage.catalog.access.Grant;
+import io.stowage.catalog.access.Rights;
+import io.stowage.catalog.access.User;
 import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.node.Coordinator;
@@ -23,7 +26,17 @@ import java.util.Map;
 public final class CatalogImage {
   public static final CatalogImage EMPTY =
       new CatalogImage(
-          new Head(Charter.BLANK, 1, 0, 0, Roster.Image.EMPTY, CopyRules.Image.EMPTY, List.of()),
+          new Head(
+              Charter.BLANK,
+              1,
+              0,
+              0,
+              Roster.Image.EMPTY,
+              CopyRules.Image.EMPTY,
+              List.of(),
+              List.of(),
+              List.of(),
+              List.of()),
           List.of(),
           List.of(),
           Map.of());
@@ -41,7 +54,10 @@ public final class CatalogImage {
       long lastJob,
       Roster.Image roster,
       CopyRules.Image copies,
-      List<Losses.Loss> losses) {}
+      List<Losses.Loss> losses,
+      List<User> users,
+      List<Rights.Ownership> owners,
+      List<Grant> grants) {}
 
   final Head head;
   final List<Job> jobs;
@@ -80,7 +96,10 @@ public final class CatalogImage {
             Math.max(head.lastJob(), skipped),
             absent,
             copies,
-            List.of()),
+            List.of(),
+            head.users(),
+            head.owners(),
+            head.grants()),
         jobs,
         keys,
         lineages);

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.access.Need;
+import io.stowage.catalog.access.Rights;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.node.WorkerState;
@@ -34,6 +36,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,7 @@ public final class CatalogState {
   private final Counter counter;
   private final Roster roster;
   private final TableStore tables;
+  private final Rights rights;
   private final JobBook book;
   private final JobRules jobs;
   private final CopyRules copies;
@@ -69,8 +73,14 @@ public final class CatalogState {
     roster = new Roster(image.head.roster(), counter);
     losses = new Losses(image.head.losses(), counter);
     tables = new TableStore(image.lineages, losses::add);
+    rights =
+        new Rights(
+            image.head.users(),
+            image.head.owners(),
+            image.head.grants(),
+            name -> tables.table(name).isPresent());
     book = new JobBook(image.head.lastJob(), image.jobs, image.keys);
-    jobs = new JobRules(counter, roster, tables, book, losses);
+    jobs = new JobRules(counter, roster, tables, book, losses, rights);
     copies = new CopyRules(image.head.copies(), counter, roster, tables, jobs.liveAttempts());
   }
 
@@ -83,7 +93,10 @@ public final class CatalogState {
             book.lastId(),
             roster.image(),
             copies.image(),
-            losses.image());
+            losses.image(),
+            rights.users(),
+            rights.owners(),
+            rights.grants());
     return new CatalogImage(head, book.jobs(), book.keyUses(), new TreeMap<>(tables.lineages()));
   }
 
@@ -147,11 +160,7 @@ public final class CatalogState {
 
   private synchronized Supplier<?> prepare(Query<?> query) {
     return switch (query) {
-      case Query.ReadTables(List<String> names) ->
-          ready(
-              new TablesRead(
-                  names.stream().distinct().flatMap(name -> tables.table(name).stream()).toList(),
-                  roster.version()));
+      case Query.ReadTables(String user, List<Need> needs) -> ready(tablesFor(user, needs));
       case Query.ReadManifest(String name) -> manifest(name);
       case Query.ListManifests(String after) -> manifests(after);
       case Query.ListTables(String after, int limit) -> summaries(after, limit);
@@ -165,6 +174,10 @@ public final class CatalogState {
       case Query.ReadTopology(long known) ->
           ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
       case Query.CountJobs() -> ready(jobs.demand());
+      case Query.ReadUser(String name) -> ready(rights.find(name));
+      case Query.ListUsers() -> ready(rights.users());
+      case Query.ListGrants() -> ready(rights.grants());
+      case Query.ReadSight(String user) -> ready(rights.sight(user));
       case Query.ReadOrigin() -> ready(charter.origin());
       case Query.CountHoldings() -> ready(tables.holdings());
       case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
@@ -173,6 +186,17 @@ public final class CatalogState {
       case Query.ListLiveAttempts() ->
           ready(new LiveAttempts(counter.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
     };
+  }
+
+  private TablesRead tablesFor(String user, List<Need> needs) {
+    rights.require(user, needs);
+    return new TablesRead(
+        needs.stream()
+            .map(Need::table)
+            .distinct()
+            .flatMap(name -> tables.table(name).stream())
+            .toList(),
+        roster.version());
   }
 
   private Supplier<Optional<Manifest>> manifest(String name) {
@@ -203,7 +227,14 @@ public final class CatalogState {
   private Supplier<List<TableSummary>> summaries(String after, int limit) {
     List<Lineage> page = tablesAfter(after, Math.clamp(limit, 0, Query.MAX_PAGE));
     Topology topology = roster.topology();
-    return () -> page.stream().map(lineage -> Summaries.table(lineage, topology)).toList();
+    List<String> owners =
+        page.stream()
+            .map(lineage -> rights.ownerOf(lineage.current().orElseThrow().table().name()))
+            .toList();
+    return () ->
+        IntStream.range(0, page.size())
+            .mapToObj(i -> Summaries.table(page.get(i), owners.get(i), topology))
+            .toList();
   }
 
   private Supplier<List<PartitionSummary>> partitions(String name) {

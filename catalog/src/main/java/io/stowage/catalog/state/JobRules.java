@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import io.stowage.catalog.access.Decrees;
+import io.stowage.catalog.access.Rights;
 import io.stowage.catalog.job.Attempt;
 import io.stowage.catalog.job.Failure;
 import io.stowage.catalog.job.Figures;
@@ -16,6 +18,7 @@ import io.stowage.catalog.reply.Publication;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.table.Succession;
 import io.stowage.catalog.table.TableStore;
+import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Assumption;
@@ -41,9 +44,17 @@ final class JobRules {
   private final TableStore tables;
   private final JobBook book;
   private final Losses losses;
+  private final Rights rights;
   private final SortedMap<Long, Attempt> liveAttempts = new TreeMap<>();
 
-  JobRules(Counter counter, Roster roster, TableStore tables, JobBook book, Losses losses) {
+  JobRules(
+      Counter counter,
+      Roster roster,
+      TableStore tables,
+      JobBook book,
+      Losses losses,
+      Rights rights) {
+    this.rights = rights;
     this.losses = losses;
     this.counter = counter;
     this.roster = roster;
@@ -97,6 +108,9 @@ final class JobRules {
                                 now));
                 yield new Admission.Recorded(book.get(job.id()), beginning);
               }
+              case JobCommand.Enact(Submission _, Decree decree) ->
+                  new Admission.Recorded(
+                      job.ended() ? job : enact(job, decree, now), Optional.empty());
               case JobCommand.Refuse(Submission _, Failure reason) ->
                   new Admission.Recorded(
                       end(
@@ -104,6 +118,25 @@ final class JobRules {
                           new Outcome(JobState.REFUSED, now, Optional.of(reason), Figures.NONE)),
                       Optional.empty());
             });
+  }
+
+  private Job enact(Job job, Decree decree, long now) {
+    Decrees decrees =
+        new Decrees(
+            rights,
+            book::get,
+            (other, reason) ->
+                end(
+                    other,
+                    new Outcome(JobState.CANCELLED, now, Optional.of(reason), Figures.NONE)));
+    Outcome outcome = new Outcome(JobState.DONE, now, Optional.empty(), Figures.NONE);
+    try {
+      decrees.enact(decree, job);
+    } catch (StowageException e) {
+      outcome = new Outcome(JobState.FAILED, now, Optional.of(Failure.of(e)), Figures.NONE);
+    }
+    // It may have cancelled itself.
+    return end(book.get(job.id()), outcome);
   }
 
   private Optional<Admission> arriveAmongOthers(JobCommand.Arrival arrival, long now) {
@@ -144,7 +177,8 @@ final class JobRules {
         intent.assumptions().stream()
             .filter(
                 assumption ->
-                    tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty())
+                    tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty()
+                        || !rights.mayRead(job.submission().user(), assumption.table()))
             .map(Assumption::table)
             .distinct()
             .toList();
@@ -203,6 +237,10 @@ final class JobRules {
     if (conflict.isPresent()) {
       return new Publication.Conflict(conflict.get());
     }
+    if (!rights.mayMake(job.submission().user(), target, command.change())) {
+      return new Publication.Conflict(
+          "the right to change table \"%s\" was lost".formatted(target));
+    }
     Optional<Job> senior =
         book.unfinished().stream()
             .takeWhile(other -> other.id() < job.id())
@@ -227,6 +265,7 @@ final class JobRules {
             counter.last() + 1);
     counter.next();
     roster.fixPlacement();
+    rights.follow(job.submission().user(), target, command.change());
     next.ifPresentOrElse(
         manifest ->
             tables.publish(

@@ -17,7 +17,7 @@ import java.util.stream.IntStream;
 public final class Summaries {
   private Summaries() {}
 
-  public static TableSummary table(Lineage lineage, Topology topology) {
+  public static TableSummary table(Lineage lineage, String owner, Topology topology) {
     Version version = lineage.current().orElseThrow();
     List<DataFile> files = lineage.files(version).toList();
     int minCopies =
@@ -28,7 +28,7 @@ public final class Summaries {
             .min()
             .orElseGet(() -> topology.spares(List.of(), Copyset.COPIES).size());
     return new TableSummary(
-        version.table(), files.stream().mapToLong(DataFile::size).sum(), minCopies);
+        version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies);
   }
 
   public static List<PartitionSummary> partitions(Manifest manifest, Topology topology) {

@@ -90,7 +90,7 @@ public final class Scenario {
 
   public Submission submission(String text, Optional<String> key) {
     return new Submission(
-        token(), coordinator, key, "ada", text, Map.of("planner", "aware"), Optional.empty());
+        token(), coordinator, key, "admin", text, Map.of("planner", "aware"), Optional.empty());
   }
 
   public Intent intent(String target, String... inputs) {

@@ -37,6 +37,11 @@ public record Job(String origin, Statement statement, List<String> settings, Opt
             SqlState.FEATURE_NOT_SUPPORTED,
             file
                 + ": a night cannot COPY or ROLLBACK; use `stowage import` or `stowage export` for files");
+      } else if (statement instanceof Statement.Administer) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            file
+                + ": a night cannot change users or rights, or cancel; use `stowage sql` for that");
       } else if (statement instanceof Statement.Planned
           || statement instanceof Statement.Explain
           || statement.writes().isPresent()) {

@@ -6,7 +6,6 @@ import io.stowage.gateway.login.Accounts;
 import io.stowage.gateway.server.Gateway;
 import io.stowage.gateway.server.Limits;
 import io.stowage.protocol.rpc.Secrets;
-import java.util.Map;
 
 /** A coordinator, with the gateway in front of it. */
 record CoordinatorRole(CoordinatorNode coordinator, Gateway gateway) implements Service {
@@ -22,7 +21,8 @@ record CoordinatorRole(CoordinatorNode coordinator, Gateway gateway) implements 
                 node.data(),
                 secrets,
                 node.maxQueued()));
-    Accounts accounts = new Accounts(Map.of("admin", secrets.adminPassword()));
+    Accounts accounts =
+        new Accounts(secrets.adminPassword(), secrets.clusterId(), coordinator::verifierOf);
     return new CoordinatorRole(
         coordinator,
         Gateway.start(node.sql().orElseThrow(), accounts, coordinator::session, Limits.DEFAULT));

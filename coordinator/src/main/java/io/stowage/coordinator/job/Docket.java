@@ -14,6 +14,7 @@ import io.stowage.catalog.reply.Beginning;
 import io.stowage.catalog.reply.Publication;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.coordinator.order.Cancellation;
+import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Map;
@@ -30,7 +31,7 @@ final class Docket {
   private final Standing standing;
   private Submission submission;
   private CoordinatorId owner;
-  private OptionalLong id = OptionalLong.empty();
+  private volatile OptionalLong id = OptionalLong.empty();
   private boolean sent;
   private int turn;
 
@@ -50,6 +51,11 @@ final class Docket {
     docket.sent = true;
     docket.turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
     return docket;
+  }
+
+  /** Known once the job is recorded. Any thread may ask. */
+  OptionalLong id() {
+    return id;
   }
 
   /** Whether the catalog may know of the job. */
@@ -95,6 +101,11 @@ final class Docket {
     return answering(admission)
         .<Beginning>map(Beginning.Superseded::new)
         .orElseGet(() -> ((Admission.Recorded) admission).beginning().orElseThrow());
+  }
+
+  /** The whole life of a job that is a decree. */
+  Job enact(Decree decree) {
+    return answering(send(own -> new JobCommand.Enact(own, decree), catalog::call)).orElseThrow();
   }
 
   Publication commit(long attempt, Change change, Figures figures) {

@@ -21,6 +21,7 @@ import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Tally;
+import io.stowage.model.access.Decree;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.Engine;
@@ -59,6 +60,7 @@ public final class Jobs implements Backend, AutoCloseable {
             new Room(capacity),
             new Errands(this.catalog),
             new CopyReports(this.catalog),
+            new Recalls(this.catalog),
             options.patience());
     this.spools = options.spools();
     this.gate = new Gate(capacity.jobs(), options.maxQueued(), System::nanoTime);
@@ -80,10 +82,11 @@ public final class Jobs implements Backend, AutoCloseable {
     gate.resize(capacity.jobs(), demand);
     office.room().resize(capacity);
     recovery.adoptOrphans();
+    office.recalls().tend();
   }
 
   @Override
-  public Description describe(Statement statement, List<Optional<DataType>> declared) {
+  public Description describe(String user, Statement statement, List<Optional<DataType>> declared) {
     Statement subject =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
     boolean needsBinding =
@@ -92,7 +95,7 @@ public final class Jobs implements Backend, AutoCloseable {
                 && planned.parameters() + declared.size() > 0);
     Description bound =
         needsBinding
-            ? office.snapshot(statement, Instant.now()).binder().describe(statement, declared)
+            ? office.snapshot(statement, user, Instant.now()).binder().describe(statement, declared)
             : new Description(List.of(), Optional.empty());
     return statement instanceof Statement.Explain
         ? new Description(bound.parameters(), Optional.of(Answer.PLAN_FIELDS))
@@ -101,6 +104,9 @@ public final class Jobs implements Backend, AutoCloseable {
 
   @Override
   public Reply execute(Order order, Cancellation cancellation) {
+    if (order.statement() instanceof Statement.Administer administer) {
+      return enact(order, administer.decree(), cancellation);
+    }
     if (!Order.isJob(order.statement())) {
       try (Gate.Place place = lookups.enter(order.terms().user())) {
         cancellation.during(place::await);
@@ -129,6 +135,13 @@ public final class Jobs implements Backend, AutoCloseable {
   @Override
   public void recordFailure(Terms terms, String text, StowageException failure) {
     record(Submissions.of(terms, text, office.standing().self()), failure);
+  }
+
+  /** It needs no worker, so it does not queue: a job can be cancelled however full the queue is. */
+  private Reply enact(Order order, Decree decree, Cancellation cancellation) {
+    Docket docket = new Docket(Submissions.of(order, office.standing().self()), office);
+    return Replies.of(
+        order.statement(), new Step.Settled(docket.await(docket.enact(decree), cancellation)));
   }
 
   private Reply admit(Order order, Optional<Spool> input, Cancellation cancellation) {
@@ -176,7 +189,10 @@ public final class Jobs implements Backend, AutoCloseable {
   private Reply intake(Order order, CopyOptions options, Cancellation cancellation) {
     try {
       int columns =
-          office.snapshot(order.statement(), Instant.now()).inputFields(order.statement()).size();
+          office
+              .snapshot(order.statement(), order.terms().user(), Instant.now())
+              .inputFields(order.statement())
+              .size();
       return new Reply.CopyIn(
           columns,
           new Intake(

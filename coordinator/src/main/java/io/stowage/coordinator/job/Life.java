@@ -55,6 +55,7 @@ final class Life {
 
   /** Runs the job from a place, which it gives up before its client has any rows. */
   Step.Last live(Gate.Place place) {
+    office.recalls().watch(docket, cancellation);
     try (place) {
       if (!place.mayRun()) {
         Optional<Job> first = place.isFarBack() ? docket.submitAtLeisure() : docket.submit();
@@ -70,6 +71,8 @@ final class Life {
       throw e;
     } catch (StowageException e) {
       return fail(e);
+    } finally {
+      office.recalls().forget(docket);
     }
   }
 

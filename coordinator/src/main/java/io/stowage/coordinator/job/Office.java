@@ -29,16 +29,20 @@ record Office(
     Room room,
     Errands errands,
     CopyReports reports,
+    Recalls recalls,
     Duration patience) {
-  Snapshot snapshot(Statement statement, Instant now) {
-    return Snapshot.read(statement, now, catalog, standing::topology);
+  Snapshot snapshot(Statement statement, String user, Instant now) {
+    return Snapshot.read(statement, user, now, catalog, standing::topology);
   }
 
   Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings, Tally tally) {
     // A statement that was only skimmed is parsed here.
     var _ = tally.planning(order.statement()::reads);
     Preparation preparation =
-        new Preparation(tally.offTheClock(catalog), snapshot(order.statement(), now), settings);
+        new Preparation(
+            tally.offTheClock(catalog),
+            snapshot(order.statement(), order.terms().user(), now),
+            settings);
     return tally.planning(() -> preparation.of(order, input));
   }
 

@@ -38,7 +38,7 @@ final class Replies {
           Answer.plan("Job %d is done. Its plan was not kept.".formatted(job.id()));
       return new Reply.Rows(RowStream.of(note.fields(), note.rows()));
     }
-    if (statement.writes().isEmpty()) {
+    if (statement.writes().isEmpty() && !(statement instanceof Statement.Administer)) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "job %d has run this query under the same key, and results are not kept; send it under a new key"

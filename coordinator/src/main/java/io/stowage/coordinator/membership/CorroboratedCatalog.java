@@ -35,6 +35,7 @@ public record CorroboratedCatalog(Catalog catalog, View view) implements Catalog
     return request instanceof JobCommand.Submit
         || request instanceof Query.ListTables
         || request instanceof Query.ListPartitions
-        || (request instanceof Query.ReadTables(List<String> names) && !names.isEmpty());
+        || request instanceof JobCommand.Enact
+        || (request instanceof Query.ReadTables read && !read.needs().isEmpty());
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.coordinator.membership.Membership;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.repair.Upkeep;
 import io.stowage.coordinator.session.Session;
+import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
@@ -20,6 +21,7 @@ import io.stowage.protocol.rpc.Transport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
@@ -32,6 +34,7 @@ public final class CoordinatorNode implements AutoCloseable {
 
   private final Transport transport;
   private final Catalog catalog;
+  private final Logins logins;
   private final Membership membership;
   private final NativeEngine engine;
   private final Address address;
@@ -52,6 +55,7 @@ public final class CoordinatorNode implements AutoCloseable {
     catalog =
         new RemoteCatalog(
             transport, config.seeds(), RemoteCatalog.DEFAULT_PATIENCE, joined::origin);
+    logins = new Logins(catalog);
     membership =
         new Membership(catalog, transport, config.name(), config.machine(), joined::remember);
     try {
@@ -90,12 +94,22 @@ public final class CoordinatorNode implements AutoCloseable {
    * which would tell a client that is resending a job that the job published nothing.
    */
   public Session session(String user) {
+    requireUp();
+    return new Session(user, running.resultNow().jobs());
+  }
+
+  /** What a created user's password is checked against. Throws 57P03 if that cannot be known. */
+  public Optional<Verifier> verifierOf(String user) {
+    requireUp();
+    return logins.verifierOf(user);
+  }
+
+  private void requireUp() {
     if (!isUp()) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,
           "the coordinator is starting, or waiting for the catalog; try again shortly");
     }
-    return new Session(user, running.resultNow().jobs());
   }
 
   public Catalog catalog() {

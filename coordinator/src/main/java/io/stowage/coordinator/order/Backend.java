@@ -10,7 +10,7 @@ import java.util.Optional;
 
 /** What sessions hand their statements to, other than those about the session itself. */
 public interface Backend {
-  Description describe(Statement statement, List<Optional<DataType>> declared);
+  Description describe(String user, Statement statement, List<Optional<DataType>> declared);
 
   Reply execute(Order order, Cancellation cancellation);
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.reply;
 
+import io.stowage.model.access.Decree;
 import io.stowage.sql.statement.Statement;
 import java.util.OptionalLong;
 
@@ -19,6 +20,7 @@ public record Tag(String command, OptionalLong rows) {
       case Statement.CreateTable _ -> plain("CREATE TABLE");
       case Statement.DropTable _ -> plain("DROP TABLE");
       case Statement.SetLayout _, Statement.SplitPartition _ -> plain("ALTER TABLE");
+      case Statement.Administer administer -> plain(commandOf(administer.decree()));
       case Statement.Explain _ -> plain("EXPLAIN");
       case Statement.SetSetting _ -> plain("SET");
       case Statement.ResetSetting _ -> plain("RESET");
@@ -27,6 +29,18 @@ public record Tag(String command, OptionalLong rows) {
       case Statement.Commit _ -> plain("COMMIT");
       case Statement.Rollback _ -> plain("ROLLBACK");
       case Statement.Empty _ -> plain("");
+    };
+  }
+
+  private static String commandOf(Decree decree) {
+    return switch (decree) {
+      case Decree.CreateUser _ -> "CREATE ROLE";
+      case Decree.AlterUser _ -> "ALTER ROLE";
+      case Decree.DropUser _ -> "DROP ROLE";
+      case Decree.SetOwner _ -> "ALTER TABLE";
+      case Decree.GrantPrivileges _ -> "GRANT";
+      case Decree.RevokePrivileges _ -> "REVOKE";
+      case Decree.CancelJob _ -> "CANCEL JOB";
     };
   }
 

@@ -13,6 +13,7 @@ import io.stowage.sql.bind.Description;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
+import io.stowage.sql.text.Passwords;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -61,13 +62,13 @@ public final class Session implements AutoCloseable {
     try {
       long start = System.nanoTime();
       List<Statement> statements = StatementParser.skim(text);
-      if (!(isOneWrite(statements) && backend.isCrowded())) {
+      if (!(isOneWrite(statements) && backend.isCrowded() && !Passwords.mayBeIn(text))) {
         statements.forEach(StatementParser::check);
       }
       parsing = Duration.ofNanos(System.nanoTime() - start);
       return statements;
     } catch (StowageException e) {
-      backend.recordFailure(settings.take(user, true), text, e);
+      backend.recordFailure(settings.take(user, true), Passwords.cutFrom(text), e);
       throw e;
     }
   }
@@ -92,7 +93,7 @@ public final class Session implements AutoCloseable {
       return new Description(List.of(), Optional.of(SessionSettings.fields(show)));
     }
     try {
-      return backend.describe(statement, declared);
+      return backend.describe(user, statement, declared);
     } catch (StowageException e) {
       if (Order.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
         backend.recordFailure(settings.take(user, true), statement.text(), e);
@@ -119,6 +120,7 @@ public final class Session implements AutoCloseable {
           Statement.CreateTableFrom _,
           Statement.CopyIn _,
           Statement.DropTable _,
+          Statement.Administer _,
           Statement.SplitPartition _ -> {
         Order order =
             new Order(settings.take(user, Order.isJob(statement)), statement, parameters, parsing);

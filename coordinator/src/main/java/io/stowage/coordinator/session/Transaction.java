@@ -1,6 +1,7 @@
 package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.reply.Reply;
+import io.stowage.coordinator.reply.Tag;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.Statement;
@@ -45,19 +46,25 @@ final class Transaction {
   }
 
   void rollBack() {
-    Optional<String> table = written;
+    Optional<String> change = written;
     commit();
-    if (table.isPresent()) {
+    if (change.isPresent()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "ROLLBACK cannot undo the change to table \"%s\": every statement is published when it returns"
-              .formatted(table.get()));
+          "ROLLBACK cannot undo %s: every statement is published when it returns"
+              .formatted(change.get()));
     }
   }
 
   private void note(Statement statement) {
     if (open) {
-      written = written.or(statement::writes);
+      written = written.or(() -> changeBy(statement));
     }
+  }
+
+  private static Optional<String> changeBy(Statement statement) {
+    return statement instanceof Statement.Administer
+        ? Optional.of(Tag.of(statement, 0).command())
+        : statement.writes().map("the change to table \"%s\""::formatted);
   }
 }

@@ -49,7 +49,8 @@ final class ClusterTables {
               bigint("bytes", TableSummary::bytes),
               bigint("min_copies", TableSummary::minCopies),
               bigint("data_version", summary -> summary.table().dataVersion()),
-              bigint("files", summary -> summary.table().statistics().files())),
+              bigint("files", summary -> summary.table().statistics().files()),
+              text("owner", TableSummary::owner)),
           ClusterTables::tables);
 
   static final SystemTable<Partition> PARTITIONS =
@@ -84,7 +85,8 @@ final class ClusterTables {
     return sought
         .values("name", Value.Text.class)
         .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
-        .orElseGet(catalog::allTables);
+        .orElseGet(catalog::allTables)
+        .filter(summary -> sought.sight().takesIn(summary.table().name()));
   }
 
   /** Lists one table, from just before its name. */
@@ -103,6 +105,7 @@ final class ClusterTables {
         .values("table_name", Value.Text.class)
         .map(names -> names.map(Value.Text::value))
         .orElseGet(() -> catalog.allTables().map(summary -> summary.table().name()))
+        .filter(sought.sight()::takesIn)
         .flatMap(
             table ->
                 catalog.call(new Query.ListPartitions(table)).stream()

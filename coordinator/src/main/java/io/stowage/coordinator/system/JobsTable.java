@@ -82,7 +82,8 @@ final class JobsTable {
                         keys ->
                             keys.flatMap(
                                 key -> catalog.call(new Query.FindJobs(key.value())).stream())))
-        .orElseGet(() -> catalog.jobsAfter(sought.above("id")));
+        .orElseGet(() -> catalog.jobsAfter(sought.above("id")))
+        .filter(sought.sight()::takesIn);
   }
 
   private static SystemTable.Attribute<Job> setting(String name) {

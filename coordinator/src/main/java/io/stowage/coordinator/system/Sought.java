@@ -1,5 +1,6 @@
 package io.stowage.coordinator.system;
 
+import io.stowage.catalog.access.Sight;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
@@ -12,8 +13,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** What a scan's filter says of single columns, so that the catalog need not list everything. */
-record Sought(Scan scan, List<Field> fields) {
+/**
+ * What a scan's filter says of single columns, so that the catalog need not list everything, and
+ * what its reader may see.
+ */
+record Sought(Scan scan, List<Field> fields, Sight sight) {
   private static final int MOST_VALUES = 100;
 
   /** The few values, of one kind, among which a column's must be, if the filter names them. */

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.system;
 
+import io.stowage.catalog.access.Sight;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
@@ -13,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
@@ -36,9 +38,9 @@ record SystemTable<T>(
   }
 
   /** The scan's columns, of at least the rows that pass its filter. */
-  Stream<List<Value>> rows(Catalog catalog, Scan scan) {
+  Stream<List<Value>> rows(Catalog catalog, Scan scan, Sight sight) {
     return source
-        .apply(catalog, new Sought(scan, table().fields()))
+        .apply(catalog, new Sought(scan, table().fields(), sight))
         .map(
             thing ->
                 scan.fields().stream()
@@ -49,6 +51,10 @@ record SystemTable<T>(
   static <T> Attribute<T> bigint(String name, ToLongFunction<T> value) {
     return new Attribute<>(
         new Field(name, DataType.BIGINT), thing -> new Value.Whole(value.applyAsLong(thing)));
+  }
+
+  static <T> Attribute<T> truth(String name, Predicate<T> value) {
+    return new Attribute<>(new Field(name, DataType.BOOLEAN), thing -> Value.of(value.test(thing)));
   }
 
   static <T> Attribute<T> text(String name, Function<T, Object> value) {

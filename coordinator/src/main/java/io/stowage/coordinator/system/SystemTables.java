@@ -1,6 +1,9 @@
 package io.stowage.coordinator.system;
 
+import io.stowage.catalog.access.Sight;
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.Query.ReadSight;
+import io.stowage.model.access.Users;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
@@ -31,7 +34,12 @@ public final class SystemTables {
 
   private static final Map<String, SystemTable<?>> BY_NAME =
       Stream.<SystemTable<?>>of(
-              JobsTable.TABLE, ClusterTables.TABLES, ClusterTables.PARTITIONS, ClusterTables.NODES)
+              JobsTable.TABLE,
+              ClusterTables.TABLES,
+              ClusterTables.PARTITIONS,
+              ClusterTables.NODES,
+              AccessTables.USERS,
+              AccessTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));
 
   private SystemTables() {}
@@ -40,18 +48,20 @@ public final class SystemTables {
     return Optional.ofNullable(BY_NAME.get(name)).map(SystemTable::table);
   }
 
-  public static Query inline(Query query, Catalog catalog) {
+  public static Query inline(Query query, Catalog catalog, String user) {
     SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(query.shared());
-    shared.replaceAll((_, plan) -> inline(plan, catalog));
-    return new Query(shared, inline(query.root(), catalog));
+    shared.replaceAll((_, plan) -> inline(plan, catalog, user));
+    return new Query(shared, inline(query.root(), catalog, user));
   }
 
-  private static LogicalPlan inline(LogicalPlan plan, Catalog catalog) {
+  private static LogicalPlan inline(LogicalPlan plan, Catalog catalog, String user) {
     if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
-      return read(BY_NAME.get(scan.table()).rows(catalog, scan), scan);
+      Sight sight = user.equals(Users.ADMIN) ? Sight.OF_ADMIN : catalog.call(new ReadSight(user));
+      return read(BY_NAME.get(scan.table()).rows(catalog, scan, sight), scan);
     }
     return new LogicalPlan(
-        plan.operator(), plan.inputs().stream().map(input -> inline(input, catalog)).toList());
+        plan.operator(),
+        plan.inputs().stream().map(input -> inline(input, catalog, user)).toList());
   }
 
   /** Leaves to a worker only as much of the filter as the coordinator cannot work out. */

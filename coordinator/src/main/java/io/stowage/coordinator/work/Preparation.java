@@ -50,21 +50,23 @@ public final class Preparation {
               .work();
       case Statement.CopyIn _, Statement.CreateTableFrom _ ->
           new Import(snapshot, settings, targets, statement).work(input.orElseThrow());
-      case Statement.SetSetting _,
+      case Statement.Administer _,
+          Statement.SetSetting _,
           Statement.ResetSetting _,
           Statement.ShowSetting _,
           Statement.Begin _,
           Statement.Commit _,
           Statement.Rollback _,
           Statement.Empty _ ->
-          throw new IllegalArgumentException("only a session can run " + statement.text());
+          throw new IllegalArgumentException("there is nothing to plan in  " + statement.text());
     };
   }
 
   private Query bind(Statement.Planned statement, Order order) {
     return targets.placed(
         statement,
-        SystemTables.inline(snapshot.binder().bind(statement, order.parameters()), catalog));
+        SystemTables.inline(
+            snapshot.binder().bind(statement, order.parameters()), catalog, snapshot.user()));
   }
 
   private Work query(Statement.Planned statement, Query query) {

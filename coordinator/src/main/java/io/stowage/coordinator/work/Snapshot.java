@@ -1,5 +1,6 @@
 package io.stowage.coordinator.work;
 
+import io.stowage.catalog.access.Need;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.placement.Copyset;
@@ -23,41 +24,41 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
-import java.util.stream.Stream;
 
 /**
  * One state of the catalog, as far as a statement needs it.
  *
  * @param now the job's time, which stays the same through all its attempts
  */
-public record Snapshot(Tables tables, Topology topology, Instant now) {
+public record Snapshot(Tables tables, Topology topology, Instant now, String user) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
   /**
-   * Reads the tables that a statement names, in one call at most.
+   * Reads the tables that a statement names, in one call at most. Throws unless the user has the
+   * rights that it takes.
    *
    * @param topologies gives a topology of at least some version
    */
   public static Snapshot read(
-      Statement statement, Instant now, Catalog catalog, LongFunction<Topology> topologies) {
-    Statement subject =
-        statement instanceof Statement.Explain explain ? explain.statement() : statement;
-    List<String> names =
-        Stream.concat(subject.reads().stream(), subject.writes().stream())
-            .filter(name -> SystemTables.find(name).isEmpty())
-            .toList();
+      Statement statement,
+      String user,
+      Instant now,
+      Catalog catalog,
+      LongFunction<Topology> topologies) {
+    List<Need> needs = Needs.of(statement);
     TablesRead read =
-        names.isEmpty() ? new TablesRead(List.of(), 0) : catalog.call(new ReadTables(names));
+        needs.isEmpty() ? new TablesRead(List.of(), 0) : catalog.call(new ReadTables(user, needs));
     Tables stored = Tables.of(read.tables());
     return new Snapshot(
         name -> stored.find(name).or(() -> SystemTables.find(name)),
         topologies.apply(read.topologyVersion()),
-        now);
+        now,
+        user);
   }
 
   public Binder binder() {
-    return new Binder(tables, cluster(), now);
+    return new Binder(tables, cluster(), now, user);
   }
 
   /** What each line holds of the input to a COPY FROM or a CREATE TABLE FROM. */
@@ -75,7 +76,10 @@ public record Snapshot(Tables tables, Topology topology, Instant now) {
   /** The same, with this table in place of any of its name. */
   Snapshot with(Table table) {
     return new Snapshot(
-        name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name), topology, now);
+        name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name),
+        topology,
+        now,
+        user);
   }
 
   Plan plan(Query query, Settings settings) {

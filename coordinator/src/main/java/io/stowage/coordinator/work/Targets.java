@@ -111,7 +111,7 @@ record Targets(Catalog catalog, Snapshot snapshot) {
     return spread;
   }
 
-  private static Optional<Statement.IfExists> ifExists(Statement statement) {
+  static Optional<Statement.IfExists> ifExists(Statement statement) {
     if (statement instanceof Statement.CreateTableFrom filled) {
       return ifExists(filled.definition());
     }

@@ -239,7 +239,7 @@ class FaultsTest extends OnCluster {
     TestCluster.eventually(
         () ->
             other
-                .run("SELECT state, coordinator FROM system.jobs WHERE id > 1 ORDER BY id")
+                .run("SELECT state, coordinator FROM system.jobs WHERE id > 3 ORDER BY id")
                 .equals("failed|c1\ndone|c1"));
     frozen.close();
     assertThat(first.join()).isEqualTo("INSERT 0 10");

@@ -117,7 +117,7 @@ class KeysTest extends OnCluster {
       TestCluster.eventually(
           () ->
               client
-                  .run("SELECT state FROM system.jobs WHERE id > 1 ORDER BY state")
+                  .run("SELECT state FROM system.jobs WHERE id > 3 ORDER BY state")
                   .equals("queued" + "\nrunning".repeat(capacity)));
       assertThat(late.error(KEYED)).startsWith("53000").contains("retry in");
       assertThat(late.lastJob("state, job_key")).isEqualTo("refused|k");

@@ -45,17 +45,17 @@ class SystemTablesTest extends OnCluster {
         };
     assertThat(client.run("SELECT sql_text FROM system.jobs WHERE 'k' = job_key"))
         .isEqualTo("SELECT 2");
-    assertThat(client.run("SELECT sql_text FROM system.jobs WHERE id IN (3, 1, 9) ORDER BY id"))
+    assertThat(client.run("SELECT sql_text FROM system.jobs WHERE id IN (5, 3, 9) ORDER BY id"))
         .isEqualTo("SELECT 1\nSELECT 3");
     assertThat(
             client.run(
                 "SELECT max(id) FROM system.jobs WHERE job_key = $1",
                 new Parameter.Untyped(Optional.of("k"))))
-        .isEqualTo("2");
+        .isEqualTo("4");
     assertThat(
             client.run(
                 "SELECT job_key FROM system.jobs WHERE id = $1",
-                new Parameter.Typed(new Literal(new Value.Whole(2), DataType.INTEGER))))
+                new Parameter.Typed(new Literal(new Value.Whole(4), DataType.INTEGER))))
         .isEqualTo("k");
   }
 }

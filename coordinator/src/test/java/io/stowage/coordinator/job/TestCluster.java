@@ -14,6 +14,7 @@ import io.stowage.coordinator.order.Backend;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.session.Session;
+import io.stowage.model.access.Users;
 import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.rpc.Address;
@@ -104,7 +105,10 @@ public final class TestCluster implements AutoCloseable {
     }
   }
 
-  /** Starts workers w0, w1 and so on, each on a machine of its own, and one coordinator. */
+  /**
+   * Starts workers w0, w1 and so on, each on a machine of its own, and one coordinator. The first
+   * two jobs create the users ann and bob, of whom bob is a superuser.
+   */
   public TestCluster(Path folder, int workers) {
     this.folder = folder;
     engine = new LocalEngine(folder, workers, CORES, MEMORY);
@@ -116,6 +120,7 @@ public final class TestCluster implements AutoCloseable {
       catalog.call(new NodeCommand.ReportInventory(id, joining.incarnation(), List.of()));
     }
     addCoordinator(JobOptions.DEFAULT_MAX_QUEUED);
+    first().connect(Users.ADMIN).run("CREATE USER ann; CREATE USER bob SUPERUSER");
   }
 
   /** What sessions of the first coordinator talk to. */

@@ -32,7 +32,7 @@ class CoordinatorNodeTest {
     String job =
         "SET job_key = 'k'; CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 100) g(i)";
     try (CoordinatorNode first = coordinator("c0", seed)) {
-      assertThatThrownBy(() -> first.session("ann")).hasMessageContaining("try again shortly");
+      assertThatThrownBy(() -> first.session("admin")).hasMessageContaining("try again shortly");
       try (var _ =
               CatalogServer.start(
                   new CatalogConfig(
@@ -47,16 +47,16 @@ class CoordinatorNodeTest {
           WorkerNode w0 = worker("w0", first);
           WorkerNode w1 = worker("w1", first)) {
         TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
-        assertThat(new Client(first.session("ann")).run(job)).isEqualTo("SELECT 100");
+        assertThat(new Client(first.session("admin")).run(job)).isEqualTo("SELECT 100");
         try (CoordinatorNode second = coordinator("c1", seed)) {
           TestCluster.eventually(second::isUp);
-          Client client = new Client(second.session("ann"));
+          Client client = new Client(second.session("admin"));
           assertThat(client.run(job)).isEqualTo("SELECT 100");
           assertThat(client.run("SELECT sum(k), max(j.coordinator) FROM t, system.jobs j"))
               .isEqualTo("5050|c0");
         }
         assertThat(
-                new Client(first.session("ann"))
+                new Client(first.session("admin"))
                     .run("SELECT name, machine, state FROM system.nodes WHERE role = 'catalog'"))
             .isEqualTo("m0|box|up");
       }

@@ -167,7 +167,7 @@ class UpkeepTest {
             UUID.randomUUID().toString(),
             membership.self(),
             Optional.empty(),
-            "ada",
+            "admin",
             "write",
             Map.of(),
             Optional.empty());

@@ -1,48 +1,48 @@
 package io.stowage.gateway.login;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.ongres.scram.common.ScramFunctions;
-import com.ongres.scram.common.ScramMechanism;
-import com.ongres.scram.common.StringPreparation;
-import java.security.SecureRandom;
-import java.util.HashMap;
-import java.util.Map;
+import io.stowage.model.access.Users;
+import io.stowage.model.access.Verifier;
+import io.stowage.sql.text.Passwords;
+import java.util.Arrays;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
 
-/** The users who may log in. Of a password only what SCRAM needs is kept. */
+/** The users who may log in. The admin is known here, and so gets in while the catalog is down. */
 public final class Accounts {
-  static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
-  static final int ITERATIONS = 4096;
-  static final SecureRandom RANDOM = new SecureRandom();
+  private final Verifier admin;
+  private final Verifier nobody = Passwords.verifier(UUID.randomUUID().toString());
+  private final UUID cluster;
+  private final Function<String, Optional<Verifier>> created;
 
-  private static final int SALT_BYTES = 16;
-
-  private final Map<String, Verifier> verifiers = new HashMap<>();
-  private final Verifier nobody = new Verifier(ScramFunctions.nonce(32, RANDOM));
-
-  /** The proofs of one password. */
-  static final class Verifier {
-    final byte[] salt = ScramFunctions.salt(SALT_BYTES, RANDOM);
-    final byte[] storedKey;
-    final byte[] serverKey;
-
-    private Verifier(String password) {
-      byte[] salted =
-          ScramFunctions.saltedPassword(
-              MECHANISM,
-              StringPreparation.POSTGRESQL_PREPARATION,
-              password.toCharArray(),
-              salt,
-              ITERATIONS);
-      storedKey = ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted));
-      serverKey = ScramFunctions.serverKey(MECHANISM, salted);
-    }
+  public Accounts(
+      String adminPassword, UUID cluster, Function<String, Optional<Verifier>> created) {
+    this.admin = Passwords.verifier(adminPassword);
+    this.cluster = cluster;
+    this.created = created;
   }
 
-  public Accounts(Map<String, String> passwords) {
-    passwords.forEach((user, password) -> verifiers.put(user, new Verifier(password)));
-  }
-
-  /** An unknown user goes through the same steps, against a password that nobody has. */
   Verifier of(String user) {
-    return verifiers.getOrDefault(user, nobody);
+    return user.equals(Users.ADMIN) ? admin : created.apply(user).orElseGet(() -> decoy(user));
+  }
+
+  /**
+   * An unknown user goes through the same steps, against a password that nobody has. Like a real
+   * salt, this one differs from name to name and is the same at every coordinator.
+   */
+  private Verifier decoy(String user) {
+    byte[] digest =
+        ScramFunctions.hmac(
+            Scram.MECHANISM, cluster.toString().getBytes(UTF_8), user.getBytes(UTF_8));
+    byte[] salt = Arrays.copyOf(digest, Base64.getDecoder().decode(nobody.salt()).length);
+    return new Verifier(
+        nobody.iterations(),
+        Base64.getEncoder().encodeToString(salt),
+        nobody.storedKey(),
+        nobody.serverKey());
   }
 }

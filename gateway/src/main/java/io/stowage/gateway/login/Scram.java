@@ -1,21 +1,25 @@
 package io.stowage.gateway.login;
 
-import static io.stowage.gateway.login.Accounts.MECHANISM;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
 import io.stowage.gateway.wire.Message;
 import io.stowage.gateway.wire.MessageReader;
 import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
+import java.security.SecureRandom;
 import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. */
 final class Scram {
+  static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final SecureRandom RANDOM = new SecureRandom();
   private static final int NONCE_CHARS = 24;
 
   /** The user named here is ignored, as PostgreSQL does: the startup message has named one. */
@@ -30,7 +34,7 @@ final class Scram {
   private Scram() {}
 
   /** Returns only if the client knows the user's password. */
-  static void authenticate(String user, Accounts.Verifier verifier, MessageReader in, Outbox out)
+  static void authenticate(String user, Verifier verifier, MessageReader in, Outbox out)
       throws IOException {
     out.login(Outbox.Login.MECHANISMS, MECHANISM.getName() + "\0\0");
     out.flush();
@@ -40,9 +44,8 @@ final class Scram {
     }
     Matcher first = match(FIRST, choice.value().map(Message::text).orElse(""));
 
-    String nonce = first.group("nonce") + ScramFunctions.nonce(NONCE_CHARS, Accounts.RANDOM);
-    String challenge =
-        "r=%s,s=%s,i=%s".formatted(nonce, base64(verifier.salt), Accounts.ITERATIONS);
+    String nonce = first.group("nonce") + ScramFunctions.nonce(NONCE_CHARS, RANDOM);
+    String challenge = "r=%s,s=%s,i=%s".formatted(nonce, verifier.salt(), verifier.iterations());
     out.login(Outbox.Login.CHALLENGE, challenge);
     out.flush();
     Matcher last = match(FINAL, Message.text(in.credentials().rest()));
@@ -53,7 +56,7 @@ final class Scram {
         || !ScramFunctions.verifyClientProof(
             MECHANISM,
             Base64.getDecoder().decode(last.group("proof")),
-            verifier.storedKey,
+            Base64.getDecoder().decode(verifier.storedKey()),
             transcript)) {
       throw new StowageException(
           SqlState.INVALID_PASSWORD,
@@ -61,7 +64,10 @@ final class Scram {
     }
     out.login(
         Outbox.Login.PROOF,
-        "v=" + base64(ScramFunctions.serverSignature(MECHANISM, verifier.serverKey, transcript)));
+        "v="
+            + base64(
+                ScramFunctions.serverSignature(
+                    MECHANISM, Base64.getDecoder().decode(verifier.serverKey()), transcript)));
     out.login(Outbox.Login.ACCEPTED, "");
   }
 

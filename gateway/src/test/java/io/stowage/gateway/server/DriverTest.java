@@ -4,7 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.model.access.Verifier;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.text.Passwords;
 import java.io.StringReader;
 import java.io.StringWriter;
 import java.math.BigDecimal;
@@ -49,6 +51,22 @@ final class DriverTest {
   void refusesAWrongPasswordAndAnUnknownUserAlike() {
     assertFails("28P01", () -> server.connect("", "admin", "guess"));
     assertFails("28P01", () -> server.connect("", "nobody", Stagehand.PASSWORD));
+  }
+
+  @Test
+  void aCreatedUserLogsInWithAPasswordThatWasSentPlainOrHashed() throws SQLException {
+    Verifier plain = Passwords.verifier("ebb");
+    server.created.put("ann", plain);
+    server.created.put(
+        "bob",
+        Passwords.verifier(
+            "SCRAM-SHA-256$%d:%s$%s:%s"
+                .formatted(
+                    plain.iterations(), plain.salt(), plain.storedKey(), plain.serverKey())));
+    for (String user : List.of("ann", "bob")) {
+      server.connect("", user, "ebb").close();
+      assertFails("28P01", () -> server.connect("", user, Stagehand.PASSWORD));
+    }
   }
 
   @Test

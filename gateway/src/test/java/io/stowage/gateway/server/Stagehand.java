@@ -15,6 +15,7 @@ import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
 import io.stowage.coordinator.session.Session;
 import io.stowage.gateway.login.Accounts;
+import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
@@ -35,6 +36,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -55,6 +58,7 @@ final class Stagehand implements Backend, AutoCloseable {
   final Semaphore released = new Semaphore(0);
   final AtomicLong pagesFetched = new AtomicLong();
   final List<String> published = new CopyOnWriteArrayList<>();
+  final Map<String, Verifier> created = new ConcurrentHashMap<>();
   volatile DataType shifting = DataType.BIGINT;
 
   private final Gateway gateway;
@@ -63,7 +67,7 @@ final class Stagehand implements Backend, AutoCloseable {
     gateway =
         Gateway.start(
             Address.loopback(0),
-            new Accounts(Map.of("admin", PASSWORD)),
+            new Accounts(PASSWORD, new UUID(0, 0), user -> Optional.ofNullable(created.get(user))),
             user -> new Session(user, this),
             limits);
   }
@@ -82,7 +86,7 @@ final class Stagehand implements Backend, AutoCloseable {
   }
 
   @Override
-  public Description describe(Statement statement, List<Optional<DataType>> declared) {
+  public Description describe(String user, Statement statement, List<Optional<DataType>> declared) {
     List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
     List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
     return new Description(

@@ -1,5 +1,6 @@
 package io.stowage.sql.bind;
 
+import io.stowage.model.access.Users;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
@@ -38,8 +39,9 @@ import java.util.stream.IntStream;
  * Binds statements to the tables of one catalog state. It is immutable, and safe to share.
  *
  * @param now what CURRENT_DATE and now() give
+ * @param user what CURRENT_USER gives
  */
-public record Binder(Tables tables, Cluster cluster, Instant now) {
+public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
   private static final String WARM_UP =
       """
       WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)
@@ -48,6 +50,10 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
       WHERE a.k NOT IN (SELECT 1 UNION SELECT 2) AND a.v > (SELECT sum(v) FROM t WHERE k < a.k)
       ORDER BY 1 LIMIT 5
       """;
+
+  public Binder(Tables tables, Cluster cluster, Instant now) {
+    this(tables, cluster, now, Users.ADMIN);
+  }
 
   /** Loads and initializes Calcite, which would otherwise delay the first job. */
   public static void warmUp() {
@@ -115,7 +121,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now) {
 
   /** The plan as it is before normalization. */
   Query plan(Statement.Planned statement, List<Term> parameters) {
-    Environment environment = new Environment(tables, parameters, now);
+    Environment environment = new Environment(tables, parameters, now, user);
     Roots roots = new Roots(cluster);
     return switch (statement) {
       case Statement.Select select -> lower(select.query(), environment, List.of(), roots::result);

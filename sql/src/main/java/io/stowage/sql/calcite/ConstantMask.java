@@ -48,6 +48,10 @@ final class ConstantMask {
     return Opaque.value(name, syntax.token(at), _ -> term).createCall(at.getParserPosition());
   }
 
+  Term user() {
+    return Term.of(new Literal(new Value.Text(environment.user()), DataType.TEXT));
+  }
+
   /** One instant serves the whole statement, in UTC. */
   Term now(DataType type) {
     long micros = ChronoUnit.MICROS.between(Instant.EPOCH, environment.now());

@@ -10,4 +10,4 @@ import java.util.List;
  *
  * @param parameters the value of {@code $1} first
  */
-public record Environment(Tables tables, List<Term> parameters, Instant now) {}
+public record Environment(Tables tables, List<Term> parameters, Instant now, String user) {}

@@ -102,6 +102,7 @@ final class ExpressionMask {
       case "current_date" -> masks.constants().of(masks.constants().now(DataType.DATE), call);
       case "now", "current_timestamp", "localtimestamp" ->
           masks.constants().of(masks.constants().now(DataType.TIMESTAMP), call);
+      case "current_user", "session_user" -> masks.constants().of(masks.constants().user(), call);
       case "grouping" ->
           SqlStdOperatorTable.GROUPING.createCall(
               call.getParserPosition(), mask(call.getOperandList()));

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.access.Decree;
 import io.stowage.model.table.Field;
 import io.stowage.sql.text.Token;
 import java.util.List;
@@ -77,6 +78,9 @@ public sealed interface Statement {
   /** EXPLAIN [ANALYZE]. */
   record Explain(String text, boolean analyze, Planned statement) implements Statement {}
 
+  /** A statement about users, rights or another job. Any password in its text is masked. */
+  record Administer(String text, Decree decree) implements Statement {}
+
   /** SET, with the name in lower case. Several values are joined by ", ". */
   record SetSetting(String text, String name, String value) implements Statement {}
 
@@ -111,7 +115,7 @@ public sealed interface Statement {
       case SplitPartition alter -> Optional.of(alter.table());
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
-      case Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
+      case Administer _, Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
     };
   }
 
@@ -126,7 +130,7 @@ public sealed interface Statement {
       case SplitPartition alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
-      case SetSetting _, ResetSetting _ -> Set.of();
+      case Administer _, SetSetting _, ResetSetting _ -> Set.of();
       case ShowSetting _, Begin _, Commit _, Rollback _, Empty _ -> Set.of();
     };
   }

@@ -1,5 +1,6 @@
 package io.stowage.sql.statement;
 
+import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -17,7 +18,7 @@ public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
       Token.words(
-          "update delete merge truncate grant revoke prepare execute deallocate declare fetch"
+          "update delete merge truncate prepare execute deallocate declare fetch"
               + " savepoint release vacuum analyze call do listen lock comment");
 
   private final Tokens tokens;
@@ -73,17 +74,21 @@ public final class StatementParser {
       throw verb.unsupported(verb.value().toUpperCase(Locale.ROOT));
     }
     Statement statement =
-        switch (verb.value()) {
-          case "create" -> create();
-          case "insert" -> insert();
-          case "copy" -> copy();
-          case "drop" -> drop();
-          case "alter" -> alter();
-          case "explain" -> explain();
-          default -> new SessionParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
-        };
+        new DecreeParser(tokens, verb, text).statement().orElseGet(() -> after(verb));
     tokens.expectEnd();
     return statement;
+  }
+
+  private Statement after(Token verb) {
+    return switch (verb.value()) {
+      case "create" -> create();
+      case "insert" -> insert();
+      case "copy" -> copy();
+      case "drop" -> drop();
+      case "alter" -> alter();
+      case "explain" -> explain();
+      default -> new SessionParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
+    };
   }
 
   private Statement create() {
@@ -185,8 +190,11 @@ public final class StatementParser {
       return new Statement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
+    if (tokens.accept("owner", "to")) {
+      return new Statement.Administer(text, new Decree.SetOwner(table, tokens.name().value()));
+    }
     if (!tokens.accept("set")) {
-      throw tokens.peek().syntaxError("SET or SPLIT PARTITION");
+      throw tokens.peek().syntaxError("SET, SPLIT PARTITION or OWNER TO");
     }
     LayoutClauses layout = layout();
     if (layout.equals(LayoutClauses.NONE)) {
@@ -218,7 +226,7 @@ public final class StatementParser {
     return target(tokens);
   }
 
-  private static String target(Tokens tokens) {
+  static String target(Tokens tokens) {
     tokens.accept("public", ".");
     Token name = tokens.name();
     if (name.is("system") && tokens.peek().is(".")) {

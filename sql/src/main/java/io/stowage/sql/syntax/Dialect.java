@@ -37,7 +37,8 @@ final class Dialect {
       Token.words(". ( :: over filter within collate");
   private static final Set<String> NEED_FROM = Token.words("where group having");
   private static final Set<String> NILADIC =
-      Token.words("current_date current_timestamp localtimestamp current_schema");
+      Token.words(
+          "current_date current_timestamp localtimestamp current_schema current_user session_user");
   private static final Set<String> WINDOWS = Token.words("over as");
   private static final String WITHIN_GROUP = "within group";
   private static final Map<String, Set<String>> SEPARATORS =

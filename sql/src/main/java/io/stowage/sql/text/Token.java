@@ -81,7 +81,12 @@ public record Token(Kind kind, String value, String source, int start, int end) 
   }
 
   private String place() {
-    return kind == Kind.END ? "at end of input" : "at or near \"" + this + "\"";
+    if (kind == Kind.END) {
+      return "at end of input";
+    }
+    return Passwords.mayBeIn(source.substring(0, start))
+        ? "at or near what may be a password"
+        : "at or near \"" + this + "\"";
   }
 
   @Override

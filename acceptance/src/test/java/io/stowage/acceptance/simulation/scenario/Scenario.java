@@ -6,6 +6,7 @@ import io.stowage.acceptance.simulation.Verdict;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.catalog.request.Query;
+import io.stowage.model.access.Users;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -52,11 +53,12 @@ public final class Scenario implements BiFunction<Long, Boolean, Verdict> {
     Cluster cluster = new Cluster(world);
     Auditor auditor = new Auditor(world, cluster);
     Workload workload = new Workload(world);
-    Client owner = new Client(world, cluster, "owner");
+    Client owner = new Client(world, cluster, Users.ADMIN);
     Node people = new Node(world, cluster.network, "clients", Optional.empty());
 
     cluster.coordinators.forEach(cluster::startCoordinator);
     cluster.hosts.subList(0, cluster.hosts.size() - 1).forEach(cluster::startWorker);
+    finish(world, List.of(start(people, () -> createUsers(owner))));
     finish(world, List.of(start(people, () -> workload.prepare(owner))));
 
     world.after(
@@ -79,6 +81,13 @@ public final class Scenario implements BiFunction<Long, Boolean, Verdict> {
       assertThat(cluster.catalog.peek(new Query.ReadManifest(table)))
           .as("the table of a failed job")
           .isEmpty();
+    }
+  }
+
+  /** Superusers, because they all change the same tables. */
+  private static void createUsers(Client admin) throws InterruptedException {
+    for (int i = 0; i < CLIENTS; i++) {
+      assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();
     }
   }
 

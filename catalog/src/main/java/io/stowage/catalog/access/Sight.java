@@ -1,0 +1,23 @@
+package io.stowage.catalog.access;
+
+import io.stowage.catalog.job.Job;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Which rows of the system tables a user is shown.
+ *
+ * @param tables those that the user owns or has a privilege on, unless that is all of them
+ */
+public record Sight(User user, boolean allJobs, Optional<Set<String>> tables) {
+  /** Known without asking. */
+  public static final Sight OF_ADMIN = new Sight(User.ADMIN, true, Optional.empty());
+
+  public boolean takesIn(Job job) {
+    return allJobs || user.sent(job);
+  }
+
+  public boolean takesIn(String table) {
+    return tables.map(names -> names.contains(table)).orElse(true);
+  }
+}

@@ -1,0 +1,5 @@
+/** Users, owners and grants, and who may do what. */
+@NullMarked
+package io.stowage.catalog.access;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,43 @@
+package io.stowage.coordinator.node;
+
+import io.stowage.catalog.access.User;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.Query;
+import io.stowage.model.access.Verifier;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Optional;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Looks up the passwords of created users. Nothing is cached, so a change holds everywhere as soon
+ * as its statement returns.
+ */
+final class Logins {
+  /** Those who ask have proved nothing yet, and while the catalog is silent they would pile up. */
+  private static final int MOST_AT_ONCE = 1024;
+
+  private final Catalog catalog;
+  private final Semaphore asking = new Semaphore(MOST_AT_ONCE);
+
+  Logins(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  Optional<Verifier> verifierOf(String user) {
+    if (!asking.tryAcquire()) {
+      throw new StowageException(
+          SqlState.CANNOT_CONNECT_NOW, "too many users are logging in; try again shortly");
+    }
+    try {
+      return catalog.call(new Query.ReadUser(user)).flatMap(User::password);
+    } catch (StowageException e) {
+      throw new StowageException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "the catalog, which keeps the users, does not answer; try again shortly",
+          e);
+    } finally {
+      asking.release();
+    }
+  }
+}

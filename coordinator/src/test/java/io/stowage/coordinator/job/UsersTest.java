@@ -1,0 +1,154 @@
+package io.stowage.coordinator.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.codec.Codec;
+import io.stowage.model.access.Users;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class UsersTest extends OnCluster {
+  private static final String DENIED = "42501";
+  private static final String SECRET = "hunter2";
+  private static final String SENDERS = "SELECT DISTINCT user_name FROM system.jobs ORDER BY 1";
+
+  private Client admin;
+  private Client eve;
+
+  @BeforeEach
+  void meetEve() {
+    TestCluster.Node other = cluster.addCoordinator(JobOptions.DEFAULT_MAX_QUEUED);
+    admin = other.connect(Users.ADMIN);
+    admin.run("CREATE USER eve WITH PASSWORD '%s'".formatted(SECRET));
+    eve = other.connect("eve");
+  }
+
+  @Test
+  void onlySuperusersChangeUsersBeyondTheirOwnPassword() {
+    for (String sql :
+        List.of(
+            "CREATE USER x",
+            "DROP USER ann",
+            "ALTER USER ann PASSWORD 'x'",
+            "ALTER USER eve SUPERUSER",
+            "GRANT ALL ON system.jobs TO eve")) {
+      assertThat(eve.error(sql)).as(sql).startsWith(DENIED);
+    }
+    assertThat(eve.run("ALTER USER eve PASSWORD NULL")).isEqualTo("ALTER ROLE");
+    admin.run("ALTER USER eve SUPERUSER");
+    eve.run("CREATE USER \"Zed\" PASSWORD 'x'; DROP USER bob; DROP USER IF EXISTS bob");
+    assertThat(client.run("SELECT * FROM system.users ORDER BY name"))
+        .isEqualTo("Zed|f|t\nadmin|t|t\nann|f|f\neve|t|f");
+    assertThat(eve.run("SELECT current_user, session_user")).isEqualTo("eve|eve");
+  }
+
+  @Test
+  void mistakesHavePostgresStates() {
+    makeT("");
+    Map.of(
+            "CREATE USER eve", "42710",
+            "CREATE USER public", "42939",
+            "ALTER USER admin PASSWORD 'x'", "42939",
+            "DROP USER nobody", "42704",
+            "DROP USER ann", "2BP01",
+            "GRANT SELECT ON t TO eve, nobody", "42704",
+            "GRANT SELECT ON t, missing TO eve", "42P01",
+            "GRANT CANCEL ON t TO eve", "0LP01",
+            "CANCEL JOB 1", "55000",
+            "BEGIN; CREATE USER x; ROLLBACK", "0A000")
+        .forEach((sql, state) -> assertThat(admin.error(sql)).as(sql).startsWith(state));
+    assertThat(admin.run("TABLE system.grants")).isEmpty();
+  }
+
+  @Test
+  void noPasswordReachesTheCatalogOrAnError() {
+    List<String> told = new CopyOnWriteArrayList<>();
+    cluster.first().tap =
+        (request, call) -> {
+          told.add(new String(Codec.encode(request), StandardCharsets.ISO_8859_1));
+          return call.get();
+        };
+    for (String form :
+        List.of(
+            "/* why */ ALTER USER ann ENCRYPTED PASSWORD $$%s$$",
+            "CREATE USER x PASSWORD '%s'",
+            "CREATE USER x PASSWORD %s",
+            "CREATE USER x PASSWORD \"%s\"",
+            "CREATE USER x PASSWORD '%s",
+            "CREATE USER x PASSWORD 'a' PASSWORD '%s'",
+            "CREATE USER x IDENTIFIED BY '%s'",
+            "CREATE USR x PASSWORD '%s'",
+            "SELEC 1; ALTER USER ann PASSWORD '%s'",
+            "CREATE TABLE u AS SELECT 1 ALTER USER ann PASSWORD '%s'",
+            "EXPLAIN CREATE USER x PASSWORD '%s'")) {
+      told.add(client.error(form.formatted(SECRET)));
+    }
+    assertThat(told).hasSizeGreaterThan(20).noneMatch(text -> text.contains(SECRET));
+    assertThat(admin.run("SELECT sql_text FROM system.jobs"))
+        .contains("CREATE USER eve WITH PASSWORD '********'")
+        .doesNotContain(SECRET);
+  }
+
+  @Test
+  void othersJobsAreSeenOnlyWithTheRight() {
+    client.run("SET job_key = 'k'; SELECT 1");
+    String id = client.lastJob("id");
+    eve.run("SELECT 2");
+    assertThat(eve.run(SENDERS)).isEqualTo("eve");
+    assertThat(eve.run("SELECT id FROM system.jobs WHERE job_key = 'k'")).isEmpty();
+    assertThat(eve.run("SELECT id FROM system.jobs WHERE id = " + id)).isEmpty();
+    assertThat(eve.run("CREATE TABLE u AS SELECT * FROM system.jobs")).isEqualTo("SELECT 1");
+    admin.run("GRANT SELECT ON system.jobs TO eve");
+    assertThat(eve.run(SENDERS)).isEqualTo("admin\nann\neve");
+  }
+
+  @Test
+  void aDroppedUserLeavesNothingToANamesake() {
+    makeT("");
+    client.run("GRANT SELECT ON t TO eve");
+    eve.run("SELECT count(*) FROM t");
+    admin.run("DROP USER eve");
+    assertThat(eve.error("CREATE TABLE u (k INT)")).startsWith("28000");
+    admin.run("CREATE USER eve");
+    assertThat(eve.run(SENDERS)).isEmpty();
+    assertThat(eve.error("TABLE t")).startsWith(DENIED);
+  }
+
+  @Test
+  void aJobIsCancelledThroughAnyCoordinatorByItsUserOrWithTheRight() {
+    makeT("");
+    for (Client canceller : List.of(elsewhere(), eve)) {
+      try (var hold = cluster.holdTasks()) {
+        CompletableFuture<String> job = client.start("INSERT INTO t TABLE t");
+        hold.awaitArrival();
+        String cancel =
+            "CANCEL JOB " + admin.run("SELECT id FROM system.jobs WHERE state = 'running'");
+        assertThat(eve.error(cancel)).startsWith(DENIED);
+        admin.run("GRANT CANCEL ON system.jobs TO eve");
+        assertThat(canceller.run(cancel)).isEqualTo("CANCEL JOB");
+        admin.run("REVOKE ALL ON system.jobs FROM eve");
+        TestCluster.eventually(
+            () -> {
+              cluster.first().tend();
+              return job.isDone();
+            });
+        assertThat(Client.errorOf(job)).startsWith("57014").contains(canceller.session().user());
+      }
+    }
+    assertThat(client.run("SELECT count(*) FROM t")).isEqualTo("1000");
+  }
+
+  @Test
+  void aDecreeSentAgainUnderItsKeyIsNotCarriedOutAgain() {
+    makeT("");
+    String grant = "SET job_key = 'g'; GRANT SELECT ON t TO eve";
+    client.run(grant + "; REVOKE SELECT ON t FROM eve");
+    assertThat(elsewhere().run(grant)).isEqualTo("GRANT");
+    assertThat(eve.error("TABLE t")).startsWith(DENIED);
+  }
+}

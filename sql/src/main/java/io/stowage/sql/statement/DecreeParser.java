@@ -1,0 +1,168 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.access.Decree;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.access.Verifier;
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.text.Passwords;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.text.Tokens;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/** Reads the statements about users, rights and other jobs. */
+final class DecreeParser {
+  private static final int MAX_NAME_CHARS = 63;
+  private static final int MAX_PASSWORD_CHARS = 1024;
+
+  private final Tokens tokens;
+  private final Token verb;
+  private String text;
+
+  /** The verb has been taken, and is where {@code text} starts. */
+  DecreeParser(Tokens tokens, Token verb, String text) {
+    this.tokens = tokens;
+    this.verb = verb;
+    this.text = text;
+  }
+
+  /** The rest of the statement, if it is one of these. */
+  Optional<Statement> statement() {
+    Decree decree =
+        switch (verb.value()) {
+          case "create" -> acceptUser() ? createUser() : null;
+          case "alter" -> acceptUser() ? options(user()) : null;
+          case "drop" -> acceptUser() ? dropUser() : null;
+          case "grant" -> new Decree.GrantPrivileges(privileges("to"));
+          case "revoke" -> new Decree.RevokePrivileges(privileges("from"));
+          case "cancel" -> cancelJob();
+          default -> null;
+        };
+    return Optional.ofNullable(decree).map(known -> new Statement.Administer(text, known));
+  }
+
+  private boolean acceptUser() {
+    return tokens.accept("user") || tokens.accept("role");
+  }
+
+  private Decree createUser() {
+    Decree.AlterUser given = options(user());
+    return new Decree.CreateUser(given.name(), given.password(), given.superuser().orElse(false));
+  }
+
+  private Decree dropUser() {
+    boolean ifExists = tokens.accept("if", "exists");
+    return new Decree.DropUser(user(), ifExists);
+  }
+
+  private Decree.AlterUser options(String name) {
+    boolean setsPassword = false;
+    Optional<Verifier> password = Optional.empty();
+    Optional<Boolean> superuser = Optional.empty();
+    tokens.accept("with");
+    while (!tokens.atEnd()) {
+      if (!setsPassword && (tokens.accept("password") || tokens.accept("encrypted", "password"))) {
+        setsPassword = true;
+        password = tokens.accept("null") ? Optional.empty() : password();
+      } else if (superuser.isEmpty() && tokens.peek().isOneOf(Set.of("superuser", "nosuperuser"))) {
+        superuser = Optional.of(tokens.take().is("superuser"));
+      } else if (!tokens.accept("login")) {
+        throw tokens.peek().syntaxError("PASSWORD, SUPERUSER or NOSUPERUSER, once each");
+      }
+    }
+    return new Decree.AlterUser(name, setsPassword, password, superuser);
+  }
+
+  /** An empty password is none, as in PostgreSQL. */
+  private Optional<Verifier> password() {
+    Token secret = tokens.take(Token.Kind.STRING, "a string");
+    if (secret.value().length() > MAX_PASSWORD_CHARS) {
+      throw secret.error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a password may have %d characters".formatted(MAX_PASSWORD_CHARS));
+    }
+    text =
+        text.substring(0, secret.start() - verb.start())
+            + Passwords.MASK
+            + text.substring(secret.end() - verb.start());
+    return Optional.of(secret.value())
+        .filter(value -> !value.isEmpty())
+        .map(value -> secret.blame(() -> Passwords.verifier(value)));
+  }
+
+  private Decree.Privileges privileges(String preposition) {
+    Token first = tokens.peek();
+    boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
+    List<Privilege> named = all ? List.of() : series(this::privilege);
+    tokens.expect("on");
+    List<String> tables = tables();
+    List<Privilege> possible = Privilege.on(tables.stream().findFirst());
+    if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
+      throw first.error(
+          SqlState.INVALID_GRANT_OPERATION,
+          "tables have SELECT and INSERT; system.jobs, named alone, has SELECT and CANCEL");
+    }
+    tokens.expect(preposition);
+    List<String> grantees = series(this::user);
+    if (tokens.peek().is("with")) {
+      throw tokens.peek().unsupported("WITH GRANT OPTION", "only owners and superusers grant");
+    }
+    return new Decree.Privileges(all ? possible : named, tables, grantees);
+  }
+
+  private Privilege privilege() {
+    Token word = tokens.name();
+    return Stream.of(Privilege.values())
+        .filter(privilege -> word.is(privilege.name().toLowerCase(Locale.ROOT)))
+        .findAny()
+        .orElseThrow(
+            () ->
+                word.unsupported("this privilege or role", "there are SELECT, INSERT and CANCEL"));
+  }
+
+  private List<String> tables() {
+    if (tokens.accept("all", "tables")) {
+      tokens.accept("in", "schema", "public");
+      return List.of();
+    }
+    tokens.accept("table");
+    return series(
+        () ->
+            tokens.accept("system", ".", "jobs") ? Privilege.JOBS : StatementParser.target(tokens));
+  }
+
+  private Decree cancelJob() {
+    tokens.expect("job");
+    Token id = tokens.take(Token.Kind.NUMBER, "the job's id");
+    if (!id.value().matches("\\d{1,18}")) {
+      throw id.syntaxError("the job's id");
+    }
+    return new Decree.CancelJob(Long.parseLong(id.value()));
+  }
+
+  private String user() {
+    Token name = tokens.name();
+    if (name.isOneOf(Set.of("current_user", "session_user"))) {
+      throw name.unsupported(name.value() + " in place of a name");
+    }
+    if (name.value().length() > MAX_NAME_CHARS) {
+      throw name.error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a user's name may have %d characters".formatted(MAX_NAME_CHARS));
+    }
+    return name.value();
+  }
+
+  private <T> List<T> series(Supplier<T> element) {
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(element.get());
+    } while (tokens.accept(","));
+    return elements.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,66 @@
+package io.stowage.sql.text;
+
+import com.ongres.scram.common.ScramFunctions;
+import com.ongres.scram.common.ScramMechanism;
+import com.ongres.scram.common.StringPreparation;
+import io.stowage.model.access.Verifier;
+import java.security.SecureRandom;
+import java.util.Base64;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Keeps passwords within the parser: only verifiers leave it, and texts that have none. */
+public final class Passwords {
+  public static final String MASK = "'********'";
+
+  private static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final int ITERATIONS = 4096;
+  private static final int SALT_BYTES = 16;
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  /** PostgreSQL's form, which psql's {@code \password} sends in place of the password. */
+  private static final Pattern HASHED =
+      Pattern.compile(
+          "SCRAM-SHA-256\\$([1-9]\\d{0,6}):([\\w+/=]{4,128})\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
+
+  /** In a text that does not parse, whatever follows one of these may be a password. */
+  private static final Pattern OMEN =
+      Pattern.compile(
+          "\\b(?:password|(?:create|alter)\\s+(?:user|role))\\b", Pattern.CASE_INSENSITIVE);
+
+  private Passwords() {}
+
+  /** With a new salt, unless the password is a verifier already. */
+  public static Verifier verifier(String password) {
+    Matcher hashed = HASHED.matcher(password);
+    if (hashed.matches()) {
+      return new Verifier(
+          Integer.parseInt(hashed.group(1)), hashed.group(2), hashed.group(3), hashed.group(4));
+    }
+    byte[] salt = ScramFunctions.salt(SALT_BYTES, RANDOM);
+    byte[] salted =
+        ScramFunctions.saltedPassword(
+            MECHANISM,
+            StringPreparation.POSTGRESQL_PREPARATION,
+            password.toCharArray(),
+            salt,
+            ITERATIONS);
+    Base64.Encoder base64 = Base64.getEncoder();
+    return new Verifier(
+        ITERATIONS,
+        base64.encodeToString(salt),
+        base64.encodeToString(
+            ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted))),
+        base64.encodeToString(ScramFunctions.serverKey(MECHANISM, salted)));
+  }
+
+  public static boolean mayBeIn(String text) {
+    return OMEN.matcher(text).find();
+  }
+
+  /** As much of an unsound text as is safe to keep. */
+  public static String cutFrom(String text) {
+    Matcher omen = OMEN.matcher(text);
+    return omen.find() ? text.substring(0, omen.end()) + " ..." : text;
+  }
+}

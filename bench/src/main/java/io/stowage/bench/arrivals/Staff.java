@@ -6,19 +6,41 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.Collectors;
 
 /**
  * The users of a night, each with connections of their own, which start at different coordinators.
  */
 record Staff(List<StowageOverJdbc> users) implements AutoCloseable {
+
+  /** Creates users who may read every table. Those of an earlier night get new passwords. */
   static Staff hire(StowageOverJdbc admin, List<URI> coordinators, int count) throws SQLException {
+    Set<String> known =
+        admin.query("SELECT name FROM system.users").values().stream()
+            .map(row -> String.valueOf(row.getFirst()))
+            .collect(Collectors.toSet());
     List<StowageOverJdbc> users = new ArrayList<>();
     List<URI> urls = new ArrayList<>(coordinators);
     for (int i = 0; i < count; i++) {
+      String name = "analyst_" + i;
+      String password = UUID.randomUUID().toString();
+      admin.submit(
+          "%s USER %s PASSWORD '%s'"
+              .formatted(known.contains(name) ? "ALTER" : "CREATE", name, password));
+      admin.submit("GRANT SELECT ON ALL TABLES TO " + name);
       Collections.rotate(urls, 1);
-      users.add(new StowageOverJdbc(urls, "aware"));
+      users.add(
+          new StowageOverJdbc(urls.stream().map(url -> as(name, password, url)).toList(), "aware"));
     }
     return new Staff(users);
+  }
+
+  private static URI as(String name, String password, URI url) {
+    String address = url.getRawAuthority().replaceFirst(".*@", "");
+    return URI.create(
+        "%s://%s:%s@%s%s".formatted(url.getScheme(), name, password, address, url.getRawPath()));
   }
 
   @Override

@@ -82,6 +82,11 @@ public final class StowageOverJdbc implements SystemUnderTest {
     connections.submit("DROP TABLE IF EXISTS " + table);
   }
 
+  /** Runs a statement exactly once. */
+  public void submit(String sql) throws SQLException {
+    connections.submit(sql);
+  }
+
   /** The rows of a query that changes nothing. */
   public Rows query(String sql) throws SQLException {
     return connections.repeatable(

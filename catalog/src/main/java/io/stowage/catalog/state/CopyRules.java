@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -76,8 +77,7 @@ final class CopyRules {
 
   int apply(CopyCommand command) {
     return switch (command) {
-      case CopyCommand.AddCopies(List<Copies> copies) ->
-          believed(copies).mapToInt(each -> add(each.worker(), each.files())).sum();
+      case CopyCommand.AddCopies(List<Copies> copies) -> add(believed(copies));
       case CopyCommand.DropDamaged(List<Copies> copies) ->
           believed(copies).mapToInt(each -> drop(each, this::anyServes)).sum();
       case CopyCommand.DropSurplus(List<Copies> copies) ->
@@ -101,8 +101,9 @@ final class CopyRules {
     Set<FileId> present = new HashSet<>(inventory);
     givenUpBy(worker).keySet().retainAll(present);
     present.removeIf(givenUpBy(worker)::containsKey);
-    add(worker, present);
-    tables.changeHolders(tables.missingFrom(worker, present), holders -> without(worker, holders));
+    tables.changeHolders(present, (_, holders) -> with(List.of(worker), holders));
+    tables.changeHolders(
+        tables.missingFrom(worker, present), (_, holders) -> without(worker, holders));
   }
 
   Garbage garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
@@ -115,9 +116,7 @@ final class CopyRules {
           && file.attempt() <= counter.last()
           && !liveAttempts.containsKey(file.attempt())) {
         dead.add(file);
-      } else if (holders.isPresent()
-          && !holders.get().contains(worker)
-          && !barred.containsKey(file)) {
+      } else if (isUnlisted(worker, holders) && !barred.containsKey(file)) {
         unlisted.add(file);
       }
     }
@@ -169,23 +168,32 @@ final class CopyRules {
         .isPresent();
   }
 
-  private int add(WorkerId worker, Collection<FileId> files) {
-    Map<FileId, GivenUp> barred = givenUpBy(worker);
-    return tables
-        .changeHolders(
-            files.stream().filter(file -> !barred.containsKey(file)).toList(),
-            holders ->
-                holders.contains(worker)
-                    ? holders
-                    : Stream.concat(holders.stream(), Stream.of(worker)).toList())
-        .size();
+  /** All workers at once: a table's holders are copied whenever any of them changes. */
+  private int add(Stream<Copies> reports) {
+    Map<FileId, Set<WorkerId>> gains = new HashMap<>();
+    reports.forEach(
+        report -> {
+          Map<FileId, GivenUp> barred = givenUpBy(report.worker());
+          for (FileId file : report.files()) {
+            if (!barred.containsKey(file) && isUnlisted(report.worker(), tables.holders(file))) {
+              gains.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(report.worker());
+            }
+          }
+        });
+    tables.changeHolders(
+        gains.keySet(), (file, holders) -> with(gains.getOrDefault(file, Set.of()), holders));
+    return gains.values().stream().mapToInt(Set::size).sum();
+  }
+
+  private static boolean isUnlisted(WorkerId worker, Optional<List<WorkerId>> holders) {
+    return holders.isPresent() && !holders.get().contains(worker);
   }
 
   private int drop(Copies copies, Predicate<List<WorkerId>> suffice) {
     List<FileId> dropped =
         tables.changeHolders(
             copies.files(),
-            holders -> {
+            (_, holders) -> {
               List<WorkerId> others = without(copies.worker(), holders);
               return suffice.test(others) ? others : holders;
             });
@@ -235,6 +243,12 @@ final class CopyRules {
 
   private Map<FileId, GivenUp> givenUpBy(WorkerId worker) {
     return givenUp.getOrDefault(worker, new HashMap<>());
+  }
+
+  private static List<WorkerId> with(Collection<WorkerId> workers, List<WorkerId> holders) {
+    return holders.containsAll(workers)
+        ? holders
+        : Stream.concat(holders.stream(), workers.stream()).distinct().toList();
   }
 
   private static List<WorkerId> without(WorkerId worker, List<WorkerId> holders) {

@@ -3,6 +3,7 @@ package io.stowage.catalog.state;
 import io.stowage.catalog.access.Decrees;
 import io.stowage.catalog.access.Rights;
 import io.stowage.catalog.job.Attempt;
+import io.stowage.catalog.job.Change;
 import io.stowage.catalog.job.Failure;
 import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Intent;
@@ -249,9 +250,16 @@ final class JobRules {
     if (senior.isPresent()) {
       return new Publication.Deferred(senior.get().id());
     }
+    Change change =
+        command
+            .change()
+            .withFiles(
+                command.change().files().stream()
+                    .map(file -> withValidReceipts(file, command))
+                    .toList());
     List<FileId> unsafe =
-        command.change().files().stream()
-            .filter(file -> machines(withValidReceipts(file, command)) < Copyset.SAFE_COPIES)
+        change.files().stream()
+            .filter(file -> machines(file) < Copyset.SAFE_COPIES)
             .map(DataFile::id)
             .toList();
     if (!unsafe.isEmpty()) {
@@ -259,25 +267,12 @@ final class JobRules {
     }
     Optional<Manifest> next =
         Succession.next(
-            target,
-            () -> tables.manifest(target).orElseThrow(),
-            command.change(),
-            counter.last() + 1);
+            target, () -> tables.manifest(target).orElseThrow(), change, counter.last() + 1);
     counter.next();
     roster.fixPlacement();
     rights.follow(job.submission().user(), target, command.change());
     next.ifPresentOrElse(
-        manifest ->
-            tables.publish(
-                manifest.table(),
-                attempt.number(),
-                manifest.files().stream()
-                    .map(
-                        file ->
-                            file.id().attempt() == attempt.number()
-                                ? withValidReceipts(file, command)
-                                : file)
-                    .toList()),
+        manifest -> tables.publish(manifest.table(), attempt.number(), manifest.files()),
         () -> tables.drop(target));
     return new Publication.Published(
         end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures())));

@@ -12,6 +12,7 @@ import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -33,7 +34,7 @@ final class Roster {
   }
 
   private final Counter counter;
-  private final SortedMap<WorkerId, Worker> workers = new TreeMap<>();
+  private final Map<WorkerId, Worker> workers = new HashMap<>();
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   private Optional<Placement> placement;
   private long version;
@@ -51,7 +52,7 @@ final class Roster {
 
   Image image() {
     return new Image(
-        version, List.copyOf(workers.values()), List.copyOf(coordinators.values()), placement);
+        version, List.copyOf(inOrder().values()), List.copyOf(coordinators.values()), placement);
   }
 
   long version() {
@@ -63,7 +64,7 @@ final class Roster {
       topology =
           new Topology(
               version,
-              workers,
+              inOrder(),
               List.copyOf(coordinators.values()),
               placement.orElseGet(
                   () -> Placement.over(specs(worker -> worker.state() == WorkerState.UP))));
@@ -215,7 +216,11 @@ final class Roster {
   }
 
   private List<WorkerSpec> specs(Predicate<Worker> chosen) {
-    return workers.values().stream().filter(chosen).map(Worker::spec).toList();
+    return inOrder().values().stream().filter(chosen).map(Worker::spec).toList();
+  }
+
+  private SortedMap<WorkerId, Worker> inOrder() {
+    return new TreeMap<>(workers);
   }
 
   private Worker store(Worker worker) {

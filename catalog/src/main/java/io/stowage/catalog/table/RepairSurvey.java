@@ -11,12 +11,12 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
@@ -26,6 +26,7 @@ import java.util.stream.Stream;
  */
 public final class RepairSurvey {
   private static final int SETTLED = Integer.MAX_VALUE;
+  private static final int MOST_NEEDS = 100_000;
 
   /** What a file needs, which depends only on its holders and its home. */
   private record Need(
@@ -38,6 +39,7 @@ public final class RepairSurvey {
   private final Topology topology;
   private final Set<WorkerId> placed;
   private final Optional<List<WorkerId>> everyWorker;
+  private final Map<List<?>, Need> needs = new ConcurrentHashMap<>();
   private final Map<Lineage, Integer> fewestCopies = new MapMaker().weakKeys().makeMap();
 
   public RepairSurvey(Topology topology) {
@@ -58,7 +60,9 @@ public final class RepairSurvey {
   public List<Repairs.Repair> find(
       List<Lineage> lineages, int limit, BiPredicate<WorkerId, FileId> barred) {
     record Ranked(Lineage lineage, int copies) {}
-    Map<List<?>, Need> needs = new HashMap<>();
+    if (needs.size() > MOST_NEEDS) {
+      needs.clear();
+    }
     List<Ranked> unsettled =
         lineages.stream()
             .map(
@@ -68,7 +72,7 @@ public final class RepairSurvey {
                         fewestCopies.computeIfAbsent(
                             lineage,
                             _ ->
-                                repairs(lineage, needs).stream()
+                                repairs(lineage).stream()
                                     .mapToInt(Repairs.Repair::copies)
                                     .min()
                                     .orElse(SETTLED))))
@@ -80,7 +84,7 @@ public final class RepairSurvey {
       if (found.size() == limit && (limit == 0 || found.getLast().copies() <= next.copies())) {
         break;
       }
-      repairs(next.lineage(), needs).stream()
+      repairs(next.lineage()).stream()
           .flatMap(repair -> without(barred, repair).stream())
           .forEach(found::add);
       found.sort(Comparator.comparingInt(Repairs.Repair::copies));
@@ -109,7 +113,7 @@ public final class RepairSurvey {
   }
 
   /** A file of several versions belongs where the newest of them wants it. */
-  private List<Repairs.Repair> repairs(Lineage lineage, Map<List<?>, Need> needs) {
+  private List<Repairs.Repair> repairs(Lineage lineage) {
     List<Repairs.Repair> repairs = new ArrayList<>();
     List<Version> newer = new ArrayList<>();
     for (Version version : lineage.versions()) {

@@ -19,8 +19,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -132,7 +132,7 @@ public final class TableStore {
    * changed.
    */
   public List<FileId> changeHolders(
-      Collection<FileId> files, UnaryOperator<List<WorkerId>> change) {
+      Collection<FileId> files, BiFunction<FileId, List<WorkerId>, List<WorkerId>> change) {
     List<FileId> changed = new ArrayList<>();
     files.stream()
         .collect(Collectors.groupingBy(FileId::attempt, TreeMap::new, Collectors.toList()))
@@ -147,13 +147,16 @@ public final class TableStore {
   }
 
   private List<FileId> changeHolders(
-      String name, FileGroup group, List<FileId> files, UnaryOperator<List<WorkerId>> change) {
+      String name,
+      FileGroup group,
+      List<FileId> files,
+      BiFunction<FileId, List<WorkerId>, List<WorkerId>> change) {
     Lineage lineage = lineage(name);
     Map<Integer, List<WorkerId>> changes = new TreeMap<>();
     for (FileId file : files) {
       int index = group.indexOf(file);
       if (lineage.needs(group.attempt, index)) {
-        List<WorkerId> holders = change.apply(group.holders(index));
+        List<WorkerId> holders = change.apply(file, group.holders(index));
         if (!holders.equals(group.holders(index)) && changes.put(index, holders) == null) {
           group.holders(index).forEach(holdings::remove);
           holdings.addAll(holders);

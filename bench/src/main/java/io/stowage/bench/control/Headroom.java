@@ -93,6 +93,7 @@ public final class Headroom implements Callable<Integer> {
     try (SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
       system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
+      system.run(table("regions", "REPLICATED", 2));
       system.run(table("depots", "UNPARTITIONED PARTITIONS 1", 2));
       Rush.run(system, concurrency, length, Headroom::job);
       Meter meter = new Meter(cluster.nodes());
@@ -114,10 +115,13 @@ public final class Headroom implements Callable<Integer> {
     }
   }
 
-  /** In turn: no exchange, a broadcast, an exchange that narrows, and one from all to all. */
+  /**
+   * In turn: no exchange, a broadcast, a replicated table, an exchange that narrows, and one from
+   * all to all.
+   */
   private static Job job(int client, int n) {
     String output = "output_" + client;
-    return switch ((client + n) % 4) {
+    return switch ((client + n) % 5) {
       case 0 ->
           Rush.job(
               output,
@@ -131,6 +135,12 @@ public final class Headroom implements Callable<Integer> {
               "SELECT p.id, p.a, p.b, p.c, d.d FROM parcels p LEFT JOIN depots d ON d.id = p.a + "
                   + n);
       case 2 ->
+          Rush.job(
+              output,
+              "",
+              "SELECT p.id, p.a, p.b, p.c, r.d FROM parcels p LEFT JOIN regions r ON r.id = p.a + "
+                  + n);
+      case 3 ->
           Rush.job(
               output, "", "SELECT a, count(*), max(b + %d) FROM scans GROUP BY a".formatted(n));
       default ->

@@ -10,9 +10,9 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import java.util.Collections;
-import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
@@ -110,17 +110,23 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   }
 
   /**
-   * Where the copies go of an output that stays on the worker that computed it, which comes first.
-   * Empty if that worker has no place.
+   * For each worker that has a place, where the copies go of an output that stays on the worker
+   * that computed it, which comes first.
    */
-  public Optional<Copyset> homeOfWorker(WorkerId worker) {
-    return homes.stream()
-        .filter(home -> home.members().contains(worker))
-        .min(Comparator.comparingInt(home -> home.members().indexOf(worker)))
-        .map(
-            home ->
-                new Copyset(
-                    Stream.concat(Stream.of(worker), home.without(worker).stream()).toList()));
+  public Map<WorkerId, Copyset> homesOfWorkers() {
+    Map<WorkerId, Copyset> nearest = new HashMap<>();
+    for (int rank = 0; rank < Copyset.COPIES; rank++) {
+      for (Copyset home : homes) {
+        if (rank < home.members().size()) {
+          nearest.computeIfAbsent(
+              home.members().get(rank),
+              worker ->
+                  new Copyset(
+                      Stream.concat(Stream.of(worker), home.without(worker).stream()).toList()));
+        }
+      }
+    }
+    return nearest;
   }
 
   /**

@@ -38,6 +38,7 @@ public final class RepairSurvey {
 
   private final Topology topology;
   private final Set<WorkerId> placed;
+  private final Map<WorkerId, Copyset> homesOfWorkers;
   private final Optional<List<WorkerId>> everyWorker;
   private final Map<List<?>, Need> needs = new ConcurrentHashMap<>();
   private final Map<Lineage, Integer> fewestCopies = new MapMaker().weakKeys().makeMap();
@@ -45,6 +46,7 @@ public final class RepairSurvey {
   public RepairSurvey(Topology topology) {
     this.topology = topology;
     this.placed = topology.placement().members();
+    this.homesOfWorkers = topology.placement().homesOfWorkers();
     this.everyWorker = Optional.of(List.copyOf(placed));
   }
 
@@ -190,7 +192,7 @@ public final class RepairSurvey {
     Stream<WorkerId> partners =
         staying.stream()
             .limit(1)
-            .flatMap(first -> topology.placement().homeOfWorker(first).stream())
+            .flatMap(first -> Stream.ofNullable(homesOfWorkers.get(first)))
             .flatMap(home -> home.members().stream());
     Set<String> machines = new HashSet<>();
     List<WorkerId> home = new ArrayList<>();

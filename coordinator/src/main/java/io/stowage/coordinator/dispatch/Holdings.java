@@ -61,13 +61,10 @@ public final class Holdings implements Whereabouts {
   }
 
   @Override
-  public List<WorkerId> holders(DataFile file) {
-    return file.holders().stream()
-        .filter(
-            worker ->
-                isUsable(worker)
-                    && (damaged.isEmpty() || !damaged.contains(new Copy(file.id(), worker))))
-        .toList();
+  public boolean holds(WorkerId worker, DataFile file) {
+    return isUsable(worker)
+        && file.holders().contains(worker)
+        && (damaged.isEmpty() || !damaged.contains(new Copy(file.id(), worker)));
   }
 
   @Override

@@ -5,10 +5,9 @@ import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import java.util.Collection;
-import java.util.LinkedHashSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.Stream;
 
 /**
@@ -31,26 +30,36 @@ public sealed interface Feed {
 
   record Stretch(int index, int count) implements Feed {}
 
-  /** The only workers that can read this; empty if any can. */
-  default Optional<Set<WorkerId>> confinement(Whereabouts whereabouts) {
+  default boolean isReadableOn(WorkerId worker, Whereabouts whereabouts) {
     return switch (this) {
-      case Files files -> common(files.files().stream().map(whereabouts::holders));
-      case Local local ->
-          common(
-              local.pieces().stream()
-                  .map(i -> List.of(whereabouts.pieces(local.held()).get(i).worker())));
-      case Aligned _, Senders _, Shares _, Stretch _ -> Optional.empty();
+      case Files files -> files.files().stream().allMatch(file -> whereabouts.holds(worker, file));
+      case Local _ -> places(whereabouts).allMatch(place -> place.contains(worker));
+      case Aligned _, Senders _, Shares _, Stretch _ -> true;
     };
   }
 
-  /** The only workers that can read all of these; empty if any can. */
-  static Optional<Set<WorkerId>> confinement(Collection<Feed> feeds, Whereabouts whereabouts) {
-    return common(feeds.stream().flatMap(feed -> feed.confinement(whereabouts).stream()));
+  /**
+   * The only workers that can read all of these; empty if any can. It starts from whatever is in
+   * the fewest places, since a replicated file is in all.
+   */
+  static Optional<List<WorkerId>> confinement(Collection<Feed> feeds, Whereabouts whereabouts) {
+    return feeds.stream()
+        .flatMap(feed -> feed.places(whereabouts))
+        .min(Comparator.comparingInt(List::size))
+        .map(
+            fewest ->
+                fewest.stream()
+                    .filter(worker -> areReadableOn(worker, feeds, whereabouts))
+                    .toList());
+  }
+
+  static boolean areReadableOn(WorkerId worker, Collection<Feed> feeds, Whereabouts whereabouts) {
+    return feeds.stream().allMatch(feed -> feed.isReadableOn(worker, whereabouts));
   }
 
   /** Whether no one worker can read all of these. */
   static boolean areApart(Collection<Feed> feeds, Whereabouts whereabouts) {
-    return confinement(feeds, whereabouts).filter(Set::isEmpty).isPresent();
+    return confinement(feeds, whereabouts).filter(List::isEmpty).isPresent();
   }
 
   default Source source(Whereabouts whereabouts) {
@@ -70,12 +79,13 @@ public sealed interface Feed {
     };
   }
 
-  private static Optional<Set<WorkerId>> common(Stream<? extends Collection<WorkerId>> sets) {
-    return sets.<Set<WorkerId>>map(LinkedHashSet::new)
-        .reduce(
-            (common, next) -> {
-              common.retainAll(next);
-              return common;
-            });
+  /** For each thing that must be read where it is, the workers that were given it. */
+  private Stream<List<WorkerId>> places(Whereabouts whereabouts) {
+    return switch (this) {
+      case Files files -> files.files().stream().map(DataFile::holders);
+      case Local(int held, List<Integer> pieces) ->
+          pieces.stream().map(i -> List.of(whereabouts.pieces(held).get(i).worker()));
+      case Aligned _, Senders _, Shares _, Stretch _ -> Stream.empty();
+    };
   }
 }

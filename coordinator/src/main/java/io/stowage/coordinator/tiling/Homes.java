@@ -1,5 +1,6 @@
 package io.stowage.coordinator.tiling;
 
+import com.google.common.base.Suppliers;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.Placement;
@@ -15,8 +16,10 @@ import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
-import java.util.Set;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -27,6 +30,7 @@ public final class Homes {
   private final Topology topology;
   private final Placement placement;
   private final List<WorkerId> up;
+  private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
   /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
   private final int start;
@@ -34,6 +38,7 @@ public final class Homes {
   public Homes(Topology topology, long attempt) {
     this.topology = topology;
     this.placement = topology.placement();
+    this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
     this.up = topology.up().stream().map(Worker::id).toList();
     this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
   }
@@ -94,8 +99,7 @@ public final class Homes {
   }
 
   private List<WorkerId> near(WorkerId writer) {
-    return placement
-        .homeOfWorker(writer)
+    return Optional.ofNullable(homesOfWorkers.get().get(writer))
         .map(Copyset::members)
         .orElseGet(() -> topology.spares(List.of(writer), SPARES));
   }
@@ -125,12 +129,9 @@ public final class Homes {
     }
 
     Destination destination(Interval interval, int partition, List<WorkerId> home) {
-      Set<String> own = topology.liveMachines(List.of(writer));
+      Optional<String> own = machineOf(writer);
       List<WorkerId> copies =
-          home.stream()
-              .filter(usable)
-              .filter(worker -> !topology.liveMachines(List.of(worker)).equals(own))
-              .toList();
+          home.stream().filter(usable).filter(worker -> !machineOf(worker).equals(own)).toList();
       List<WorkerId> taken = Stream.concat(Stream.of(writer), copies.stream()).toList();
       List<WorkerId> spares =
           topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList();
@@ -140,6 +141,10 @@ public final class Homes {
             "an output needs copies on two machines, but only one can be reached; start another and try again");
       }
       return new Destination(interval, partition, copies, spares);
+    }
+
+    private Optional<String> machineOf(WorkerId id) {
+      return topology.worker(id).map(worker -> worker.spec().machine());
     }
   }
 }

@@ -100,7 +100,7 @@ record Leaf(PhysicalPlan node, int number, List<Item> items, Function<List<Item>
         }
         group = spread.slices().partitionsOf(file.interval()).findFirst().orElseThrow();
       }
-      if (whereabouts.holders(file).isEmpty()) {
+      if (file.holders().stream().noneMatch(holder -> whereabouts.holds(holder, file))) {
         throw new Unavailable(
             SqlState.UNDEFINED_FILE,
             "no copy of file %s of table \"%s\" can be read; bring back one of the workers %s, or replace the table"

@@ -7,7 +7,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
@@ -29,18 +28,17 @@ public record Slot(
 
   /** The workers that could run it, the best first; {@code load} settles ties. */
   public Stream<WorkerId> seats(Whereabouts whereabouts, ToLongFunction<WorkerId> load) {
-    Optional<Set<WorkerId>> confinement = Feed.confinement(feeds.values(), whereabouts);
     Supplier<Stream<WorkerId>> others =
         () ->
-            confinement
-                .map(Set::stream)
+            Feed.confinement(feeds.values(), whereabouts)
+                .map(List::stream)
                 .orElseGet(() -> whereabouts.topology().workers().keySet().stream())
                 .sorted(Comparator.comparingLong(load));
     return Stream.concat(preferred.stream(), Stream.of(others).flatMap(Supplier::get))
         .filter(
             worker ->
                 whereabouts.isUsable(worker)
-                    && confinement.map(allowed -> allowed.contains(worker)).orElse(true));
+                    && Feed.areReadableOn(worker, feeds.values(), whereabouts));
   }
 
   public Slot with(Map<Integer, Feed> more) {

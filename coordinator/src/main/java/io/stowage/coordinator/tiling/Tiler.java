@@ -10,6 +10,7 @@ import io.stowage.model.stage.Metering;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -249,7 +250,9 @@ public final class Tiler {
                 feed instanceof Feed.Files files && !files.files().isEmpty()
                     ? Stream.of(files)
                     : Stream.empty())
-        .min(Comparator.comparingInt(files -> files.confinement(whereabouts).orElseThrow().size()))
+        .min(
+            Comparator.comparingInt(
+                files -> Feed.confinement(List.of(files), whereabouts).orElseThrow().size()))
         .map(files -> new Tiling.Unreplicated(files.table()))
         .orElseThrow(Unavailable::noWorker);
   }
@@ -270,7 +273,9 @@ public final class Tiler {
   }
 
   private boolean isApart(Slot slot) {
-    return Feed.areApart(slot.feeds().values(), whereabouts);
+    Collection<Feed> feeds = slot.feeds().values();
+    return slot.preferred().stream().noneMatch(home -> Feed.areReadableOn(home, feeds, whereabouts))
+        && Feed.areApart(feeds, whereabouts);
   }
 
   private List<Feed> feeds(PhysicalPlan node, Slot slot) {

@@ -16,8 +16,8 @@ public interface Whereabouts {
   /** Whether a worker serves, and has not failed this attempt. */
   boolean isUsable(WorkerId worker);
 
-  /** The usable workers that have a sound copy. */
-  List<WorkerId> holders(DataFile file);
+  /** Whether a worker is usable, and has a sound copy. */
+  boolean holds(WorkerId worker, DataFile file);
 
   /** The pieces of a finished stage, one for each of its slots. */
   List<Piece> pieces(int held);

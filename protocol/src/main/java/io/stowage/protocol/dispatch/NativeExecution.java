@@ -20,6 +20,7 @@ import io.stowage.protocol.link.WorkerLink;
 import io.stowage.protocol.link.Workers;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -110,7 +111,7 @@ final class NativeExecution implements Execution {
         .thenApply(
             copied -> {
               if (copied) {
-                written.addHolder(file.id(), to);
+                written.addHolders(file.id(), List.of(to));
               }
               return copied;
             });
@@ -131,8 +132,11 @@ final class NativeExecution implements Execution {
   /** A writer that does not answer leaves its files with the holders that it reported. */
   @Override
   public CompletableFuture<List<DataFile>> finishCopies() {
+    Map<WorkerId, List<Integer>> writers = written.stillCopying();
+    // The question ends the attempt there, which spares each of them a message.
+    involved.removeAll(writers.keySet());
     CompletableFuture<?>[] answers =
-        written.stillCopying().entrySet().stream()
+        writers.entrySet().stream()
             .map(writer -> workers.link(writer.getKey()).finishCopies(attempt, writer.getValue()))
             .map(answer -> answer.thenAccept(written::addHolders))
             .toArray(CompletableFuture<?>[]::new);

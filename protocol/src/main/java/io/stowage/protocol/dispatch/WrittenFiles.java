@@ -37,15 +37,15 @@ final class WrittenFiles {
   }
 
   synchronized void addHolders(List<DataFile> news) {
-    news.forEach(file -> file.holders().forEach(holder -> addHolder(file.id(), holder)));
+    news.forEach(file -> addHolders(file.id(), file.holders()));
   }
 
-  synchronized void addHolder(FileId id, WorkerId holder) {
+  synchronized void addHolders(FileId id, List<WorkerId> holders) {
     files.computeIfPresent(
         id,
         (_, file) ->
             file.heldBy(
-                Stream.concat(file.holders().stream(), Stream.of(holder)).distinct().toList()));
+                Stream.concat(file.holders().stream(), holders.stream()).distinct().toList()));
   }
 
   /** The tasks, by worker, that were reported before all their copies had arrived. */

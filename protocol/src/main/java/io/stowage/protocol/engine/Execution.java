@@ -48,7 +48,10 @@ public interface Execution extends AutoCloseable {
   /** Frees pieces that nothing will read again, without waiting. */
   void release(List<Piece> pieces);
 
-  /** Every file written, with all its holders, once the copies still under way have ended. */
+  /**
+   * Every file written, with all its holders, once the copies still under way have ended. No task
+   * may run, and no piece be read, after this.
+   */
   CompletableFuture<List<DataFile>> finishCopies();
 
   /** Stops every task and frees every piece, without waiting. Copies under way go on. */

@@ -54,7 +54,7 @@ public interface WorkerLink {
 
   /**
    * The files of these tasks, once their copies have ended. Tasks whose reports had the last word
-   * already are left out. This may follow the attempt's close.
+   * already are left out. It also does what {@link #end} does, and may follow that.
    */
   CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks);
 

@@ -200,7 +200,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
 
   @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
-    return answer(() -> shop.replicator().finish(attempt, tasks));
+    return end(attempt).thenCompose(_ -> answer(() -> shop.replicator().finish(attempt, tasks)));
   }
 
   @Override

@@ -31,6 +31,7 @@ final class StandIns implements AutoCloseable {
   private final Transport transport;
   private final List<Address> coordinators;
   private final Map<WorkerId, StandIn> workers = new ConcurrentHashMap<>();
+  private final AddressBook peers = new AddressBook();
   private final List<Presence> presences = new ArrayList<>();
 
   StandIns(Secrets secrets, List<Address> coordinators) {
@@ -53,8 +54,7 @@ final class StandIns implements AutoCloseable {
     StandIn worker = new StandIn(id, workers);
     workers.put(id, worker);
     Address address =
-        transport.serve(
-            Address.loopback(0), WorkerService.of(id, worker, new AddressBook(), () -> true));
+        transport.serve(Address.loopback(0), WorkerService.of(id, worker, peers, () -> true));
     var config =
         new WorkerConfig(
             id.name(),

@@ -49,13 +49,14 @@ final class ChunkReader {
     ByteSource levels = new ByteSource(body.array(), body.skip(page.levelBytes()));
     boolean[] nulls =
         page.bounds().nulls() == 0 ? null : HybridRuns.decodeNulls(levels, page.rows());
-    ValueDecoder decoder = new ValueDecoder(page.rows(), (int) page.bounds().values(), nulls);
+    ValueDecoder decoder =
+        new ValueDecoder(space, page.rows(), (int) page.bounds().values(), nulls);
     return switch (page.coding()) {
       case PLAIN, DICTIONARY -> decoder.plain(form, borrowed(page, body));
       case CODES -> decoder.coded(Objects.requireNonNull(dictionary), borrowed(page, body));
       case DELTA ->
           form == Form.TEXT
-              ? decoder.packedTexts(owned(page, body), space.lengths(page.rows()))
+              ? decoder.packedTexts(owned(page, body))
               : decoder.packedIntegers(borrowed(page, body));
     };
   }

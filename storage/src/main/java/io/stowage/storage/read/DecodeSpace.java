@@ -1,10 +1,48 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
 /** Working arrays that all the pages of one scan share. */
 final class DecodeSpace {
+  /** A page of a wide table needs no more at once than its filter has columns. */
+  private static final int MOST_SPARES = 8;
+
+  private final Deque<long[]> spareLongs = new ArrayDeque<>();
+  private final Deque<int[]> spareCodes = new ArrayDeque<>();
   private byte[] bytes = new byte[0];
   private long[] lengths = new long[0];
   private int[] selection = new int[0];
+
+  /** An array for a vector to keep, with anything in it. */
+  long[] newLongs(int rows) {
+    long[] spare = spareLongs.pollFirst();
+    return spare != null && spare.length >= rows ? spare : new long[rows];
+  }
+
+  /** As {@link #newLongs}. */
+  int[] newCodes(int rows) {
+    int[] spare = spareCodes.pollFirst();
+    return spare != null && spare.length >= rows ? spare : new int[rows];
+  }
+
+  /** Takes back a page that nobody reads any more. Its array is still in the processor's cache. */
+  void recycle(Vector page) {
+    if (page instanceof LongVector longs && spareLongs.size() < MOST_SPARES) {
+      spareLongs.push(longs.values());
+    } else if (page instanceof TextVector text && text.codes() != null) {
+      recycle(text.codes());
+    }
+  }
+
+  void recycle(int[] codes) {
+    if (spareCodes.size() < MOST_SPARES) {
+      spareCodes.push(codes);
+    }
+  }
 
   byte[] bytes(int count) {
     bytes = bytes.length < count ? new byte[count] : bytes;

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one file that pass a filter, in the file's order. Nothing is read ahead of need. */
@@ -114,11 +113,10 @@ public final class FileScan implements AutoCloseable {
 
   /** Buffers and dictionaries: at most a page and a dictionary for each column. */
   public long retainedBytes() {
-    long buffers =
-        Stream.concat(Stream.of(metadata), windows.stream())
-            .distinct()
-            .mapToLong(Window::retainedBytes)
-            .sum();
+    long buffers = metadata.retainedBytes();
+    for (Window window : windows) {
+      buffers += window == metadata ? 0 : window.retainedBytes();
+    }
     return buffers + (current == null ? 0 : current.retainedBytes());
   }
 

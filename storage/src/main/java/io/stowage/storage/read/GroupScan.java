@@ -6,6 +6,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.storage.format.Bounds;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
  * decoded only when a sieve needs it or some row has passed them all.
  */
 final class GroupScan {
+  /**
+   * If at most one row in so many passes, they are copied out, and the pages' arrays used again.
+   */
+  private static final int SPARSE = 2;
+
   private final ScanSpec spec;
   private final List<ChunkReader> chunks;
   private int page = -1;
@@ -59,10 +65,18 @@ final class GroupScan {
           Batch.of(rows, sieve.inputs().stream().map(spec::positionOf).map(this::column).toList());
       survivors = narrow(sieve, inputs, survivors);
       if (survivors != null && survivors.length == 0) {
+        Arrays.stream(decoded).filter(Objects::nonNull).forEach(spec.space()::recycle);
         return null;
       }
     }
     Vector[] columns = new Vector[chunks.size()];
+    if (survivors != null && survivors.length <= rows / SPARSE) {
+      for (int position = 0; position < columns.length; position++) {
+        columns[position] = column(position).gather(survivors, survivors.length);
+        spec.space().recycle(column(position));
+      }
+      return Batch.of(survivors.length, columns);
+    }
     Arrays.setAll(columns, this::column);
     Batch all = Batch.of(rows, columns);
     return survivors == null ? all : all.select(survivors, survivors.length);
@@ -97,6 +111,10 @@ final class GroupScan {
   }
 
   long retainedBytes() {
-    return chunks.stream().mapToLong(ChunkReader::retainedBytes).sum();
+    long bytes = 0;
+    for (ChunkReader chunk : chunks) {
+      bytes += chunk.retainedBytes();
+    }
+    return bytes;
   }
 }

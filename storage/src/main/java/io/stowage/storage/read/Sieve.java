@@ -23,7 +23,8 @@ public interface Sieve {
   /**
    * Writes the rows that pass, in order, and returns how many they are.
    *
-   * @param rows with a column for each of {@link #inputs}, and past the sieves before this one
+   * @param rows with a column for each of {@link #inputs}, and past the sieves before this one.
+   *     They must not be kept.
    */
   int select(Batch rows, int[] passed);
 }

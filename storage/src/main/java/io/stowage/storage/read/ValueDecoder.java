@@ -12,6 +12,7 @@ import io.stowage.storage.encoding.DeltaPacking;
 import io.stowage.storage.encoding.HybridRuns;
 import io.stowage.storage.encoding.Words;
 import io.stowage.storage.format.Form;
+import java.util.Arrays;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -20,12 +21,14 @@ import org.jspecify.annotations.Nullable;
  * the values are decoded to the front and then spread out, from the back, to their rows.
  */
 final class ValueDecoder {
+  private final DecodeSpace space;
   private final int rows;
   private final int count;
   private final boolean @Nullable [] nulls;
 
   /** For {@code count} values among {@code rows} rows. */
-  ValueDecoder(int rows, int count, boolean @Nullable [] nulls) {
+  ValueDecoder(DecodeSpace space, int rows, int count, boolean @Nullable [] nulls) {
+    this.space = space;
     this.rows = rows;
     this.count = count;
     this.nulls = nulls;
@@ -48,7 +51,8 @@ final class ValueDecoder {
   }
 
   /** The vector points into the source's array, which must never change again. */
-  Vector packedTexts(ByteSource in, long[] lengths) {
+  Vector packedTexts(ByteSource in) {
+    long[] lengths = space.lengths(rows);
     DeltaPacking.decode(in, lengths);
     int[] offsets = new int[rows + 1];
     int offset = in.position();
@@ -61,16 +65,20 @@ final class ValueDecoder {
 
   /** Text stays as codes, so that all the pages of a chunk share its entries. */
   Vector coded(Vector dictionary, ByteSource in) {
-    int[] codes = new int[rows];
+    int[] codes = space.newCodes(rows);
     HybridRuns.decodeCodes(in, codes, count);
+    Arrays.fill(codes, count, Math.min(count + 1, rows), 0);
     spread(codes);
-    return dictionary instanceof TextVector text
-        ? new TextVector(text.entries(), codes, nulls, rows)
-        : dictionary.gather(codes, rows).withNulls(nulls);
+    if (dictionary instanceof TextVector text) {
+      return new TextVector(text.entries(), codes, nulls, rows);
+    }
+    Vector values = dictionary.gather(codes, rows).withNulls(nulls);
+    space.recycle(codes);
+    return values;
   }
 
   private Vector longs(Consumer<long[]> decode) {
-    long[] values = new long[rows];
+    long[] values = space.newLongs(rows);
     decode.accept(values);
     spread(values);
     return new LongVector(values, nulls, rows);
@@ -100,7 +108,7 @@ final class ValueDecoder {
   private Vector plainWides(ByteSource in) {
     byte[] bytes = in.array();
     int start = in.skip(count * Form.INT128_BYTES);
-    long[] low = new long[rows];
+    long[] low = space.newLongs(rows);
     long excess = 0;
     for (int i = 0, at = start; i < count; i++, at += Form.INT128_BYTES) {
       low[i] = Long.reverseBytes(Words.getLong(bytes, at + Long.BYTES));
@@ -140,6 +148,7 @@ final class ValueDecoder {
   /** Stops early at the rows before the first NULL, which are in place already. */
   private void spread(long[] values) {
     if (nulls != null) {
+      values[count] = 0;
       for (int row = rows - 1, before = count; row >= before; row--) {
         before -= nulls[row] ? 0 : 1;
         values[row] = values[before];

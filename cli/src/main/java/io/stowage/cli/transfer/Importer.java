@@ -33,22 +33,16 @@ public abstract sealed class Importer permits ParquetImporter, TextImporter {
   public final long into(Connection connection, String table, String layout, Consumer<Path> progress)
       throws SQLException, IOException {
     String create =
-        "CREATE TABLE %s (%s) %s FROM STDIN (FORMAT csv, DELIMITER %s, NULL %s)"
-            .formatted(
-                table,
-                declared(fields()),
-                layout,
-                SqlText.literal(String.valueOf(dialect().delimiter())),
-                SqlText.literal(dialect().nullText()));
-    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
+        "CREATE TABLE %s (%s) %s FROM STDIN (%s)".formatted(table, declared(fields()), layout, options());
+CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
     send(copy, progress);
     return copy.endCopy();
   }
 
   abstract List<Field> fields();
 
-  /** How the rows that are sent are written. */
-  abstract Dialect.Csv dialect();
+  /** COPY's options for the rows that are sent. */
+ abstract String options();
 
   abstract void send(CopyIn copy, Consumer<Path> progress) throws SQLException, IOException;
 

@@ -1,5 +1,6 @@
 package io.stowage.cli.transfer;
 
+import io.stowage.columns.codec.BlockCodec;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import java.io.UncheckedIOException;
@@ -24,12 +25,14 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.postgresql.copy.CopyIn;
 
-/** Sends the rows of Parquet files as CSV, which is written on all cores and sent in order. */
+/** Sends the rows of Parquet files as blocks, which are made on several cores and sent in order. */
 final class ParquetImporter extends Importer {
-  private static final int BATCHES_UNDER_WAY = 16;
-  private static final RowForm CSV = new RowForm.Lines(true, ',', '"', '"', "", List.of());
+  private static final int BATCHES_UNDER_WAY = 8;
 
-private final List<Path> files;
+  /** A batch is halved down to this weight, so that its block is not refused as too long. */
+  private static final long BLOCK_BYTES = 4 << 20;
+
+  private final List<Path> files;
   private final List<Field> fields;
 
   ParquetImporter(List<Path> files) {
@@ -45,8 +48,7 @@ private final List<Path> files;
   }
 
   @Override
-  Dialect.Csv dialect() {
-    return Dialect.Csv.standard(false);
+  String options() { return "FORMAT blocks";
   }
 
   @Override
@@ -60,20 +62,22 @@ private final List<Path> files;
               "%s has the columns (%s), but %s has (%s); import them separately"
                   .formatted(file, declared(rows.fields()), files.getFirst(), declared(fields)));
         }
-        Iterator<ByteSink> texts =
-            rows.batches().gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, this::csv)).iterator();
-        while (texts.hasNext()) {
-          ByteSink text = texts.next();
-          copy.writeToCopy(text.array(), 0, text.size());
+        Iterator<List<byte[]>> blocks =
+            rows.batches().gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, this::blocksOf)).iterator();
+        while (blocks.hasNext()) {
+          for (byte[] block : blocks.next()) {
+            copy.writeToCopy(block, 0, block.length);
+          }
         }
       }
     }
   }
 
-  private ByteSink csv(Batch batch) {
-    TextRows page = RowText.of(fields.stream().map(Field::type).toList(), List.of(batch), CSV);
-    ByteSink csv = new ByteSink(page.values().size());
-    page.forEach(csv::put);
-return csv;
+  private List<byte[]> blocksOf(Batch batch) {
+    List<DataType> types = fields.stream().map(Field::type).toList();
+    int rows = batch.rows();
+    return rows == 1 || batch.measure(types).bytes() <= BLOCK_BYTES
+        ? List.of(new BlockCodec(types).encode(batch))
+        : Stream.of(batch.slice(0, rows / 2), batch.slice(rows / 2, rows)).flatMap(half -> blocksOf(half).stream()).toList();
   }
 }

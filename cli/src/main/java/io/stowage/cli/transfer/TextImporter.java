@@ -1,5 +1,6 @@
 package io.stowage.cli.transfer;
 
+import io.stowage.cli.client.SqlText;
 import io.stowage.model.table.Field;
 import io.stowage.storage.foreign.Dialect;
 import io.stowage.storage.foreign.TextSurvey;
@@ -30,8 +31,7 @@ final class TextImporter extends Importer {
   }
 
   @Override
-  Dialect.Csv dialect() {
-    return dialect;
+  String options() { return "FORMAT csv, DELIMITER %s, NULL %s".formatted(SqlText.literal(String.valueOf(dialect.delimiter())), SqlText.literal(dialect.nullText()));
   }
 
   @Override

@@ -7,14 +7,10 @@ import io.stowage.sql.statement.CopyOptions;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds where a COPY's input can be cut between records, without parsing them. */
-final class RecordCutter {
-  private static final int MOST_RECORD_BYTES = 16 << 20;
+/** Finds the line breaks that end records. */
+final class RecordCutter implements Cutter {
   private static final int END_MARK = '\\' << 8 | '.';
   private static final int END_MARK_BYTES = 2;
-
-  /** Whole records, at {@code offset} of the input. */
-  record Stretch(long offset, int length, long firstLine) {}
 
   private final boolean quoted;
   private final byte quote;
@@ -45,8 +41,8 @@ final class RecordCutter {
     this.stretchBytes = stretchBytes;
   }
 
-  /** Reads the next bytes of the input. */
-  void scan(byte[] bytes) {
+  @Override
+  public void scan(byte[] bytes) {
     for (int i = 0; i < bytes.length && !ended; ) {
       // The start of a record is read byte by byte, in case it is the end mark.
       if (!escaped && !afterReturn && offset - recordStart > END_MARK_BYTES) {
@@ -84,8 +80,8 @@ final class RecordCutter {
     escaped = !escaped && b == escape && (!quoted || (inQuotes && escape != quote));
   }
 
-  /** All the records, the last of which needs no newline. */
-  List<Stretch> finish() {
+  @Override
+  public List<Stretch> finish() {
     if (!inHeader && offset > stretchStart) {
       cut();
     }

@@ -1,9 +1,10 @@
 package io.stowage.coordinator.copy;
 
+import io.stowage.coordinator.reply.Presentation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Bytes;
-import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.sql.statement.CopyOptions;
 import java.io.BufferedOutputStream;
 import java.io.File;
@@ -29,24 +30,20 @@ public final class Spool implements AutoCloseable {
   private static final long SPARE_DISK_BYTES = 256 << 20;
 
   private final CopyOptions options;
-  private final RecordCutter cutter;
+  private final Cutter cutter;
   private final File file;
   private final OutputStream out;
-  private List<RecordCutter.Stretch> stretches = List.of();
+  private List<Cutter.Stretch> stretches = List.of();
   private long bytesSinceCheck;
 
   public Spool(Path folder, CopyOptions options) {
-    if (options.format() == CopyOptions.Format.BLOCKS) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED, "FORMAT blocks is for output only; send csv or text");
-    }
     if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
     }
     this.options = options;
-    this.cutter = new RecordCutter(options, CHUNK_BYTES);
+    this.cutter = Cutter.of(options, CHUNK_BYTES);
     try {
       file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
       out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);
@@ -100,8 +97,8 @@ public final class Spool implements AutoCloseable {
     return stretches.size();
   }
 
-  CsvChunk chunk(int index) {
-    RecordCutter.Stretch stretch = stretches.get(index);
+  InputChunk chunk(int index) {
+    Cutter.Stretch stretch = stretches.get(index);
     byte[] bytes = new byte[stretch.length()];
     try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
       in.seek(stretch.offset());
@@ -109,14 +106,8 @@ public final class Spool implements AutoCloseable {
     } catch (IOException e) {
       throw failure(e);
     }
-    return new CsvChunk(
-        Bytes.adopt(bytes),
-        stretch.firstLine(),
-        options.format() == CopyOptions.Format.CSV,
-        options.delimiter(),
-        options.quote(),
-        options.escape(),
-        options.nullText());
+    return new InputChunk(
+        Bytes.adopt(bytes), stretch.firstLine(), Presentation.formOf(options, List.of()));
   }
 
   @Override

@@ -24,13 +24,24 @@ public record Presentation(RowForm form, Optional<TextRows> header) {
     if (!(statement instanceof Statement.CopyOut(_, _, CopyOptions options))) {
       return new Presentation(RowForm.VALUES, Optional.empty());
     }
-    if (options.format() == CopyOptions.Format.BLOCKS) {
-      return new Presentation(new RowForm.Blocks(), Optional.empty());
-    }
     List<String> names = fields.stream().map(Field::name).toList();
     return new Presentation(
-        lines(options, alwaysQuoted(options, names)),
-        options.header() ? Optional.of(header(options, names)) : Optional.empty());
+        formOf(options, alwaysQuoted(options, names)),
+        options.header() && formOf(options, List.of()) instanceof RowForm.Lines lines
+            ? Optional.of(header(lines, names))
+            : Optional.empty());
+  }
+
+  public static RowForm.Copy formOf(CopyOptions options, List<Integer> alwaysQuoted) {
+    return options.format() == CopyOptions.Format.BLOCKS
+        ? new RowForm.Blocks()
+        : new RowForm.Lines(
+            options.format() == CopyOptions.Format.CSV,
+            options.delimiter(),
+            options.quote(),
+            options.escape(),
+            options.nullText(),
+            alwaysQuoted);
   }
 
   private static List<Integer> alwaysQuoted(CopyOptions options, List<String> names) {
@@ -46,19 +57,9 @@ public record Presentation(RowForm form, Optional<TextRows> header) {
         : options.forceQuote().stream().map(names::indexOf).toList();
   }
 
-  private static TextRows header(CopyOptions options, List<String> names) {
+  private static TextRows header(RowForm.Lines lines, List<String> names) {
     TextRows row =
         TextRows.of(1, names.stream().map(name -> name.getBytes(StandardCharsets.UTF_8)).toList());
-    return new TextRows(0, CopyLines.of(row, names.size(), lines(options, List.of())).values());
-  }
-
-  private static RowForm.Lines lines(CopyOptions options, List<Integer> alwaysQuoted) {
-    return new RowForm.Lines(
-        options.format() == CopyOptions.Format.CSV,
-        options.delimiter(),
-        options.quote(),
-        options.escape(),
-        options.nullText(),
-        alwaysQuoted);
+    return new TextRows(0, CopyLines.of(row, names.size(), lines).values());
   }
 }

@@ -35,7 +35,7 @@ public record Client(Session session) {
           switch (session.execute(statement, List.of(parameters))) {
             case Reply.Done(Tag tag) -> tag.toString();
             case Reply.Rows(RowStream rows) -> read(rows);
-            case Reply.CopyOut(RowStream rows) -> copied(rows);
+            case Reply.CopyOut(RowStream rows) -> new String(copied(rows), StandardCharsets.UTF_8);
             case Reply.CopyIn _ -> throw new IllegalArgumentException("use copy()");
           };
     }
@@ -67,7 +67,10 @@ public record Client(Session session) {
 
   /** Sends the input in pieces that take no notice of its lines. */
   String copy(String sql, String input) {
-    byte[] bytes = input.getBytes(StandardCharsets.UTF_8);
+    return copy(sql, input.getBytes(StandardCharsets.UTF_8));
+  }
+
+  String copy(String sql, byte[] bytes) {
     try (CopySink sink = ((Reply.CopyIn) reply(sql)).sink()) {
       for (int from = 0; from < bytes.length; from += 7919) {
         sink.write(ByteBuffer.wrap(bytes, from, Math.min(7919, bytes.length - from)));
@@ -96,12 +99,12 @@ public record Client(Session session) {
     }
   }
 
-  private static String copied(RowStream rows) {
+  static byte[] copied(RowStream rows) {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     try (rows) {
       pages(rows).forEach(page -> page.forEach(out::write));
     }
-    return out.toString(StandardCharsets.UTF_8);
+    return out.toByteArray();
   }
 
   private static Stream<TextRows> pages(RowStream rows) {

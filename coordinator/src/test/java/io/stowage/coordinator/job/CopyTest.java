@@ -7,6 +7,7 @@ import io.stowage.coordinator.reply.Reply;
 import io.stowage.model.table.WorkerId;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -45,6 +46,28 @@ class CopyTest extends OnCluster {
     assertThat(client.lastJob("state")).isEqualTo("failed");
     assertThat(client.run("SELECT count(DISTINCT k), min(length(v)) FROM t"))
         .isEqualTo("50000|201");
+  }
+
+  @Test
+  void blocksComeBackInAndAreCutBetweenChunks() {
+    client.run(
+        "CREATE TABLE t AS SELECT n, md5(n::text) AS v FROM generate_series(1, 300000) g(n)");
+    byte[] blocks =
+        Client.copied(((Reply.CopyOut) client.reply("COPY t TO STDOUT (FORMAT blocks)")).rows());
+    String create = "CREATE OR REPLACE TABLE u (n BIGINT, v TEXT) FROM STDIN (FORMAT blocks)";
+    assertThat(blocks.length).isGreaterThan(8 << 20);
+    assertThat(client.copy(create, blocks)).isEqualTo("COPY 300000");
+    assertThatThrownBy(() -> client.copy(create, Arrays.copyOf(blocks, blocks.length - 1)))
+        .hasMessageContaining("unfinished");
+    assertThat(client.run("SELECT count(DISTINCT n) FROM u WHERE v = md5(n::text)"))
+        .isEqualTo("300000");
+
+    byte[] constant =
+        Client.copied(
+            ((Reply.CopyOut) client.reply("COPY (SELECT 7::bigint, 'a') TO STDOUT (FORMAT blocks)"))
+                .rows());
+    client.copy(create, constant);
+    assertThat(client.run("TABLE u")).isEqualTo("7|a");
   }
 
   @Test

@@ -60,6 +60,11 @@ public final class MessageReader {
   }
 
   private Message read(char type, int length) throws IOException {
+    if (length <= COPY_PIECE_BYTES) {
+      byte[] body = new byte[length];
+      in.readFully(body);
+      return new Message(type, body);
+    }
     byte[] body = in.readNBytes(length);
     if (body.length < length) {
       throw new EOFException("the client left in the middle of a message");

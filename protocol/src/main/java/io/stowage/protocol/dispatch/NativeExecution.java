@@ -9,8 +9,8 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.TextRows;
@@ -69,7 +69,7 @@ final class NativeExecution implements Execution {
 
   @Override
   public CompletableFuture<TaskOutcome> load(
-      WorkerId worker, int task, List<Field> fields, CsvChunk chunk) {
+      WorkerId worker, int task, List<Field> fields, InputChunk chunk) {
     return call(worker, link -> link.load(attempt, task, fields, chunk), _ -> {}, failed -> failed);
   }
 

@@ -28,13 +28,13 @@ public interface Execution extends AutoCloseable {
   CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks);
 
   /**
-   * Has a worker parse CSV into unsynced files of an unpartitioned table with these fields, which
-   * only this attempt reads and which are gone when it closes.
+   * Has a worker parse a chunk into unsynced files of an unpartitioned table with these fields,
+   * which only this attempt reads and which are gone when it closes.
    *
    * @param task a fresh task id, which names the files
    */
   CompletableFuture<TaskOutcome> load(
-      WorkerId worker, int task, List<Field> fields, CsvChunk chunk);
+      WorkerId worker, int task, List<Field> fields, InputChunk chunk);
 
   /**
    * The rows of a held piece, in order, as a client gets them. It reads ahead by a bounded amount,

@@ -9,8 +9,11 @@ public sealed interface RowForm {
   /** A value for each field of each row, in PostgreSQL's text: the bodies of DataRow messages. */
   record Values() implements RowForm {}
 
+  /** The forms that COPY reads too. Its input has no lengths between the values. */
+  sealed interface Copy extends RowForm {}
+
   /**
-   * A value for each row: its line of COPY TO, with the newline.
+   * A value for each row: its line of COPY, with the newline.
    *
    * @param csv if not, the format is COPY's text, with backslash escapes
    * @param alwaysQuoted the positions of the fields that FORCE_QUOTE names
@@ -22,12 +25,12 @@ public sealed interface RowForm {
       char escape,
       String nullText,
       List<Integer> alwaysQuoted)
-      implements RowForm {
+      implements Copy {
     public Lines {
       alwaysQuoted = List.copyOf(alwaysQuoted);
     }
   }
 
   /** A value for each batch of rows: a block, as exchanges carry them. */
-  record Blocks() implements RowForm {}
+  record Blocks() implements Copy {}
 }

@@ -7,9 +7,9 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import java.nio.ByteBuffer;
@@ -30,7 +30,7 @@ public interface WorkerLink {
   CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks);
 
   /** As {@link Execution#load}. */
-  CompletableFuture<TaskOutcome> load(long attempt, int task, List<Field> fields, CsvChunk chunk);
+  CompletableFuture<TaskOutcome> load(long attempt, int task, List<Field> fields, InputChunk chunk);
 
   /**
    * Arranges held pieces, unless that has been done, and describes each lane that was asked for.

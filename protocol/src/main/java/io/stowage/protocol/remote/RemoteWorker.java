@@ -8,8 +8,8 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
@@ -53,7 +53,7 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
 
   @Override
   public CompletableFuture<TaskOutcome> load(
-      long attempt, int task, List<Field> fields, CsvChunk chunk) {
+      long attempt, int task, List<Field> fields, InputChunk chunk) {
     return patient(
         WorkerCalls.LOAD, TextWire.encode(attempt, task, fields, chunk), OutcomeWire::decode);
   }

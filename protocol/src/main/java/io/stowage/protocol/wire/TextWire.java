@@ -3,7 +3,7 @@ package io.stowage.protocol.wire;
 import static io.stowage.protocol.wire.ValueWire.each;
 
 import io.stowage.model.table.Field;
-import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.TextPage;
@@ -14,64 +14,64 @@ public final class TextWire {
   private TextWire() {}
 
   public static WorkerProto.Chunk encode(
-      long attempt, int task, List<Field> fields, CsvChunk chunk) {
+      long attempt, int task, List<Field> fields, InputChunk chunk) {
     return WorkerProto.Chunk.newBuilder()
         .setAttempt(attempt)
         .setTask(task)
         .addAllFields(each(fields, TableWire::encode))
-        .setUtf8(OutcomeWire.encode(chunk.utf8()))
+        .setRecords(OutcomeWire.encode(chunk.bytes()))
         .setFirstLine(chunk.firstLine())
-        .setQuoted(chunk.quoted())
-        .setDelimiter(chunk.delimiter())
-        .setQuote(chunk.quote())
-        .setEscape(chunk.escape())
-        .setNullText(chunk.nullText())
+        .setForm(encode(chunk.form()))
         .build();
   }
 
-  public static CsvChunk decode(WorkerProto.Chunk message) {
-    return new CsvChunk(
-        OutcomeWire.decode(message.getUtf8()),
+  public static InputChunk decode(WorkerProto.Chunk message) {
+    return new InputChunk(
+        OutcomeWire.decode(message.getRecords()),
         message.getFirstLine(),
-        message.getQuoted(),
-        (char) message.getDelimiter(),
-        (char) message.getQuote(),
-        (char) message.getEscape(),
-        message.getNullText());
+        decode(message.getForm()));
   }
 
   public static WorkerProto.Position encode(long attempt, int task, int page, RowForm form) {
     var message = WorkerProto.Position.newBuilder().setAttempt(attempt).setTask(task).setPage(page);
-    switch (form) {
-      case RowForm.Values _ -> {}
-      case RowForm.Blocks _ -> message.setBlocks(PlanProto.Nothing.getDefaultInstance());
-      case RowForm.Lines lines ->
-          message.setLines(
-              WorkerProto.Position.Lines.newBuilder()
-                  .setCsv(lines.csv())
-                  .setDelimiter(lines.delimiter())
-                  .setQuote(lines.quote())
-                  .setEscape(lines.escape())
-                  .setNullText(lines.nullText())
-                  .addAllAlwaysQuoted(lines.alwaysQuoted()));
-    }
-    return message.build();
+    return switch (form) {
+      case RowForm.Values _ -> message.build();
+      case RowForm.Copy copy -> message.setForm(encode(copy)).build();
+    };
   }
 
   public static RowForm decode(WorkerProto.Position message) {
-    WorkerProto.Position.Lines lines = message.getLines();
-    return switch (message.getFormCase()) {
-      case FORM_NOT_SET -> RowForm.VALUES;
-      case BLOCKS -> new RowForm.Blocks();
-      case LINES ->
-          new RowForm.Lines(
-              lines.getCsv(),
-              (char) lines.getDelimiter(),
-              (char) lines.getQuote(),
-              (char) lines.getEscape(),
-              lines.getNullText(),
-              lines.getAlwaysQuotedList());
+    return message.hasForm() ? decode(message.getForm()) : RowForm.VALUES;
+  }
+
+  private static WorkerProto.CopyForm encode(RowForm.Copy form) {
+    return switch (form) {
+      case RowForm.Blocks _ -> WorkerProto.CopyForm.getDefaultInstance();
+      case RowForm.Lines lines ->
+          WorkerProto.CopyForm.newBuilder()
+              .setLines(
+                  WorkerProto.CopyForm.Lines.newBuilder()
+                      .setCsv(lines.csv())
+                      .setDelimiter(lines.delimiter())
+                      .setQuote(lines.quote())
+                      .setEscape(lines.escape())
+                      .setNullText(lines.nullText())
+                      .addAllAlwaysQuoted(lines.alwaysQuoted()))
+              .build();
     };
+  }
+
+  private static RowForm.Copy decode(WorkerProto.CopyForm message) {
+    WorkerProto.CopyForm.Lines lines = message.getLines();
+    return message.hasLines()
+        ? new RowForm.Lines(
+            lines.getCsv(),
+            (char) lines.getDelimiter(),
+            (char) lines.getQuote(),
+            (char) lines.getEscape(),
+            lines.getNullText(),
+            lines.getAlwaysQuotedList())
+        : new RowForm.Blocks();
   }
 
   public static WorkerProto.TextPage encode(TextPage page) {

@@ -25,7 +25,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Measure;
-import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Directory;
@@ -84,7 +84,7 @@ class StageWireTest {
       assertThat(ExchangeWire.decode(ExchangeWire.encode(opening))).isEqualTo(opening);
       BlockRange range = arbitrary.of(BlockRange.class);
       assertThat(ExchangeWire.decode(ExchangeWire.encode(range))).isEqualTo(range);
-      CsvChunk chunk = arbitrary.of(CsvChunk.class);
+      InputChunk chunk = arbitrary.of(InputChunk.class);
       assertThat(TextWire.decode(TextWire.encode(1, 2, List.of(), chunk))).isEqualTo(chunk);
     }
   }

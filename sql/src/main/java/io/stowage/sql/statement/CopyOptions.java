@@ -19,7 +19,10 @@ public record CopyOptions(
     List<String> forceQuote,
     List<String> forceNotNull,
     List<String> forceNull) {
-  /** PostgreSQL's two textual formats, and one of our own for {@code stowage export}. */
+  /**
+   * PostgreSQL's two textual formats, and one of our own for {@code stowage import} and {@code
+   * export}.
+   */
   public enum Format {
     TEXT,
     CSV,

@@ -75,7 +75,11 @@ final class ForeignValues {
     byte[] bytes = reader.getBinaryValues();
     int[] starts = reader.getBinaryStarts();
     int[] ends = reader.getBinaryEnds();
-    TextBuilder builder = new TextBuilder(reader.getRecordCount());
+    long length = 0;
+    for (int row = 0; row < reader.getRecordCount(); row++) {
+      length += validity.isNull(row) ? 0 : ends[row] - starts[row];
+    }
+    TextBuilder builder = new TextBuilder(reader.getRecordCount(), length);
     for (int row = 0; row < reader.getRecordCount(); row++) {
       if (validity.isNull(row)) {
         builder.appendNull();

@@ -1,5 +1,6 @@
 package io.stowage.storage.foreign;
 
+import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -26,12 +27,18 @@ final class Utf8 {
     return (signs & 0x8080808080808080L) == 0;
   }
 
-  static TextVector checked(TextVector flat) {
-    int unchecked = isAscii(flat.bytes(), 0, (int) flat.totalLength()) ? 0 : flat.size();
-    for (int row = 0; row < unchecked; row++) {
-      check(flat.bytes(), flat.start(row), flat.end(row));
+  static TextVector checked(TextVector text) {
+    check(text.entries());
+    return text;
+  }
+
+  static void check(TextEntries entries) {
+    int[] offsets = entries.offsets();
+    if (!isAscii(entries.bytes(), offsets[0], offsets[entries.count()])) {
+      for (int entry = 0; entry < entries.count(); entry++) {
+        check(entries.bytes(), offsets[entry], offsets[entry + 1]);
+      }
     }
-    return flat;
   }
 
   static void check(byte[] bytes, int from, int to) {

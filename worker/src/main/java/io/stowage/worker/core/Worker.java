@@ -12,8 +12,8 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.BlockRange;
@@ -33,7 +33,7 @@ import io.stowage.worker.replica.Arrivals;
 import io.stowage.worker.replica.Courier;
 import io.stowage.worker.replica.Replicator;
 import io.stowage.worker.slot.Slots;
-import io.stowage.worker.text.CsvLoad;
+import io.stowage.worker.text.ChunkLoad;
 import io.stowage.worker.text.RowText;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -129,13 +129,13 @@ public final class Worker implements WorkerLink, AutoCloseable {
 
   @Override
   public CompletableFuture<TaskOutcome> load(
-      long number, int task, List<Field> fields, CsvChunk chunk) {
+      long number, int task, List<Field> fields, InputChunk chunk) {
     return admit(
-        1 + chunk.utf8().size() / LOAD_BYTES_PER_TASK,
+        1 + chunk.bytes().size() / LOAD_BYTES_PER_TASK,
         () -> {
           Attempt attempt = attempts.join(number);
           return CompletableFuture.supplyAsync(
-                  () -> keep(attempt, CsvLoad.run(store, number, task, fields, chunk)),
+                  () -> keep(attempt, ChunkLoad.run(store, number, task, fields, chunk)),
                   shop.slots().of(number))
               .exceptionally(failure -> new TaskOutcome.Failed(shop.faultOf(failure)));
         });

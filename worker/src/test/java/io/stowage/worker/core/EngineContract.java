@@ -37,9 +37,10 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.worker.core.Stages.Ran;
 import java.nio.charset.StandardCharsets;
@@ -284,7 +285,8 @@ public abstract class EngineContract {
 
   private TaskOutcome load(String csv) {
     Bytes bytes = Bytes.copyOf(csv.getBytes(StandardCharsets.UTF_8));
-    CsvChunk chunk = new CsvChunk(bytes, 41, true, ',', '"', '"', "");
+    InputChunk chunk =
+        new InputChunk(bytes, 41, new RowForm.Lines(true, ',', '"', '"', "", List.of()));
     return stages
         .execution()
         .load(WORKERS.getFirst(), stages.nextId(), Stages.FIELDS, chunk)

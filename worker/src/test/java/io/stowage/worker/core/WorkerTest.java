@@ -19,8 +19,9 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.link.FaultException;
 import io.stowage.protocol.link.Opening;
@@ -194,7 +195,11 @@ class WorkerTest {
     Bytes csv = Bytes.copyOf("1\ta\n".getBytes(StandardCharsets.UTF_8));
     stages
         .execution()
-        .load(A, 1, Stages.FIELDS, new CsvChunk(csv, 1, false, '\t', '"', '"', "\\N"))
+        .load(
+            A,
+            1,
+            Stages.FIELDS,
+            new InputChunk(csv, 1, new RowForm.Lines(false, '\t', '"', '"', "\\N", List.of())))
         .join();
     assertThat(worker(A).store().inventory()).hasSize(1);
     worker(A).end(7).join();

@@ -19,8 +19,9 @@ import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.InputChunk;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.worker.core.Observers;
@@ -47,9 +48,11 @@ public record Loading(Testbed testbed) {
     List<Field> fields = testbed.manifest(table).table().fields();
     long attempt = testbed.next();
     try (Execution execution = testbed.engine().open(attempt)) {
-      CsvChunk chunk =
-          new CsvChunk(
-              Bytes.copyOf(csv.getBytes(StandardCharsets.UTF_8)), 1, true, ',', '"', '"', "");
+      InputChunk chunk =
+          new InputChunk(
+              Bytes.copyOf(csv.getBytes(StandardCharsets.UTF_8)),
+              1,
+              new RowForm.Lines(true, ',', '"', '"', "", List.of()));
       TaskOutcome outcome = execution.load(parser, 0, fields, chunk).join();
       if (!(outcome instanceof TaskOutcome.Done(TaskReport report))) {
         throw new AssertionError("the rows were not loaded: " + outcome);

@@ -8,8 +8,8 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
-import io.stowage.protocol.engine.CsvChunk;
 import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.TextRows;
@@ -73,7 +73,7 @@ final class Tap implements Execution {
 
   @Override
   public CompletableFuture<TaskOutcome> load(
-      WorkerId worker, int task, List<Field> fields, CsvChunk chunk) {
+      WorkerId worker, int task, List<Field> fields, InputChunk chunk) {
     return execution.load(worker, task, fields, chunk);
   }
 

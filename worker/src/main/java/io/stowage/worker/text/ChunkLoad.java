@@ -12,8 +12,11 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Measure;
-import io.stowage.protocol.engine.CsvChunk;
+import io.stowage.protocol.engine.InputChunk;
+import io.stowage.protocol.engine.RowForm;
+import io.stowage.storage.foreign.BlockRows;
 import io.stowage.storage.foreign.Dialect;
+import io.stowage.storage.foreign.ForeignRows;
 import io.stowage.storage.foreign.TextRows;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.write.TableWriter;
@@ -24,18 +27,18 @@ import java.util.List;
 import java.util.Set;
 
 /** Turns a chunk of a COPY's input into files of an unpartitioned, unsorted table. */
-public final class CsvLoad {
+public final class ChunkLoad {
   private static final Layout LAYOUT = new Layout(new Spread.Unpartitioned(1), List.of());
   private static final Destination ONLY = new Destination(Interval.ALL, 0, List.of(), List.of());
 
-  private CsvLoad() {}
+  private ChunkLoad() {}
 
   /** The report's files are unsynced, and have no holders. */
   public static TaskReport run(
-      FileStore store, long attempt, int task, List<Field> fields, CsvChunk chunk) {
+      FileStore store, long attempt, int task, List<Field> fields, InputChunk chunk) {
     List<DataType> types = fields.stream().map(Field::type).toList();
     Stage.Shape shape = new Stage.Shape(fields, LAYOUT);
-    try (TextRows rows = rowsOf(chunk, fields);
+    try (ForeignRows rows = rowsOf(chunk, fields);
         TableWriter writer = new TableWriter(store, shape, List.of(ONLY), attempt, task)) {
       Measure measure = Measure.ZERO;
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
@@ -49,19 +52,26 @@ public final class CsvLoad {
     }
   }
 
-  private static TextRows rowsOf(CsvChunk chunk, List<Field> fields) {
-    Dialect dialect =
-        chunk.quoted()
-            ? new Dialect.Csv(
-                chunk.delimiter(),
-                chunk.quote(),
-                chunk.escape(),
-                chunk.nullText(),
-                false,
-                Set.of(),
-                Set.of())
-            : new Dialect.Escaped(chunk.delimiter(), chunk.nullText(), false);
-    return TextRows.of("COPY", new ByteArrayInputStream(chunk.utf8().shared()), dialect, fields)
-        .startingAt(chunk.firstLine());
+  private static ForeignRows rowsOf(InputChunk chunk, List<Field> fields) {
+    byte[] bytes = chunk.bytes().shared();
+    return switch (chunk.form()) {
+      case RowForm.Blocks _ -> new BlockRows(bytes, fields);
+      case RowForm.Lines lines ->
+          TextRows.of("COPY", new ByteArrayInputStream(bytes), dialectOf(lines), fields)
+              .startingAt(chunk.firstLine());
+    };
+  }
+
+  private static Dialect dialectOf(RowForm.Lines lines) {
+    return lines.csv()
+        ? new Dialect.Csv(
+            lines.delimiter(),
+            lines.quote(),
+            lines.escape(),
+            lines.nullText(),
+            false,
+            Set.of(),
+            Set.of())
+        : new Dialect.Escaped(lines.delimiter(), lines.nullText(), false);
   }
 }

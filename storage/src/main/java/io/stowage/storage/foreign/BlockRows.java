@@ -1,0 +1,124 @@
+package io.stowage.storage.foreign;
+
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueText;
+import java.time.DateTimeException;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads blocks that a client made. A block can hold what no value of its types can be, so each
+ * column is held to the rules that its text would have met.
+ */
+public final class BlockRows implements ForeignRows {
+  /** A constant takes no room in a block, but must have some once it is read. */
+  private static final int MOST_VALUES = 1 << 23;
+
+  private final byte[] bytes;
+  private final List<Field> fields;
+  private final BlockCodec codec;
+  private int position;
+
+  /** The blocks lie end to end. */
+  public BlockRows(byte[] bytes, List<Field> fields) {
+    this.bytes = bytes;
+    this.fields = List.copyOf(fields);
+    this.codec = new BlockCodec(fields.stream().map(Field::type).toList());
+  }
+
+  @Override
+  public List<Field> fields() {
+    return fields;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    while (position < bytes.length) {
+      Batch batch = decode();
+      for (int c = 0; c < fields.size(); c++) {
+        check(batch.column(c), fields.get(c));
+      }
+      if (batch.rows() > 0) {
+        return batch;
+      }
+    }
+    return null;
+  }
+
+  private Batch decode() {
+    try {
+      int length = BlockCodec.length(bytes, position);
+      long values = (long) BlockCodec.rows(bytes, position) * fields.size();
+      if (length > bytes.length - position || values > MOST_VALUES) {
+        throw new StowageException(SqlState.DATA_CORRUPTED, "a block is unfinished, or too large");
+      }
+      position += length;
+      return codec.decode(bytes, position - length, length);
+    } catch (StowageException e) {
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the input is not blocks of these columns' types: " + e.getMessage(),
+          e);
+    }
+  }
+
+  private static void check(Vector column, Field field) {
+    try {
+      switch (column) {
+        case TextVector text -> Utf8.check(text.entries());
+        case DoubleVector doubles -> unifyNaNs(doubles.values());
+        case LongVector _, WideVector _ -> checkEnds(column, field.type());
+      }
+    } catch (StowageException e) {
+      throw new StowageException(
+          e.state(), "column \"%s\": %s".formatted(field.name(), e.getMessage()), e);
+    }
+  }
+
+  private static void unifyNaNs(double[] values) {
+    Arrays.setAll(values, row -> Double.isNaN(values[row]) ? Double.NaN : values[row]);
+  }
+
+  /** A type's values are one range, so it is enough that the least and the greatest are in it. */
+  private static void checkEnds(Vector column, DataType type) {
+    RowComparator order = ValueOrder.between(column, column);
+    int least = -1;
+    int greatest = -1;
+    for (int row = 0; row < column.size(); row++) {
+      if (!column.isNull(row)) {
+        least = least < 0 || order.compare(row, least) < 0 ? row : least;
+        greatest = greatest < 0 || order.compare(row, greatest) > 0 ? row : greatest;
+      }
+    }
+    if (least >= 0
+        && !(survivesText(column.value(least, type), type)
+            && survivesText(column.value(greatest, type), type))) {
+      throw ForeignValues.outOfRange(type);
+    }
+  }
+
+  private static boolean survivesText(Value value, DataType type) {
+    try {
+      return ValueText.parse(type, ValueText.format(type, value)).equals(value);
+    } catch (StowageException | DateTimeException _) {
+      return false;
+    }
+  }
+
+  @Override
+  public void close() {}
+}

@@ -122,9 +122,20 @@ public final class Dispatcher {
         run -> run.isAvailable(holdings));
   }
 
-  /** Frees a stage's output, which must not be read again. */
+  /** Frees a stage's output. Should a later output be lost, this one is made again too. */
   public void release(StageRun stage) {
     execution.release(stage.pieces());
+    stage.runs().forEach(SlotRun::release);
+  }
+
+  /**
+   * Frees the outputs that are not {@code needed}, if some worker holds over {@code bytes} of one.
+   * Smaller ones are not worth the messages, and make recovery cheap until the attempt ends.
+   */
+  public void releaseAllBut(Set<Integer> needed, long bytes) {
+    holdings.stages().stream()
+        .filter(stage -> !needed.contains(stage.id()) && stage.largestHolding() > bytes)
+        .forEach(this::release);
   }
 
   /** The wire bytes that went to relays, and so crossed twice. */

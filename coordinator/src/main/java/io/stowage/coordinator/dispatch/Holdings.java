@@ -90,6 +90,10 @@ public final class Holdings implements Whereabouts {
         .sum();
   }
 
+  Collection<StageRun> stages() {
+    return stages.values();
+  }
+
   void add(StageRun stage) {
     stages.put(stage.id(), stage);
   }

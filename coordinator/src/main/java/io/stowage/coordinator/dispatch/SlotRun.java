@@ -27,6 +27,7 @@ final class SlotRun {
   private @Nullable TaskReport report;
   private @Nullable Piece piece;
   private int launches;
+  private boolean released;
 
   SlotRun(StageRun stage, int index, Slot slot) {
     this.stage = stage;
@@ -72,7 +73,17 @@ final class SlotRun {
 
   /** Whether its output can be read. An empty one needs no worker. */
   boolean isAvailable(Whereabouts whereabouts) {
-    return piece != null && (piece.measure().rows() == 0 || whereabouts.isUsable(piece.worker()));
+    return piece != null
+        && (piece.measure().rows() == 0 || (!released && whereabouts.isUsable(piece.worker())));
+  }
+
+  /** Its output counts as lost from now on. */
+  void release() {
+    released = true;
+  }
+
+  boolean isReleased() {
+    return released;
   }
 
   boolean mayTry(WorkerId worker) {
@@ -108,6 +119,7 @@ final class SlotRun {
           "a task that was lost gave other rows when it was run again; run the job again");
     }
     piece = new Piece(latest.task(), worker, slot.interval(), latest.output());
+    released = false;
     stage.piecesChanged();
   }
 }

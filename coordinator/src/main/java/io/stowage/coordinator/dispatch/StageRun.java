@@ -8,8 +8,10 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Measure;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -114,6 +116,17 @@ public final class StageRun {
 
   List<SlotRun> runs() {
     return runs;
+  }
+
+  /** The most bytes of its output that one worker still holds. */
+  long largestHolding() {
+    Map<WorkerId, Long> bytes = new HashMap<>();
+    for (SlotRun run : runs) {
+      if (!run.isReleased()) {
+        bytes.merge(run.piece().worker(), run.piece().measure().bytes(), Long::sum);
+      }
+    }
+    return bytes.values().stream().reduce(0L, Math::max);
   }
 
   void disturb() {

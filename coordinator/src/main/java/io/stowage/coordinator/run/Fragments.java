@@ -29,11 +29,7 @@ final class Fragments {
 
   static List<Fragment> ready(JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isFed) {
     List<Fragment> ready = new ArrayList<>();
-    Stream.concat(
-            plan.held().entrySet().stream()
-                .filter(held -> !finished.contains(held.getKey()))
-                .map(Map.Entry::getValue),
-            Stream.of(plan.root()))
+    unfinished(plan, finished)
         .forEach(
             top -> {
               if (waitsForNothing(top, finished, isFed, ready)) {
@@ -41,6 +37,21 @@ final class Fragments {
               }
             });
     return ready;
+  }
+
+  /** The held outputs that the rest of the job reads. */
+  static Set<Integer> stillRead(JobPlan plan, Set<Integer> finished) {
+    return unfinished(plan, finished)
+        .flatMap(top -> heldInputs(top).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<PhysicalPlan> unfinished(JobPlan plan, Set<Integer> finished) {
+    return Stream.concat(
+        plan.held().entrySet().stream()
+            .filter(held -> !finished.contains(held.getKey()))
+            .map(Map.Entry::getValue),
+        Stream.of(plan.root()));
   }
 
   private static boolean waitsForNothing(

@@ -44,6 +44,9 @@ import java.util.Optional;
 public final class JobRunner {
   private static final int MOST_STEPS = 10_000;
 
+  /** An output that has been read stays, as long as so many like it would fit a worker. */
+  private static final int LINGERING_OUTPUTS = 32;
+
   /** Stages that only count rows have ids of their own, apart from the plan's. */
   private static final int FIRST_COUNT_ID = 1 << 20;
 
@@ -115,6 +118,9 @@ public final class JobRunner {
         return finish(wave.getLast());
       }
       replanner.advance(wave, limits.replanning());
+      dispatcher.releaseAllBut(
+          Fragments.stillRead(replanner.plan(), replanner.finished()),
+          limits.workerMemory() / LINGERING_OUTPUTS);
     }
     throw new StowageException(
         SqlState.INTERNAL_ERROR,

@@ -13,8 +13,10 @@ import io.stowage.protocol.engine.TaskOutcome;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -62,6 +64,31 @@ final class RecoveryTest {
     assertThat(ran.shuffled()).isEqualTo(undisturbed.shuffled());
     assertThat(ran.run().figures().retries()).isPositive();
     assertThat(ran.run().figures().retryBytes()).isPositive();
+  }
+
+  @Test
+  void anOutputThatWasFreedAfterReadingIsMadeAgainInFull() throws InterruptedException {
+    Limits were = rig.limits;
+    rig.limits =
+        new Limits(
+            were.hotKeyRows(), were.replicatedBytes(), 1 << 20, were.fan(), were.replanning());
+    Set<WorkerId> repeated = new HashSet<>();
+    AtomicBoolean killed = new AtomicBoolean();
+    rig.interceptor =
+        (stage, tasks, send) -> {
+          if (stage.id() == 3 && !killed.getAndSet(true)) {
+            rig.engine.kill(new WorkerId("w1"));
+          }
+          if (stage.id() == 1 && killed.get()) {
+            repeated.add(tasks.getFirst().worker());
+          }
+          return send.get();
+        };
+    Rig.Ran ran = rig.run(THREE_STAGES);
+
+    assertThat(repeated).hasSize(4);
+    assertThat(ran.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(ran.shuffled()).isEqualTo(undisturbed.shuffled());
   }
 
   @Test

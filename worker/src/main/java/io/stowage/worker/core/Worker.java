@@ -82,11 +82,12 @@ public final class Worker implements WorkerLink, AutoCloseable {
     WorkerId self = equipment.id();
     Path scratch = equipment.folder().resolve("scratch");
     MemoryPool memory = new MemoryPool(equipment.memory());
+    HoldingSpace space = new HoldingSpace(memory, scratch);
     this.clock = clock;
     store = FileStore.in(equipment.folder().resolve("files"));
     arrangers = new Slots(self + "-arrange", equipment.cores());
     verifier = new Slots(self + "-verify", 1);
-    courier = new Courier(store, peers);
+    courier = new Courier(store, peers, space.messageBytes());
     arrivals = new Arrivals(store, clock);
     attempts =
         new Attempts(
@@ -100,7 +101,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
             new Facilities(memory, scratch, store),
-            new HoldingSpace(memory, scratch),
+            space,
             new Slots(self + "-task", equipment.cores()),
             new Replicator(self, store, courier, clock),
             observers);

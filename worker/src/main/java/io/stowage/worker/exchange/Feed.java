@@ -26,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  * reader. That window is all the flow control there is.
  */
 final class Feed implements Resource {
-  private static final long REQUEST_BYTES = 1 << 19;
+
+  static final int WINDOW = 4;
+
   private static final long MILLIS_BETWEEN_CANCEL_CHECKS = 50;
 
   private final Iterator<Stretch> unasked;
@@ -40,14 +42,15 @@ final class Feed implements Resource {
 
   private record Request(Stretch stretch, CompletableFuture<List<ByteBuffer>> answer) {}
 
-  Feed(List<Delivery> deliveries, int window, Cancellation cancellation) {
-    this.unasked = deliveries.stream().flatMap(Feed::stretchesOf).iterator();
+  Feed(List<Delivery> deliveries, int window, Surroundings around) {
+    long requestBytes = around.space().messageBytes() / WINDOW;
+    this.unasked = deliveries.stream().flatMap(each -> stretchesOf(each, requestBytes)).iterator();
     this.window = window;
-    this.cancellation = cancellation;
+    this.cancellation = around.cancellation();
   }
 
   /** The blocks that came with the opening, and then as many at a time as make a request. */
-  private static Stream<Stretch> stretchesOf(Delivery delivery) {
+  private static Stream<Stretch> stretchesOf(Delivery delivery, long requestBytes) {
     List<Integer> sizes = delivery.portion().sizes();
     Stream.Builder<Stretch> stretches = Stream.builder();
     int from = delivery.portion().blocks().size();
@@ -57,7 +60,7 @@ final class Feed implements Resource {
     long bytes = 0;
     for (int block = from; block < sizes.size(); block++) {
       bytes += sizes.get(block);
-      if (bytes >= REQUEST_BYTES || block + 1 == sizes.size()) {
+      if (bytes >= requestBytes || block + 1 == sizes.size()) {
         stretches.add(new Stretch(delivery, from, block + 1));
         from = block + 1;
         bytes = 0;

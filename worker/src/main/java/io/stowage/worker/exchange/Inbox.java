@@ -42,7 +42,6 @@ final class Inbox implements Resource {
   private static final long SMALLEST_OPENING_BYTES = 8 << 10;
 
   private static final int FAN_IN = 32;
-  static final int WINDOW = 4;
 
   private final ExchangeSite site;
   private final Surroundings around;
@@ -173,7 +172,7 @@ final class Inbox implements Resource {
   private Delivery bringHere(Delivery delivery) {
     int arrived = delivery.portion().blocks().size();
     int offset = broadcastRest.count() - arrived;
-    try (Feed feed = new Feed(List.of(delivery), WINDOW, around.cancellation())) {
+    try (Feed feed = new Feed(List.of(delivery), Feed.WINDOW, around)) {
       for (int number = 0; number < delivery.portion().sizes().size(); number++) {
         byte[] block = Objects.requireNonNull(feed.next());
         if (number >= arrived) {

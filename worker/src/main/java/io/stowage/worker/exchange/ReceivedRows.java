@@ -2,7 +2,6 @@ package io.stowage.worker.exchange;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
 import io.stowage.model.error.StowageException;
@@ -23,13 +22,12 @@ final class ReceivedRows implements Operator {
   private long rowsLeftInLane;
   private int blocksLeftInLane;
 
-  ReceivedRows(
-      List<Column> columns, List<Delivery> deliveries, int window, Cancellation cancellation) {
+  ReceivedRows(List<Column> columns, List<Delivery> deliveries, int window, Surroundings around) {
     List<Delivery> filled =
         deliveries.stream().filter(delivery -> !delivery.portion().sizes().isEmpty()).toList();
     this.columns = columns;
     this.codec = new BlockCodec(Columns.types(columns));
-    this.feed = new Feed(filled, window, cancellation);
+    this.feed = new Feed(filled, window, around);
     this.lanes = filled.iterator();
   }
 

@@ -57,7 +57,7 @@ public final class StageInputs implements Resource {
                 .toList();
         return inbox.site().keepsOrder() && lanes.size() > 1
             ? lanes.stream().map(lane -> rows(scan, List.of(lane), 1)).toList()
-            : List.of(rows(scan, lanes, Inbox.WINDOW));
+            : List.of(rows(scan, lanes, Feed.WINDOW));
       }
     };
   }
@@ -74,7 +74,7 @@ public final class StageInputs implements Resource {
   }
 
   private Operator rows(HeldScan scan, List<Delivery> lanes, int window) {
-    return new ReceivedRows(scan.columns(), lanes, window, around.cancellation());
+    return new ReceivedRows(scan.columns(), lanes, window, around);
   }
 
   @Override

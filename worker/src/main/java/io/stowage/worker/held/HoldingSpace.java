@@ -11,6 +11,7 @@ import java.nio.file.Path;
 public final class HoldingSpace {
   private static final int SHARES_PER_POOL = 3;
   private static final int LARGEST_ITEMS_PER_SHARE = 4;
+  private static final int MESSAGES_PER_SHARE = 32;
 
   private final Reservation memory;
   private final long limit;
@@ -25,6 +26,14 @@ public final class HoldingSpace {
   /** The most that one piece, or one exchange's first blocks, should keep in memory. */
   public long largestItem() {
     return limit / LARGEST_ITEMS_PER_SHARE;
+  }
+
+  /**
+   * How much may be on its way in one stream of rows or files. No pool counts it, and there may be
+   * dozens.
+   */
+  public int messageBytes() {
+    return Math.clamp(limit / MESSAGES_PER_SHARE, 256 << 10, 2 << 20);
   }
 
   /** Takes memory for an item that has {@code held} bytes already, if both may grow. */

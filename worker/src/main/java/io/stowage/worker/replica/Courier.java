@@ -22,7 +22,7 @@ import java.util.concurrent.ThreadLocalRandom;
 
 /** Sends files to other workers in parcels, small files sharing one, and with it one sync. */
 public final class Courier implements AutoCloseable {
-  static final int PARCEL_BYTES = 2 << 20;
+
   private static final int PARTS_PER_PARCEL = 256;
 
   /** A limit for each peer, so that one that hangs holds up no other's copies. */
@@ -30,12 +30,18 @@ public final class Courier implements AutoCloseable {
 
   private final FileStore store;
   private final Workers workers;
+  private final int parcelBytes;
   private final Map<WorkerId, Semaphore> turns = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  public Courier(FileStore store, Workers workers) {
+  public Courier(FileStore store, Workers workers, int parcelBytes) {
     this.store = store;
     this.workers = workers;
+    this.parcelBytes = parcelBytes;
+  }
+
+  int parcelBytes() {
+    return parcelBytes;
   }
 
   /** Done once the other worker has synced all the files. */
@@ -70,7 +76,7 @@ public final class Courier implements AutoCloseable {
   private void pack(List<DataFile> files, WorkerId to) {
     long transfer = ThreadLocalRandom.current().nextLong();
     List<Parcel.Part> parts = new ArrayList<>();
-    int room = PARCEL_BYTES;
+    int room = parcelBytes;
     for (DataFile file : files) {
       try (OutgoingCopy source = store.send(file)) {
         for (long offset = 0; source.hasNext(); ) {
@@ -81,7 +87,7 @@ public final class Courier implements AutoCloseable {
           if (room == 0 || parts.size() == PARTS_PER_PARCEL) {
             deliver(new Parcel(transfer, parts), to);
             parts.clear();
-            room = PARCEL_BYTES;
+            room = parcelBytes;
           }
         }
       }

@@ -25,7 +25,7 @@ public final class Outbox {
       return CompletableFuture.completedFuture(new Replicator.Secured(List.of(), 0));
     }
     Replicator.Request request = new Replicator.Request(written, new CompletableFuture<>());
-    if (add(request) >= Courier.PARCEL_BYTES) {
+    if (replicator.fillsAParcel(add(request))) {
       flush();
     }
     return request.secured();

@@ -57,6 +57,10 @@ public final class Replicator {
     this.clock = clock;
   }
 
+  boolean fillsAParcel(long bytes) {
+    return bytes >= courier.parcelBytes();
+  }
+
   /** Syncs and sends side by side, and on no task slot: both mostly wait. */
   void secure(List<Request> requests) {
     List<FileId> ids = requests.stream().flatMap(request -> request.ids().stream()).toList();

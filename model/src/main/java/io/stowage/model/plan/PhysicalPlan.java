@@ -4,6 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.property.Delivered;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.type.Measure;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -52,6 +53,15 @@ public record PhysicalPlan(
 
   /** This node and all below it, parents first. A stage numbers its nodes in this order, from 0. */
   public Stream<PhysicalPlan> nodes() {
-    return Stream.concat(Stream.of(this), inputs.stream().flatMap(PhysicalPlan::nodes));
+    List<PhysicalPlan> nodes = new ArrayList<>();
+    addNodesTo(nodes);
+    return nodes.stream();
+  }
+
+  private void addNodesTo(List<PhysicalPlan> nodes) {
+    nodes.add(this);
+    for (PhysicalPlan input : inputs) {
+      input.addNodesTo(nodes);
+    }
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.model.type.Measure;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
 
@@ -18,7 +19,11 @@ public final class ValueWire {
 
   /** Maps each element: the usual step between a repeated field and a list of values. */
   public static <A, B> List<B> each(List<A> items, Function<A, B> mapping) {
-    return items.stream().map(mapping).toList();
+    List<B> mapped = new ArrayList<>(items.size());
+    for (A item : items) {
+      mapped.add(mapping.apply(item));
+    }
+    return List.copyOf(mapped);
   }
 
   /** The failure for a message that leaves out a choice it must make. */

@@ -156,14 +156,19 @@ public final class Stages {
 
   /** Writes numbers on the first worker. */
   public Ran write(long count, List<WorkerId> copies, List<WorkerId> spares) {
+    return write(count, 1, copies, spares);
+  }
+
+  /** All the tasks run on the first worker. */
+  public Ran write(long count, int tasks, List<WorkerId> copies, List<WorkerId> spares) {
     Write write = new Write("t", FIELDS, COLUMNS, Optional.empty(), List.of(), List.of());
     Layout layout = new Layout(new Spread.Unpartitioned(1), List.of());
     PhysicalPlan plan = node(new TableWrite(write, layout, List.of()), numbers(count));
     List<Destination> destinations = List.of(new Destination(Interval.ALL, 0, copies, spares));
     return run(
         stage(plan, Optional.empty(), Map.of()),
-        1,
-        _ -> task(workerOf(0), 0, Map.of(2, new Source.Stretch(0, 1)), destinations));
+        tasks,
+        i -> task(workerOf(0), 0, Map.of(2, new Source.Stretch(i, tasks)), destinations));
   }
 
   public Ran scan(WorkerId worker, List<DataFile> files) {

@@ -1,0 +1,107 @@
+package io.stowage.worker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.link.Parcel;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.worker.core.Stages.Ran;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Who sends how many parcels, among workers whose links the test watches and cuts. */
+class CopiesTest {
+  private static final List<WorkerId> ALL =
+      IntStream.range(0, 24).mapToObj(i -> new WorkerId("w" + i)).toList();
+  private static final WorkerId WRITER = ALL.getFirst();
+
+  private final Map<WorkerId, Worker> workers = new HashMap<>();
+  private final NativeEngine engine = new NativeEngine(this::worker);
+  private final Stages stages = new Stages(engine, 7, ALL);
+  private final List<WorkerId> senders = new CopyOnWriteArrayList<>();
+  private volatile Predicate<WorkerId> cutOff = _ -> false;
+  @TempDir Path folder;
+
+  @BeforeEach
+  void start() {
+    for (WorkerId id : ALL) {
+      Equipment equipment = new Equipment(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(
+          id, new Worker(equipment, to -> link(id, to), InstantSource.system(), Observers.NONE));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    engine.close();
+    workers.values().forEach(Worker::close);
+  }
+
+  @Test
+  void theSmallFilesOfOneMessageShareAParcel() {
+    Ran written = stages.write(1000, 8, ALL.subList(1, 3), List.of());
+
+    assertThat(written.reports()).hasSize(8);
+    assertThat(stages.execution().finishCopies().join())
+        .hasSize(8)
+        .allMatch(file -> file.holders().size() == 3);
+    assertThat(senders).hasSize(2);
+  }
+
+  @Test
+  void holdersPassAFileOn() {
+    assertReachesAll();
+    assertThat(senders).hasSize(ALL.size() - 1).anyMatch(sender -> !sender.equals(WRITER));
+  }
+
+  @Test
+  void theWriterStepsInForHoldersThatCannotSend() {
+    cutOff = sender -> !sender.equals(WRITER);
+    assertReachesAll();
+  }
+
+  private void assertReachesAll() {
+    stages.write(100, ALL, List.of());
+    DataFile file = stages.execution().finishCopies().join().getFirst();
+    assertThat(file.holders()).containsExactlyInAnyOrderElementsOf(ALL);
+    ALL.forEach(id -> worker(id).store().verify(file));
+  }
+
+  private Worker worker(WorkerId id) {
+    return Objects.requireNonNull(workers.get(id));
+  }
+
+  private WorkerLink link(WorkerId from, WorkerId to) {
+    return (WorkerLink)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {WorkerLink.class},
+            (_, method, arguments) -> {
+              if (cutOff.test(from)) {
+                return CompletableFuture.failedFuture(
+                    new StowageException(SqlState.CONNECTION_FAILURE, "cut off"));
+              }
+              if (arguments[0] instanceof Parcel) {
+                senders.add(from);
+              }
+              return method.invoke(worker(to), arguments);
+            });
+  }
+}

@@ -11,10 +11,10 @@ public record Budget(Size process) {
   public static final Size LEAST = new Size(170);
 
   /** With less than this a process is one of many, and is tuned to be small. */
-  private static final Size ROOMY = new Size(320);
+  private static final Size ROOMY = new Size(512);
 
-  /** What a busy worker was measured to need beside its heap. */
-  private static final long FIXED_MEGABYTES = 120;
+  /** What a small, busy worker was measured to need beside its heap. Larger ones need more. */
+  private static final long FIXED_MEGABYTES = 100;
 
   public Budget {
     if (process.megabytes() < LEAST.megabytes()) {
@@ -29,7 +29,7 @@ public record Budget(Size process) {
   }
 
   Size heap() {
-    return new Size((process.megabytes() - FIXED_MEGABYTES) * 9 / 10);
+    return new Size((process.megabytes() - FIXED_MEGABYTES) * 7 / 8);
   }
 
   /** Half the heap, so that all of it fits the old generation, which is two thirds. */

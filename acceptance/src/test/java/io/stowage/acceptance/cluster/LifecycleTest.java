@@ -20,6 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.DisabledIfEnvironmentVariable;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -31,6 +34,20 @@ final class LifecycleTest {
   private static final String SUM = "SELECT sum(n) FROM t";
 
   @TempDir Path folder;
+
+  /** A failed training or a cache that does not fit costs only time, so nothing else would tell. */
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  @DisabledIfEnvironmentVariable(named = "STOWAGE_TRAINING", matches = "off")
+  void everyNodeStartsFromTheCacheOfItsRole() throws Exception {
+    try (RealCluster cluster = new RealCluster("--catalogs", "1", "--worker-memory", "180m")) {
+      for (Node node : cluster.nodes().values()) {
+        assertThat(Path.of("/proc", Long.toString(node.pid()), "maps"))
+            .content()
+            .contains("/" + node.role() + ".aot");
+      }
+    }
+  }
 
   @Test
   void upRestartsJustTheMissingNodesAndStatusNeedsNoQuorum() throws Exception {

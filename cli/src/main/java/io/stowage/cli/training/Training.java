@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
@@ -18,7 +19,7 @@ import java.util.stream.Stream;
  * need and how their hot code behaves. Each writes that to a cache as it ends.
  */
 public final class Training {
-  private static final Duration PATIENCE = Duration.ofMinutes(3);
+  private static final Duration PATIENCE = Duration.ofMinutes(4);
 
   private final Path scratch;
 
@@ -28,15 +29,22 @@ public final class Training {
 
   /** Takes an empty folder to work in. */
   public static void main(String[] args) {
-    Training training = new Training(Path.of(args[0]));
+    // Nodes do not hear the Ctrl-C that ends a build.
+    Runtime.getRuntime().addShutdownHook(new Thread(Training::killNodes));
     try {
-      CompletableFuture.runAsync(training::rehearse)
+      CompletableFuture.runAsync(new Training(Path.of(args[0]))::rehearse)
           .orTimeout(PATIENCE.toSeconds(), TimeUnit.SECONDS)
           .join();
-    } finally {
-      ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
+    } catch (CompletionException e) {
+      System.getLogger(Training.class.getName())
+          .log(System.Logger.Level.ERROR, "the training failed", e);
+      System.exit(1);
     }
     System.exit(0);
+  }
+
+  private static void killNodes() {
+    ProcessHandle.current().descendants().forEach(ProcessHandle::destroyForcibly);
   }
 
   private void rehearse() {

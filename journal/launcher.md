@@ -23,7 +23,7 @@ that must be restarted.
 Native memory tracking showed where it goes: classes and symbols 33 MB, the compiler's arenas up to 21, network buffers up to 18,
 the shared class archive 14, code 11. About 25 MB of the resident size are files that all workers of a machine share. The bound is
 thus calibrated and not enforced, and only for small workers; for large ones the 10% is a guess. Operators get half the heap.
-The collectors (serial for small workers, parallel for large ones, G1 where a pause would cost an election) were reasoned, not compared.
+These figures are from before [warm-up.md](warm-up.md), which has the present division and compares the collectors.
 
 ## Which process is which node
 Recorded ids go stale, and a folder may be emptied under a running node. So there are none: a node's process is the one with our main

@@ -86,7 +86,8 @@ record Pretence(Stage stage, Task task) {
 
   private long given(Source source, PhysicalPlan node, int number) {
     return switch (source) {
-      case Source.Files(List<DataFile> files) -> files.stream().mapToLong(DataFile::rows).sum();
+      case Source.Files(List<DataFile> files, Source.Stretch stretch) ->
+          files.stream().mapToLong(DataFile::rows).sum() / stretch.count();
       case Source.Pieces(List<Piece> pieces) -> rowsOf(pieces);
       case Source.Stretch stretch -> Math.ceilDiv(node.estimate().rows(), stretch.count());
       case Source.Senders senders ->

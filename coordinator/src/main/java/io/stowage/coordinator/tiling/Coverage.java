@@ -3,16 +3,28 @@ package io.stowage.coordinator.tiling;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Interval;
+import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.IntStream;
 
 /** Checks, apart from how they were made, that a stage's slots read every row exactly once. */
 final class Coverage {
   private Coverage() {}
+
+  private record Part(int partition, Source.Stretch stretch) {
+    static Part of(Leaf leaf, Slot slot) {
+      return new Part(
+          slot.partition(),
+          slot.feeds().get(leaf.number()) instanceof Feed.Files files
+              ? files.stretch()
+              : Source.Stretch.WHOLE);
+    }
+  }
 
   static void check(Leaf leaf, List<Slot> slots) {
     List<Slot> readers =
@@ -31,15 +43,25 @@ final class Coverage {
     }
   }
 
-  /** One slot without an interval, or one for each partition that the rows can be in. */
+  /**
+   * One slot without an interval, or one for each partition that the rows can be in; and in place
+   * of any of these, one for each stretch.
+   */
   private static void require(Leaf leaf, List<Slot> readers, Interval rows) {
-    List<Integer> needed =
+    List<Integer> partitions =
         readers.stream()
             .findFirst()
             .flatMap(Slot::cuts)
             .map(cuts -> cuts.partitionsOf(rows).boxed().toList())
             .orElse(List.of(0));
-    if (!readers.stream().map(Slot::partition).toList().equals(needed)) {
+    List<Part> read = readers.stream().map(slot -> Part.of(leaf, slot)).toList();
+    List<Part> needed = new ArrayList<>();
+    for (int partition : partitions) {
+      int count = needed.size() < read.size() ? read.get(needed.size()).stretch().count() : 1;
+      IntStream.range(0, count)
+          .forEach(i -> needed.add(new Part(partition, new Source.Stretch(i, count))));
+    }
+    if (!read.equals(needed)) {
       throw new StowageException(
           SqlState.INTERNAL_ERROR,
           "the tasks of a stage do not read %s of its node %d exactly once"

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * What a leaf reads in one slot. Pieces go by position, since a lost one is made again elsewhere.
  */
 public sealed interface Feed {
-  record Files(String table, List<DataFile> files) implements Feed {}
+  record Files(String table, List<DataFile> files, Source.Stretch stretch) implements Feed {}
 
   /** Pieces that must be on the task's worker. */
   record Local(int held, List<Integer> pieces) implements Feed {}
@@ -64,7 +64,7 @@ public sealed interface Feed {
 
   default Source source(Whereabouts whereabouts) {
     return switch (this) {
-      case Files files -> new Source.Files(files.files());
+      case Files files -> new Source.Files(files.files(), files.stretch());
       case Local(int held, List<Integer> pieces) ->
           new Source.Pieces(pieces.stream().map(whereabouts.pieces(held)::get).toList());
       case Aligned(int held, List<Integer> pieces) ->

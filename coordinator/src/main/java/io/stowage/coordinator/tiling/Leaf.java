@@ -13,6 +13,7 @@ import io.stowage.model.plan.Series;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Manifest;
 import java.util.ArrayList;
@@ -113,7 +114,10 @@ record Leaf(PhysicalPlan node, int number, List<Item> items, Function<List<Item>
         number,
         items,
         chosen ->
-            new Feed.Files(table, positions(chosen).stream().map(manifest.files()::get).toList()));
+            new Feed.Files(
+                table,
+                positions(chosen).stream().map(manifest.files()::get).toList(),
+                Source.Stretch.WHOLE));
   }
 
   private static List<Item> pieces(HeldScan scan, Whereabouts whereabouts) {

@@ -93,7 +93,7 @@ public final class Tiler {
       return meeting(node);
     }
     if (Leaf.isLeaf(node)) {
-      return alone(leaf(node));
+      return LongScans.split(leaf(node), alone(leaf(node)), whereabouts);
     }
     if (node.operator() instanceof UnionAll
         && !(node.distribution() instanceof Distribution.Scattered)) {

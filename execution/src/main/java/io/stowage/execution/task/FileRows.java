@@ -6,10 +6,7 @@ import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.table.DataFile;
 import io.stowage.storage.read.FileScan;
-import io.stowage.storage.read.ScanSpec;
-import io.stowage.storage.read.TableReader;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,9 +20,9 @@ final class FileRows implements Operator {
   private @Nullable FileScan open;
   private boolean closed;
 
-  FileRows(TaskContext context, TableReader reader, ScanSpec spec, DataFile file, Scan scan) {
+  FileRows(TaskContext context, Scan scan, Supplier<FileScan> opener) {
     this.context = context;
-    this.opener = () -> reader.open(spec, file);
+    this.opener = opener;
     this.columns = scan.columns();
     this.memory = context.reserve();
   }

@@ -56,18 +56,20 @@ final class Leaves {
         Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
     ScanSpec spec = new ScanSpec(shape, scan, sieves);
     List<Operator> streams = new ArrayList<>();
-    for (DataFile file : source(node, Source.Files.class).files()) {
+    Source.Files source = source(node, Source.Files.class);
+    for (DataFile file : source.files()) {
       if (shape.layout().spread() instanceof Spread.Partitioned spread
           && reachesBeyond(node, file.interval())) {
         Scan wider = withFields(scan, spread.keys(), shape);
         List<Operand> keys =
             spread.keys().stream().<Operand>map(key -> wider.columnOf(key).orElseThrow()).toList();
+        ScanSpec withKeys = new ScanSpec(shape, wider, sieves);
         Operator all =
-            new FileRows(context, reader, new ScanSpec(shape, wider, sieves), file, wider);
+            new FileRows(context, wider, () -> reader.open(withKeys, file, source.stretch()));
         Distribution.Partitioned routed = new Distribution.Partitioned(spread.scheme(), keys, true);
         streams.add(ProjectOperator.keeping(scan.columns(), inside(routed, file.interval(), all)));
       } else {
-        streams.add(new FileRows(context, reader, spec, file, scan));
+        streams.add(new FileRows(context, scan, () -> reader.open(spec, file, source.stretch())));
       }
     }
     return streams;

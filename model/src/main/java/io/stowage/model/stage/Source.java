@@ -6,10 +6,17 @@ import java.util.Optional;
 
 /** What one leaf of a stage reads in one task. */
 public sealed interface Source {
-  /** For a table scan: files that the task's worker holds, perhaps none. */
-  record Files(List<DataFile> files) implements Source {
+  /**
+   * For a table scan: files that the task's worker holds, perhaps none. The task reads the same
+   * stretch of the row groups of each.
+   */
+  record Files(List<DataFile> files, Stretch stretch) implements Source {
     public Files {
       files = List.copyOf(files);
+    }
+
+    public Files(List<DataFile> files) {
+      this(files, Stretch.WHOLE);
     }
   }
 
@@ -25,7 +32,15 @@ public sealed interface Source {
   }
 
   /** For a series or for values: the {@code index}-th of {@code count} equal stretches. */
-  record Stretch(int index, int count) implements Source {}
+  record Stretch(int index, int count) implements Source {
+    public static final Stretch WHOLE = new Stretch(0, 1);
+
+    /** This stretch of a list. It may be empty. */
+    public <T> List<T> of(List<T> all) {
+      long size = all.size();
+      return all.subList((int) (size * index / count), (int) (size * (index + 1) / count));
+    }
+  }
 
   /**
    * For any other exchange: what its senders have for this task.

@@ -144,13 +144,17 @@ public final class StageWire {
   private static StageProto.Source encode(Source source, Numbering<WorkerId> workers) {
     var message = StageProto.Source.newBuilder();
     switch (source) {
-      case Source.Files(List<DataFile> files) ->
-          message
-              .getFilesBuilder()
-              .addAllFiles(each(files, file -> TableWire.encode(file.heldBy(List.of()))));
+      case Source.Files(List<DataFile> files, Source.Stretch stretch) -> {
+        var read =
+            message
+                .getFilesBuilder()
+                .addAllFiles(each(files, file -> TableWire.encode(file.heldBy(List.of()))));
+        if (!stretch.equals(Source.Stretch.WHOLE)) {
+          read.setStretch(encode(stretch));
+        }
+      }
       case Source.Pieces(List<Piece> pieces) -> message.setPieces(encode(pieces, workers));
-      case Source.Stretch(int index, int count) ->
-          message.getStretchBuilder().setIndex(index).setCount(count);
+      case Source.Stretch stretch -> message.setStretch(encode(stretch));
       case Source.Senders(Optional<List<Piece>> own, boolean inTransit) -> {
         var senders = message.getSendersBuilder().setInTransit(inTransit);
         own.ifPresent(pieces -> senders.setOwn(encode(pieces, workers)));
@@ -159,12 +163,27 @@ public final class StageWire {
     return message.build();
   }
 
+  private static StageProto.Source.Stretch encode(Source.Stretch stretch) {
+    return StageProto.Source.Stretch.newBuilder()
+        .setIndex(stretch.index())
+        .setCount(stretch.count())
+        .build();
+  }
+
+  private static Source.Stretch decode(StageProto.Source.Stretch message) {
+    return new Source.Stretch(message.getIndex(), message.getCount());
+  }
+
   private static Source decode(StageProto.Source message, List<WorkerId> workers) {
     return switch (message.getKindCase()) {
-      case FILES -> new Source.Files(each(message.getFiles().getFilesList(), TableWire::decode));
+      case FILES ->
+          new Source.Files(
+              each(message.getFiles().getFilesList(), TableWire::decode),
+              message.getFiles().hasStretch()
+                  ? decode(message.getFiles().getStretch())
+                  : Source.Stretch.WHOLE);
       case PIECES -> new Source.Pieces(decode(message.getPieces(), workers));
-      case STRETCH ->
-          new Source.Stretch(message.getStretch().getIndex(), message.getStretch().getCount());
+      case STRETCH -> decode(message.getStretch());
       case SENDERS ->
           new Source.Senders(
               given(message.getSenders().hasOwn(), message.getSenders().getOwn())

@@ -69,8 +69,9 @@ class StageWireTest {
     Map<Integer, Source> sources = new HashMap<>(task.sources());
     sources.replaceAll(
         (_, source) ->
-            source instanceof Source.Files(List<DataFile> files)
-                ? new Source.Files(files.stream().map(file -> file.heldBy(List.of())).toList())
+            source instanceof Source.Files(List<DataFile> files, Source.Stretch stretch)
+                ? new Source.Files(
+                    files.stream().map(file -> file.heldBy(List.of())).toList(), stretch)
                 : source);
     return new Task(task.id(), task.worker(), task.partition(), sources, task.destinations());
   }

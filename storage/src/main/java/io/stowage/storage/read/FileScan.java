@@ -2,6 +2,7 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
+import io.stowage.model.stage.Source;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.Bounds;
 import io.stowage.storage.format.Directory;
@@ -34,7 +35,7 @@ public final class FileScan implements AutoCloseable {
 
   private long scannedRows;
 
-  FileScan(ScanSpec spec, OpenFile file, IndexCache indexes, Share share) {
+  FileScan(ScanSpec spec, OpenFile file, IndexCache indexes, Source.Stretch stretch) {
     this.spec = spec;
     this.file = file;
     this.metadata = new Window(file, 0);
@@ -46,7 +47,7 @@ public final class FileScan implements AutoCloseable {
     FileIndex index = indexes.indexOf(file, metadata);
     spec.check(file.file(), index);
     this.types = index.stamp().types();
-    this.groups = share.of(index.groups()).iterator();
+    this.groups = stretch.of(index.groups()).iterator();
     this.windows =
         spec.scan().fields().stream()
             .map(_ -> small ? metadata : new Window(file, READ_AHEAD_BYTES))

@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.FileStore;
@@ -17,17 +18,17 @@ public final class TableReader {
   }
 
   public FileScan open(ScanSpec spec, DataFile file) {
-    return open(spec, file, Share.WHOLE);
+    return open(spec, file, Source.Stretch.WHOLE);
   }
 
   /**
    * Opens a file and checks its stamp. This and the scan throw {@link DamagedFileException} on any
    * sign that the file is not as it was written.
    */
-  public FileScan open(ScanSpec spec, DataFile file, Share share) {
+  public FileScan open(ScanSpec spec, DataFile file, Source.Stretch stretch) {
     OpenFile opened = store.open(file);
     try {
-      return new FileScan(spec, opened, indexes, share);
+      return new FileScan(spec, opened, indexes, stretch);
     } catch (RuntimeException e) {
       opened.close();
       throw e;

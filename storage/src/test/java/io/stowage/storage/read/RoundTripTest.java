@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.stage.Source;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -47,7 +48,9 @@ class RoundTripTest {
       for (int index = 0; index < 3; index++) {
         try (FileScan scan =
             reader.open(
-                TestStore.spec(TestStore.shape(types), Literal.TRUE), file, new Share(index, 3))) {
+                TestStore.spec(TestStore.shape(types), Literal.TRUE),
+                file,
+                new Source.Stretch(index, 3))) {
           rows.addAll(TestStore.drain(scan::next, types));
           assertThat(scan.scannedRows()).isPositive();
         }

@@ -3,12 +3,11 @@ package io.stowage.optimizer;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.HashAggregate;
-import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
@@ -28,8 +27,7 @@ final class Erasure {
     Optional<LogicalOperator> operator =
         switch (plan.operator()) {
           case TableScan table -> Optional.of(table.scan());
-          case HashJoin hash -> Optional.of(hash.join());
-          case MergeJoin merge -> Optional.of(merge.join());
+          case PhysicalJoin joining -> Optional.of(joining.join());
           case HashAggregate hash -> Optional.of(over(inputs.getFirst(), hash.aggregate()));
           case StreamAggregate stream -> Optional.of(over(inputs.getFirst(), stream.aggregate()));
           case TableWrite table -> Optional.of(table.write());

@@ -6,32 +6,52 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.KeyHash;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Side;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.type.DataType;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Keys that hold too many of a join input's rows for one task.
+ * Keys that hold too many of an exchange's rows for one task.
  *
- * @param held the finished output that the join reads as that input
- * @param hashes the keys, as the {@link KeyHash} of all the join's key columns
+ * @param held the finished output that a join or an aggregate reads through that exchange
+ * @param keys some of that operator's keys, as the held output has them
+ * @param hashes the hot values, as the {@link KeyHash} of those columns
  */
-public record HotKeys(int held, List<Long> hashes) {
+public record HotKeys(int held, List<Column> keys, List<Long> hashes) {
   public HotKeys {
+    keys = List.copyOf(keys);
     hashes = List.copyOf(hashes);
+  }
+
+  /**
+   * A result in two parts.
+   *
+   * @param partedBy lists of its columns, each of which tells the part that a row is in
+   */
+  private record Halves(LogicalPlan rest, LogicalPlan hot, List<List<Column>> partedBy) {
+    Halves under(LogicalOperator operator) {
+      return new Halves(LogicalPlan.of(operator, rest), LogicalPlan.of(operator, hot), partedBy);
+    }
+
+    LogicalPlan united() {
+      List<Column> columns = rest.columns();
+      return LogicalPlan.of(new UnionAll(columns, List.of(columns, columns)), rest, hot);
+    }
   }
 
   /** Whether a plan is one of the halves that an earlier split made. */
@@ -46,66 +66,95 @@ public record HotKeys(int held, List<Long> hashes) {
   }
 
   /**
-   * Splits the join in two: one for the hot keys and one for the rest. No new mechanism is needed
-   * then. The hot rows' partners are few, so the search broadcasts them and the hot rows stay where
-   * they are; and together the two joins have exactly the inputs that the one had.
+   * Splits the operator in two, one for the hot keys and one for the rest, and with it the
+   * aggregates above that group by the same keys. No new mechanism is needed then. The hot rows
+   * have few partners and make few groups, so the search leaves them where they are; and together
+   * the two operators have exactly the inputs that the one had.
    */
   Draft split(Draft draft) {
     SequencedMap<Integer, LogicalPlan> plans = new LinkedHashMap<>();
     int partners = Collections.max(draft.held().keySet()) + 1;
-    Consumer<LogicalPlan> share = plan -> plans.put(partners, plan);
+    UnaryOperator<LogicalPlan> share =
+        plan -> {
+          plans.put(partners, plan);
+          return LogicalPlan.of(HeldScan.whole(partners, plan.columns()));
+        };
     draft
         .held()
         .forEach(
             (id, plan) ->
-                plans.put(
-                    id, draft.finished().containsKey(id) ? plan : split(plan, partners, share)));
-    LogicalPlan root = split(draft.root(), partners, share);
+                plans.put(id, draft.finished().containsKey(id) ? plan : split(plan, share)));
+    LogicalPlan root = split(draft.root(), share);
     return new Draft(plans, root, draft.finished(), draft.wishes());
   }
 
-  private LogicalPlan split(LogicalPlan plan, int partners, Consumer<LogicalPlan> share) {
-    if (!(plan.operator() instanceof Join join)
-        || plan.inputs().stream().noneMatch(this::readsHotRows)) {
-      return new LogicalPlan(
-          plan.operator(),
-          plan.inputs().stream().map(input -> split(input, partners, share)).toList());
+  private LogicalPlan split(LogicalPlan plan, UnaryOperator<LogicalPlan> share) {
+    return Optional.of(plan)
+        .filter(_ -> plan.operator() instanceof Join || plan.operator() instanceof Aggregate)
+        .flatMap(_ -> halves(plan, share))
+        .map(Halves::united)
+        .orElseGet(
+            () ->
+                new LogicalPlan(
+                    plan.operator(),
+                    plan.inputs().stream().map(input -> split(input, share)).toList()));
+  }
+
+  private Optional<Halves> halves(LogicalPlan plan, UnaryOperator<LogicalPlan> share) {
+    if (readsHotRows(plan)) {
+      return Optional.of(parted(plan, keys));
     }
-    List<LogicalPlan> inputs = new ArrayList<>();
-    for (LogicalPlan input : plan.inputs()) {
-      if (input.operator() instanceof HeldScan) {
-        inputs.add(input);
-      } else {
-        share.accept(input);
-        inputs.add(LogicalPlan.of(HeldScan.whole(partners, input.columns())));
-      }
+    if (plan.operator() instanceof Join join) {
+      return Stream.of(Side.values())
+          .filter(side -> readsHotRows(side.of(plan.inputs())))
+          .findFirst()
+          .map(side -> joined(join, side, plan.inputs(), share));
     }
-    return LogicalPlan.of(
-        new UnionAll(join.output(), List.of(join.output(), join.output())),
-        half(join, inputs, isHot -> Call.predicate(ScalarFunction.NOT, isHot)),
-        half(join, inputs, isHot -> isHot));
+    if (plan.operator() instanceof Aggregate aggregate) {
+      return halves(plan.input(), share)
+          .filter(input -> input.partedBy().stream().anyMatch(aggregate.keys()::containsAll))
+          .map(input -> input.under(aggregate));
+    }
+    return plan.operator() instanceof Project || plan.operator() instanceof Filter
+        ? halves(plan.input(), share).map(input -> input.under(plan.operator()))
+        : Optional.empty();
+  }
+
+  private Halves joined(
+      Join join, Side side, List<LogicalPlan> inputs, UnaryOperator<LogicalPlan> share) {
+    List<Column> partnerKeys =
+        keys.stream()
+            .map(key -> join.keysOn(side.other()).get(join.keysOn(side).indexOf(key)))
+            .toList();
+    LogicalPlan partners = side.other().of(inputs);
+    Halves own = parted(side.of(inputs), keys);
+    Halves other =
+        parted(
+            partners.operator() instanceof HeldScan ? partners : share.apply(partners),
+            partnerKeys);
+    return new Halves(
+        new LogicalPlan(join, side.pair(own.rest(), other.rest())),
+        new LogicalPlan(join, side.pair(own.hot(), other.hot())),
+        Stream.of(Side.values())
+            .filter(unpadded -> !join.kind().pads(unpadded))
+            .map(unpadded -> unpadded == side ? keys : partnerKeys)
+            .toList());
   }
 
   private boolean readsHotRows(LogicalPlan input) {
     return input.operator() instanceof HeldScan scan && scan.held() == held;
   }
 
-  private LogicalPlan half(Join join, List<LogicalPlan> inputs, UnaryOperator<Expr> condition) {
-    return new LogicalPlan(
-        join,
-        Stream.of(Side.values())
-            .map(
-                side ->
-                    LogicalPlan.of(
-                        new Filter(condition.apply(isHot(join.keysOn(side)))), side.of(inputs)))
-            .toList());
-  }
-
-  private Expr isHot(List<Column> keys) {
-    Expr hash = new Call(ScalarFunction.KEY_HASH, List.copyOf(keys), DataType.BIGINT);
-    return new Call(
-        ScalarFunction.IN,
-        Stream.concat(Stream.of(hash), hashes.stream().map(Literal::bigint)).toList(),
-        DataType.BOOLEAN);
+  private Halves parted(LogicalPlan rows, List<Column> by) {
+    Expr hash = new Call(ScalarFunction.KEY_HASH, List.copyOf(by), DataType.BIGINT);
+    Expr isHot =
+        new Call(
+            ScalarFunction.IN,
+            Stream.concat(Stream.of(hash), hashes.stream().map(Literal::bigint)).toList(),
+            DataType.BOOLEAN);
+    return new Halves(
+        LogicalPlan.of(new Filter(Call.predicate(ScalarFunction.NOT, isHot)), rows),
+        LogicalPlan.of(new Filter(isHot), rows),
+        List.of(by));
   }
 }

@@ -37,7 +37,7 @@ public final class Optimizer {
     return withJoinsAsWritten(Draft.of(plan, progress.measured().keySet()), progress, budget());
   }
 
-  /** Likewise, with the join of a skewed input split in two. */
+  /** Likewise, with the reader of a skewed input split in two. */
   public CheckedPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
     return withJoinsAsWritten(
         hot.split(Draft.of(plan, progress.measured().keySet())), progress, budget());

@@ -15,6 +15,7 @@ import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import io.stowage.optimizer.cost.Widths;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -62,7 +63,7 @@ record Adversity(Dice dice, Testbed testbed) {
     return file.heldBy(dice.some(file.holders(), dice.between(1, 2)));
   }
 
-  /** Rows, NULLs and bytes are exact by contract, and stay so. */
+  /** Rows, NULLs, bytes and the ends of whole numbers are exact by contract, and stay so. */
   private Table misjudged(Table table) {
     TableStatistics exact = table.statistics();
     List<FieldStatistics> fields =
@@ -80,12 +81,12 @@ record Adversity(Dice dice, Testbed testbed) {
   }
 
   private FieldStatistics misjudged(FieldStatistics field, long values) {
-    List<Value> ends =
-        dice.among(
-            List.of(
-                List.of(field.min(), field.min()),
-                List.of(field.max(), field.max()),
-                List.of(Value.NULL, Value.NULL)));
+    List<List<Value>> wrongEnds = new ArrayList<>(List.of(List.of(Value.NULL, Value.NULL)));
+    if (!(field.min() instanceof Value.Whole)) {
+      wrongEnds.addAll(
+          List.of(List.of(field.min(), field.min()), List.of(field.max(), field.max())));
+    }
+    List<Value> ends = dice.among(wrongEnds);
     boolean inventsHeavy = !field.max().equals(Value.NULL) && dice.percent(20);
     return new FieldStatistics(
         field.nulls(),

@@ -23,7 +23,11 @@ class DifferentialTest {
     List<String> events =
         new ArrayList<>(
             List.of(
-                Tally.TASKS_REPEATED, Tally.NEW_ATTEMPTS, Tally.DEPENDENT_KEYS, Tally.PICKED_ROWS));
+                Tally.TASKS_REPEATED,
+                Tally.NEW_ATTEMPTS,
+                Tally.DEPENDENT_KEYS,
+                Tally.PICKED_ROWS,
+                Tally.NARROWED_SCANS));
     for (Adaptation adaptation : Adaptation.values()) {
       events.add(Tally.nameOf(adaptation, false));
       events.add(Tally.nameOf(adaptation, true));

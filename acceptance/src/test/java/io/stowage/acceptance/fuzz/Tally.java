@@ -7,11 +7,16 @@ import io.stowage.acceptance.fuzz.check.Departures;
 import io.stowage.acceptance.fuzz.testbed.Outcome;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopNPerGroup;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
 
 /** How much a run of the fuzzer has exercised, so that it cannot pass by testing nothing. */
 final class Tally {
@@ -20,6 +25,7 @@ final class Tally {
   static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
   static final String NEW_ATTEMPTS = "runs that needed a new attempt";
   static final String DEPENDENT_KEYS = "plans with dependent keys";
+  static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
 
   private static final int JOBS_PER_REPORT = 2500;
@@ -43,6 +49,7 @@ final class Tally {
     add(TASKS_REPEATED, outcome.crashed() && outcome.run().figures().retries() > 0);
     add(NEW_ATTEMPTS, outcome.attempts() > 1);
     add(DEPENDENT_KEYS, outcome.run().plan().nodes().anyMatch(Tally::hasDependentKeys));
+    add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(Tally::picksRows));
     Departures.of(outcome)
         .forEach(
@@ -62,6 +69,16 @@ final class Tally {
         ? !hashed.dependent().isEmpty()
         : node.operator() instanceof StreamAggregate stream
             && !stream.aggregate().dependent().isEmpty();
+  }
+
+  private static List<Scan> scans(JobPlan plan) {
+    return plan.nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof TableScan table
+                    ? Stream.of(table.scan())
+                    : Stream.empty())
+        .toList();
   }
 
   private static boolean picksRows(PhysicalPlan node) {

@@ -13,29 +13,21 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.HashAggregate;
-import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.HeldScan;
-import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Movement;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Metering;
 import io.stowage.model.stage.Stage;
-import io.stowage.optimizer.HotKeys;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Decides, from what has been measured, whether a fragment may run as planned. */
 record Adaptation(
     Holdings holdings, Ledger ledger, Homes homes, Limits limits, boolean mayBroadcast) {
-  /** A key is hot if it alone would give its task this many times its share. */
-  private static final double HOT_SHARES = 2;
-
   /** Counting reads rows twice, so it is only worth it for a small part of an input. */
   private static final int COUNT_AT_MOST_ONE_IN = 8;
 
@@ -69,29 +61,9 @@ record Adaptation(
     return fragment
         .nodes()
         .filter(_ -> mayBroadcast)
-        .flatMap(node -> Stream.of(Side.values()).flatMap(side -> hotKeys(node, side).stream()))
+        .flatMap(node -> new HotSpots(holdings, limits).at(node))
         .findFirst()
-        .map(Move.SplitJoin::new);
-  }
-
-  private Optional<HotKeys> hotKeys(PhysicalPlan node, Side side) {
-    if (!(node.operator() instanceof HashJoin(Join join, Side _))
-        || join.kind().tracksMatchesOf(side.other())
-        || !(side.of(node.inputs()).operator()
-            instanceof Exchange(Movement.Repartition movement))) {
-      return Optional.empty();
-    }
-    PhysicalPlan exchange = side.of(node.inputs());
-    StageRun input = senders(exchange);
-    double tooMany =
-        Math.max(
-            (double) limits.hotKeyRows(),
-            HOT_SHARES * input.output().rows() / movement.scheme().partitions());
-    return sample(exchange, join.keysOn(side))
-        .filter(_ -> !HotKeys.isHalf(input.plan()))
-        .map(
-            sample -> new HotKeys(input.id(), sample.hashesWithAtLeast(join.keysOn(side), tooMany)))
-        .filter(hot -> !hot.hashes().isEmpty());
+        .map(Move.Split::new);
   }
 
   private Move seat(PhysicalPlan subtree, PhysicalPlan stage, Optional<Exchange> reader) {

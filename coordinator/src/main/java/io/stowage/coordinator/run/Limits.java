@@ -5,7 +5,7 @@ import java.time.Duration;
 /**
  * The thresholds of a running job.
  *
- * @param hotKeyRows the fewest rows of one join key that are worth splitting the join for
+ * @param hotKeyRows the fewest rows of one key that are worth splitting a join or an aggregate for
  * @param replicatedBytes the largest table that may be replicated
  * @param workerMemory what one job may count on at one worker
  * @param fan how many workers one may deal with in an exchange of few bytes, before relays step in

@@ -29,7 +29,7 @@ sealed interface Move {
 
   record RefuseBroadcast(int held) implements Replan {}
 
-  record SplitJoin(HotKeys keys) implements Replan {}
+  record Split(HotKeys keys) implements Replan {}
 
   record TreatAsOrdinary(String replicatedTable) implements Replan {}
 }

@@ -7,13 +7,12 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
-import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
-import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Result;
@@ -56,8 +55,7 @@ record Proof(long rows, Map<Column, Long> columnBytes) {
               Map.of(series.column(), series.count() * series.column().type().width()));
       case Project _, Sort _, Exchange _ -> of(node.input(), holdings).keeping(node.columns());
       case Window window -> window.rankLimit().isEmpty() ? of(node.input(), holdings) : NOTHING;
-      case HashJoin hash -> preserved(hash.join(), node, holdings);
-      case MergeJoin merge -> preserved(merge.join(), node, holdings);
+      case PhysicalJoin joining -> preserved(joining.join(), node, holdings);
       case Values _,
           Filter _,
           Expand _,

@@ -17,9 +17,11 @@ import io.stowage.model.table.Tables;
 import io.stowage.model.type.Measure;
 import io.stowage.optimizer.HotKeys;
 import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Progress;
 import io.stowage.optimizer.Settings;
 import io.stowage.optimizer.check.PlanChecker;
+import io.stowage.optimizer.prune.KeyRanges;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -45,8 +47,8 @@ final class Replanner {
   private long nanos;
 
   Replanner(JobPlan plan, Holdings holdings, Cluster cluster, Settings settings, Pacer pacer) {
-    this.plan = plan;
     this.holdings = holdings;
+    this.plan = settings.planner() == Planner.NAIVE ? plan : KeyRanges.apply(plan, tables());
     this.cluster = cluster;
     this.settings = settings;
     this.pacer = pacer;
@@ -104,9 +106,9 @@ final class Replanner {
       case Move.CloseBounds(Scheme scheme) -> bounds = Optional.of(scheme);
       case Move.RefuseBroadcast(int held) -> unbroadcastable.add(held);
       case Move.TreatAsOrdinary(String table) -> ordinary.add(table);
-      case Move.SplitJoin _ -> {}
+      case Move.Split _ -> {}
     }
-    replan(move instanceof Move.SplitJoin(HotKeys keys) ? Optional.of(keys) : Optional.empty());
+    replan(move instanceof Move.Split(HotKeys keys) ? Optional.of(keys) : Optional.empty());
   }
 
   private void replan(Optional<HotKeys> hot) {

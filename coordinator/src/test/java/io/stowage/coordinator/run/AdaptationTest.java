@@ -146,6 +146,22 @@ final class AdaptationTest {
   }
 
   @Test
+  void aHotGroupIsAggregatedInAllTasksEvenWhereTheOthersAreTooSmallForThat()
+      throws InterruptedException {
+    rig.run(
+        "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 3 = 0 THEN 7 ELSE i END AS k, i % 9001 AS v FROM generate_series(1, 200000) g(i)");
+    rig.limits =
+        new Limits(1000, rig.limits.replicatedBytes(), rig.limits.workerMemory(), rig.limits.fan());
+    Rig.Ran plain = agreesWithNaive("SELECT k, min(v), max(v), count(*) FROM skewed GROUP BY k");
+    Rig.Ran distinct = agreesWithNaive("SELECT k, count(DISTINCT v) FROM skewed GROUP BY k");
+
+    assertThat(plain.shuffled())
+        .as("all but the hot third of the rows")
+        .isLessThan(plain.run().figures().naiveBytes() * 68 / 100);
+    assertThat(distinct.run().plan().nodes().filter(HotKeys::isHalf)).hasSize(2);
+  }
+
+  @Test
   void onlyThePartitionWithNoCommonHolderIsReadRemotely() throws InterruptedException {
     String sql = "SELECT f.v, d.a FROM facts f JOIN dims d ON d.n = f.id";
     assertThat(rig.run(sql).shuffled()).isZero();

@@ -73,6 +73,21 @@ final class LearningTest {
     assertThat(ran.run().figures().counters().scannedRows()).isLessThan(EVENTS / 2);
   }
 
+  @Test
+  void rowsBeyondTheOtherTablesKeysDoNotMoveUnlessTheyAreReturnedAnyway()
+      throws InterruptedException {
+    rig.run("CREATE TABLE recent AS SELECT id, day FROM orders WHERE day >= 360");
+    rig.run("CREATE TABLE notes UNPARTITIONED PARTITIONS 2 AS SELECT id, step FROM events");
+    Rig.Ran left =
+        rig.run("SELECT count(*), sum(step) FROM recent r LEFT JOIN notes n ON n.id = r.id");
+    Rig.Ran full =
+        rig.run("SELECT count(*), sum(step) FROM recent r FULL JOIN notes n ON n.id = r.id");
+
+    assertThat(left.rows()).containsExactly("120000 120000");
+    assertThat(full.rows()).containsExactly(EVENTS + " " + EVENTS);
+    assertThat(left.shuffled()).isLessThan(full.shuffled() / 9);
+  }
+
   private List<List<Integer>> keysOf(String table) {
     return Objects.requireNonNull(rig.manifests.get(table)).table().uniqueKeys();
   }

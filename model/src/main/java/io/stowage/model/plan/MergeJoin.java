@@ -11,7 +11,7 @@ import java.util.stream.IntStream;
  * directions}; any further keys are compared pair by pair. Its rows come in the order of the left
  * input, or for a RIGHT join the right. A FULL join's come in no order.
  */
-public record MergeJoin(Join join, List<Direction> directions) implements PhysicalOperator {
+public record MergeJoin(Join join, List<Direction> directions) implements PhysicalJoin {
   public MergeJoin {
     directions = List.copyOf(directions);
   }

@@ -5,8 +5,9 @@ import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * What one field holds. {@code nulls} and {@code bytes}, in the fixed {@link Measure}, are exact;
- * the rest only guides estimates.
+ * What one field holds. {@code nulls} and {@code bytes}, in the fixed {@link Measure}, are exact,
+ * and no value lies outside {@code min} and {@code max} where these are whole numbers, dates or
+ * timestamps. The rest only guides estimates.
  *
  * @param min NULL if unknown, as is {@code max}
  * @param heavy the few values, if any, that hold a large share of the rows, heaviest first

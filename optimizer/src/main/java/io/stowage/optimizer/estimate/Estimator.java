@@ -1,8 +1,10 @@
 package io.stowage.optimizer.estimate;
 
 import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
@@ -79,8 +81,22 @@ public final class Estimator {
           List<Expr> own = tests.getOrDefault(column, List.of());
           double kept = Selectivity.of(Expr.and(own), input::column);
           ColumnEstimate before = input.column(column);
-          return before.withDistinct(Math.min(rows, before.distinct() * kept)).within(own);
+          return before
+              .withDistinct(Math.min(rows, before.distinct() * kept))
+              .within(own)
+              .withDistinct(hotValues(condition, column));
         });
+  }
+
+  /** How many values a column keeps, if the condition picks its hot ones by their hashes. */
+  private static double hotValues(Expr condition, Column column) {
+    return (condition instanceof Call in
+            && in.function() == ScalarFunction.IN
+            && in.argument(0) instanceof Call hash
+            && hash.function() == ScalarFunction.KEY_HASH
+            && hash.arguments().contains(column))
+        ? in.arguments().size() - 1
+        : Double.MAX_VALUE;
   }
 
   public static Estimate project(Project project, Estimate input) {

@@ -147,7 +147,11 @@ public final class Departures {
     }
     if (node.inputs().isEmpty()) {
       return new Site(
-          Set.of(node.operator() instanceof TableScan table ? table.scan() : node.operator()), 0);
+          Set.of(
+              node.operator() instanceof TableScan table
+                  ? List.of(table.scan().table(), table.scan().columns())
+                  : node.operator()),
+          0);
     }
     Set<Object> leaves = new HashSet<>();
     long meetings = Metering.hasNaiveTwin(node.operator()) ? 1 : 0;

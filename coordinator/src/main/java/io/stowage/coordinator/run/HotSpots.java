@@ -1,0 +1,73 @@
+package io.stowage.coordinator.run;
+
+import io.stowage.coordinator.dispatch.Holdings;
+import io.stowage.coordinator.dispatch.StageRun;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.optimizer.HotKeys;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds, in the samples of what exchanges are about to route, the keys that would overload a task.
+ */
+record HotSpots(Holdings holdings, Limits limits) {
+  /** A key is hot if it alone would give its task this many times its share. */
+  private static final double HOT_SHARES = 2;
+
+  /**
+   * Those at the inputs of an operator that can do its work on a hot key without moving the rows.
+   */
+  Stream<HotKeys> at(PhysicalPlan node) {
+    if (node.operator() instanceof PhysicalJoin joining) {
+      Join join = joining.join();
+      return Stream.of(Side.values())
+          .filter(side -> !join.kind().tracksMatchesOf(side.other()))
+          .flatMap(side -> in(side.of(node.inputs()), join.keysOn(side)).stream());
+    }
+    Optional<Aggregate> aggregate =
+        node.operator() instanceof StreamAggregate stream
+            ? Optional.of(stream.aggregate())
+            : node.operator() instanceof HashAggregate(Aggregate hashed)
+                ? Optional.of(hashed)
+                : Optional.empty();
+    return aggregate
+        .filter(whole -> whole.states().isEmpty())
+        .flatMap(whole -> in(node.input(), whole.keys()))
+        .stream();
+  }
+
+  private Optional<HotKeys> in(PhysicalPlan input, List<Column> operatorKeys) {
+    if (input.operator() instanceof Sort) {
+      return in(input.input(), operatorKeys);
+    }
+    if (!(input.operator() instanceof Exchange(Movement.Repartition movement))) {
+      return Optional.empty();
+    }
+    StageRun senders = holdings.stage(((HeldScan) input.input().operator()).held());
+    List<Column> keys = Sample.columnsOf(movement);
+    double tooMany =
+        Math.max(
+            (double) limits.hotKeyRows(),
+            HOT_SHARES * senders.output().rows() / movement.scheme().partitions());
+    return Sample.of(senders, keys)
+        .filter(
+            _ ->
+                !keys.isEmpty()
+                    && operatorKeys.containsAll(keys)
+                    && senders.plan().nodes().noneMatch(HotKeys::isHalf))
+        .map(sample -> new HotKeys(senders.id(), keys, sample.hashesWithAtLeast(keys, tooMany)))
+        .filter(hot -> !hot.hashes().isEmpty());
+  }
+}

@@ -1,0 +1,135 @@
+package io.stowage.optimizer.prune;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.plan.Descent;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Side;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.Tables;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.stream.Stream;
+
+/**
+ * Keeps rows from crossing an exchange only to find that the other input of their join has no such
+ * key. A table's least and greatest value are exact, and yesterday's output often covers a small
+ * stretch of the ids or dates that it is joined by. Two literals in a scan's filter cost no bytes,
+ * so the byte bound is not touched.
+ *
+ * <p>It is applied to the pinned tables, so it needs no assumption that could go stale.
+ */
+public final class KeyRanges {
+  /** A range that leaves more than this share of a key's own is not worth testing. */
+  private static final double WIDEST_SHARE = 0.8;
+
+  private final Map<Column, Range> ranges = new HashMap<>();
+
+  private record Range(long min, long max) {
+    boolean narrows(Range own) {
+      double shared = (double) Math.min(max, own.max) - (double) Math.max(min, own.min);
+      return shared < WIDEST_SHARE * ((double) own.max - (double) own.min);
+    }
+
+    /** Its ends are values of the other key, whose type may be wider. */
+    List<Expr> tests(Column column, Range own) {
+      if (min > own.max || max < own.min) {
+        return List.of(test(ScalarFunction.LESS, column, own.min));
+      }
+      return List.of(
+          test(ScalarFunction.GREATER_OR_EQUAL, column, Math.max(min, own.min)),
+          test(ScalarFunction.LESS_OR_EQUAL, column, Math.min(max, own.max)));
+    }
+
+    private static Expr test(ScalarFunction comparison, Column column, long bound) {
+      return Call.predicate(comparison, column, new Literal(new Value.Whole(bound), column.type()));
+    }
+  }
+
+  private KeyRanges() {}
+
+  public static JobPlan apply(JobPlan plan, Tables tables) {
+    SequencedMap<Integer, PhysicalPlan> held = new LinkedHashMap<>();
+    plan.held().forEach((id, tree) -> held.put(id, new KeyRanges().narrowed(tree, tables)));
+    return new JobPlan(held, new KeyRanges().narrowed(plan.root(), tables));
+  }
+
+  private PhysicalPlan narrowed(PhysicalPlan node, Tables tables) {
+    if (node.operator() instanceof TableScan(Scan scan, List<Interval> _)) {
+      note(scan, tables.get(scan.table()).statistics());
+    }
+    List<PhysicalPlan> inputs = new ArrayList<>();
+    node.inputs().forEach(input -> inputs.add(narrowed(input, tables)));
+    if (node.operator() instanceof PhysicalJoin joining) {
+      narrowInputs(joining.join(), inputs);
+    }
+    return node.withInputs(inputs);
+  }
+
+  /** A column keeps its id all the way up, and has no other values there, but for NULL. */
+  private void note(Scan scan, TableStatistics table) {
+    for (int i = 0; i < scan.columns().size(); i++) {
+      FieldStatistics field = table.fields().get(scan.fields().get(i));
+      if (field.min() instanceof Value.Whole(long min)
+          && field.max() instanceof Value.Whole(long max)) {
+        ranges.put(scan.columns().get(i), new Range(min, max));
+      }
+    }
+  }
+
+  private void narrowInputs(Join join, List<PhysicalPlan> inputs) {
+    for (Join.Key key : join.keys()) {
+      for (Side side : Side.values()) {
+        Column column = key.on(side);
+        Range own = ranges.get(column);
+        Range other = ranges.get(key.on(side.other()));
+        if (!key.nullSafe()
+            && !join.kind().keepsUnmatched(side)
+            && own != null
+            && other != null
+            && other.narrows(own)) {
+          inputs.set(
+              side.of(List.of(0, 1)),
+              sink(side.of(inputs), column, other.tests(column, own), false));
+        }
+      }
+    }
+  }
+
+  /** Without an exchange on the way, the join's run-time filter does better. */
+  private static PhysicalPlan sink(
+      PhysicalPlan node, Column column, List<Expr> tests, boolean moved) {
+    if (moved && node.operator() instanceof TableScan(Scan scan, List<Interval> wanted)) {
+      Expr filter =
+          Expr.and(Stream.concat(scan.filter().conjuncts().stream(), tests.stream()).toList());
+      Scan narrower = new Scan(scan.table(), scan.columns(), scan.fields(), filter);
+      return new PhysicalPlan(
+          new TableScan(narrower, wanted), List.of(), node.delivered(), node.estimate());
+    }
+    List<PhysicalPlan> inputs = new ArrayList<>(node.inputs());
+    for (int i = 0; i < inputs.size(); i++) {
+      if (inputs.get(i).columns().contains(column)
+          && Descent.through(node.operator(), i, column) != Descent.CLOSED) {
+        inputs.set(
+            i, sink(inputs.get(i), column, tests, moved || node.operator() instanceof Exchange));
+      }
+    }
+    return node.withInputs(inputs);
+  }
+}

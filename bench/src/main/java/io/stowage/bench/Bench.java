@@ -8,6 +8,7 @@ import io.stowage.bench.faults.Faults;
 import io.stowage.bench.freight.Freight;
 import io.stowage.bench.kernels.KernelBenchmarks;
 import io.stowage.bench.planning.PlanningBenchmark;
+import io.stowage.bench.skew.Skew;
 import io.stowage.bench.tpch.Tpch;
 import io.stowage.optimizer.Settings;
 import java.io.IOException;
@@ -95,6 +96,22 @@ public final class Bench {
     System.out.print(
         PlanningBenchmark.run(
             jobs, seed, budget.map(Settings.DEFAULT::withBudget).orElse(Settings.DEFAULT)));
+  }
+
+  @Command(
+      description =
+          "Repartitioned joins and aggregates, with and without a hot key. Use --concurrency 1.",
+      showDefaultValues = true)
+  int skew(
+      @Option(
+              names = "--jobs",
+              defaultValue = "50",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin Run run)
+      throws SQLException, IOException, InterruptedException {
+    return run.measure("skew", new Skew(run.scale), jobs, Skew::slowdowns);
   }
 
   @Command(description = "TPC-H, in rounds of its 22 queries.", showDefaultValues = true)

@@ -16,6 +16,8 @@ import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -117,6 +119,12 @@ final class Run {
   /** Prints the report, and returns the exit code. */
   int measure(String name, Workload workload, int jobs)
       throws SQLException, IOException, InterruptedException {
+    return measure(name, workload, jobs, _ -> List.of());
+  }
+
+  /** Likewise, with further lines below a single system's report. */
+  int measure(String name, Workload workload, int jobs, Function<Report, List<String>> remarks)
+      throws SQLException, IOException, InterruptedException {
     validate(workload, jobs);
     machines.pin();
     Program program = new Program(name, workload, jobs, this);
@@ -134,7 +142,10 @@ final class Run {
           Report.of(
               program.setup(soleContestant(), seed),
               entries.getFirst().night().run(program.slate("night", seed), Night.Timekeeper.NONE));
-      return print(report.lines(), report, report.total().right() == jobs);
+      return print(
+          Stream.concat(report.lines().stream(), remarks.apply(report).stream()).toList(),
+          report,
+          report.total().right() == jobs);
     }
   }
 

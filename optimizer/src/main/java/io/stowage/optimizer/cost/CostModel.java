@@ -76,6 +76,11 @@ public final class CostModel {
     };
   }
 
+  /** The work that so many looks lose to the size of each task's table. */
+  public double misses(Estimate table, Wanted distribution, double looks) {
+    return Work.misses(looks, table.bytes() * largestShare(table, distribution));
+  }
+
   /** The work of writing out and reading back what does not fit a task's memory. */
   public double spill(Estimate held, Wanted distribution, double bytesAffected) {
     return held.bytes() * largestShare(held, distribution) > cluster.workerMemory()

@@ -14,6 +14,11 @@ public final class Work {
   private static final double SPILLED_BYTE = 4;
   private static final double COMPARISON = 5;
 
+  /** What a core can count on of its caches, and what it loses for each look beyond them. */
+  private static final double CACHE_BYTES = 4e6;
+
+  private static final double CACHE_MISS = 20;
+
   private Work() {}
 
   public static double scan(Estimate read) {
@@ -41,9 +46,13 @@ public final class Work {
     return rows.rows() * 10 + network(rows.bytes());
   }
 
-  /** Sorting rows in stretches of the given length. */
+  /**
+   * Sorting rows in stretches of the given length. The rows of a long one are picked from all over.
+   */
   public static double sort(Estimate rows, double stretch) {
-    return rows.rows() * COMPARISON * log2(1 + stretch) + 4 * copy(rows);
+    return rows.rows() * COMPARISON * log2(1 + stretch)
+        + 4 * copy(rows)
+        + misses(2 * rows.rows(), rows.bytes() * stretch / rows.rows());
   }
 
   public static double merge(Estimate rows, double runs) {
@@ -72,6 +81,14 @@ public final class Work {
 
   public static double probeTable(Estimate rows) {
     return rows.rows() * 12;
+  }
+
+  /**
+   * What it adds to look so many times into a table that outgrows the cache: once for the index and
+   * once for the row.
+   */
+  public static double misses(double looks, double tableBytes) {
+    return looks * 2 * CACHE_MISS * Math.max(0, 1 - CACHE_BYTES / tableBytes);
   }
 
   public static double stream(Estimate rows) {

@@ -113,7 +113,7 @@ final class AggregateRule {
     if ((sorted.isEmpty() && !whole) || !facts.determines(segment, sorted)) {
       return Optional.empty();
     }
-    List<Column> leading = fewest(segment, input);
+    List<Column> leading = fewest(List.of(), segment, input);
     Estimate groups = goal.group().estimate();
     // Hashing a segment at a time keeps the table small, which is worth about a third.
     double work =
@@ -132,32 +132,33 @@ final class AggregateRule {
 
   /** Keys that determine all others, and among them the given ones. */
   private static List<Column> telling(Aggregate aggregate, Group input, List<Column> given) {
-    List<Column> others =
-        aggregate.keys().stream()
-            .filter(key -> !input.facts().determines(given, List.of(key)))
-            .toList();
-    List<Column> telling = Stream.concat(given.stream(), fewest(others, input).stream()).toList();
-    return telling.isEmpty() || aggregate.states().isPresent() ? aggregate.keys() : telling;
+    return aggregate.states().isPresent()
+        ? aggregate.keys()
+        : fewest(given, aggregate.keys(), input);
   }
 
   /**
-   * The keys without those that narrower ones determine. Constants stay if there is nothing else.
+   * The given keys, and those of the others that they and narrower ones do not determine. Constants
+   * stay if there is nothing else.
    */
-  private static List<Column> fewest(List<Column> keys, Group input) {
+  private static List<Column> fewest(List<Column> given, List<Column> keys, Group input) {
+    Stream<Column> narrowestFirst =
+        keys.stream()
+            .sorted(Comparator.comparingDouble(key -> input.estimate().column(key).bytes()));
     List<Column> essential =
-        input
-            .facts()
-            .essential(
-                keys.stream()
-                    .sorted(Comparator.comparingDouble(key -> input.estimate().column(key).bytes()))
-                    .toList());
-    return essential.isEmpty() ? keys : keys.stream().filter(essential::contains).toList();
+        input.facts().essential(Stream.concat(given.stream(), narrowestFirst).toList());
+    List<Column> kept =
+        keys.stream().filter(key -> given.contains(key) || essential.contains(key)).toList();
+    return kept.isEmpty() ? keys : kept;
   }
 
   private Step hashed(
       Goal goal, Aggregate aggregate, Recipe input, Estimate rows, Wanted distribution) {
     Estimate groups = goal.group().estimate();
-    double work = hashing(rows, groups) + costs.spill(groups, distribution, rows.bytes());
+    double work =
+        hashing(rows, groups)
+            + costs.misses(groups, distribution, rows.rows())
+            + costs.spill(groups, distribution, rows.bytes());
     return Step.over(
         input,
         new HashAggregate(aggregate),

@@ -65,7 +65,11 @@ final class JoinRule {
     Estimate probed = build.other().of(inputs).estimate();
     Estimate rows = goal.group().estimate();
     double spill = costs.spill(built, build.of(meeting.asked()), built.bytes() + probed.bytes());
-    double work = Work.buildTable(built) + probe(join, built, probed) + Work.copy(rows) + spill;
+    // A build row is put in its place, and then copied there.
+    double misses =
+        costs.misses(built, build.of(meeting.asked()), 2 * built.rows() + probed.rows());
+    double work =
+        Work.buildTable(built) + probe(join, built, probed) + Work.copy(rows) + spill + misses;
     List<Recipe> goals =
         build.pair(
             meeting.ask(build, inputs, List.of()), meeting.ask(build.other(), inputs, probeOrder));
@@ -100,6 +104,7 @@ final class JoinRule {
         costs.of(Work.buildTable(build.estimate()), build.estimate(), Wanted.REPLICATED)
             + costs.spill(build.estimate(), Wanted.REPLICATED, probe.estimate().bytes())
             + probe(join, build.estimate(), probe.estimate())
+            + costs.misses(build.estimate(), Wanted.REPLICATED, probe.estimate().rows())
             + Work.copy(rows);
     List<Integer> source = List.of(side.other().of(List.of(0, 1)));
     List<Recipe> recipes = new ArrayList<>();

@@ -151,7 +151,12 @@ final class AdaptationTest {
     rig.run(
         "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 3 = 0 THEN 7 ELSE i END AS k, i % 9001 AS v FROM generate_series(1, 200000) g(i)");
     rig.limits =
-        new Limits(1000, rig.limits.replicatedBytes(), rig.limits.workerMemory(), rig.limits.fan());
+        new Limits(
+            1000,
+            rig.limits.replicatedBytes(),
+            rig.limits.workerMemory(),
+            rig.limits.fan(),
+            rig.limits.replanning());
     Rig.Ran plain = agreesWithNaive("SELECT k, min(v), max(v), count(*) FROM skewed GROUP BY k");
     Rig.Ran distinct = agreesWithNaive("SELECT k, count(DISTINCT v) FROM skewed GROUP BY k");
 

@@ -56,7 +56,7 @@ The training (`cli.training`) shares no table or job with a benchmark, and keeps
 reason. They are the lesser one: a cache trained without any cost only 6% more. What counts is that the JVM knows which methods are merely
 lukewarm, and leaves them out of the profiling tier.
 
-The price is 40 s more for each build on four cores, and 250 MB. Training in the background was not tried: it would disturb the first
+The price is about 40 s more for each build (70 s in all on two cores), and 250 MB. Training in the background was not tried: it would disturb the first
 jobs, and make speed depend on timing. A JVM ignores a cache that does not fit: tried with another object layout, and expected
 with another JDK or a heap of over 32 GB. A build that is copied elsewhere keeps its caches, on JDK 25.0.3 even if its dates change.
 The training may fail without failing the build, so `LifecycleTest` checks that nodes really map their caches.
@@ -87,6 +87,14 @@ virtual machine, so over the first 200 jobs they only break even.
 
 What is left: compilers still take a third of a worker's first 40 jobs and a quarter of its first 200 at scale 1. With `2g` at scale 3
 the collector takes 11%, against 3% with a heap of 7 GB.
+
+## All together
+The whole cluster, in two alternating pairs of runs on the same code, which other changes had by then made much cheaper:
+
+| | Start, CPU s | Jobs 1-40 | 41-200 | Seconds for the 200 |
+|---|---|---|---|---|
+| The old flags, no caches | 18.1, 22.5 | 47.8, 59.4 | 77.9, 83.8 | 31.3, 35.8 |
+| **As shipped** | 7.7, 10.3 | 34.4, 39.3 | 53.0, 55.7 | 21.9, 23.9 |
 
 ## Small workers
 | `180m`, one core | Start, CPU s | Idle MB | Busy MB | Of that, its own | Heap MB |

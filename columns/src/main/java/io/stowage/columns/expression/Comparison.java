@@ -67,7 +67,13 @@ record Comparison(Node left, Node right, int accepted) implements Node, Conditio
     return passed;
   }
 
+  /** The comparisons that accept the scalar accept one range, and the others all but one. */
   private int againstScalar(Scope.Values a, long scalar, int[] rows, int count, int[] kept) {
+    int flip = (accepted & EQUAL) == 0 ? -1 : 0;
+    long least = ((accepted ^ flip) & LESS) == 0 ? scalar : Long.MIN_VALUE;
+    long most = ((accepted ^ flip) & GREATER) == 0 ? scalar : Long.MAX_VALUE;
+    long shift = Long.MIN_VALUE - least;
+    long limit = most + shift;
     long[] values = ((LongVector) a.vector).values();
     boolean[] nulls = a.vector.nulls();
     int[] at = a.positions;
@@ -75,7 +81,7 @@ record Comparison(Node left, Node right, int accepted) implements Node, Conditio
     for (int i = 0; i < count; i++) {
       int x = at[i];
       kept[passed] = rows[i];
-      passed += accepts(values[x], scalar) & Selections.present(nulls, x);
+      passed += ((values[x] + shift <= limit ? 1 : 0) ^ flip) & Selections.present(nulls, x);
     }
     return passed;
   }

@@ -43,7 +43,10 @@ interface Condition {
   /** The rows where a BOOLEAN has the wanted value, and so is not NULL. */
   static Condition is(Node truth, boolean wanted) {
     return (scope, rows, count, kept) -> {
-      Scope.Values truths = scope.values(truth, rows, count);
+      Scope.Values truths =
+          truth instanceof PerEntry perEntry
+              ? perEntry.lookUp(scope.narrow(rows, count))
+              : scope.values(truth, rows, count);
       long[] values = ((LongVector) truths.vector).values();
       boolean[] nulls = truths.vector.nulls();
       int[] at = truths.positions;

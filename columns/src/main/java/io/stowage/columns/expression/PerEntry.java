@@ -36,20 +36,29 @@ final class PerEntry implements Node {
 
   @Override
   public Vector evaluate(Scope scope) {
+    Scope.Values values = lookUp(scope);
+    return values.vector == results
+        ? values.vector.gather(values.positions, scope.rows())
+        : values.vector;
+  }
+
+  /** The values of all the scope's rows, where they lie. */
+  Scope.Values lookUp(Scope scope) {
     TextVector text = (TextVector) scope.input().column(position);
     int[] codes = text.codes();
     Vector known = codes == null ? null : resultsFor(text.entries(), text.size());
     if (codes == null || known == null) {
-      return node.evaluate(new Scope(Batch.of(text.size(), text)));
+      return new Scope.Values(
+          node.evaluate(new Scope(Batch.of(text.size(), text))), Selections.all(text.size()));
     }
     if (text.nulls() == null) {
-      return known.gather(codes, text.size());
+      return new Scope.Values(known, codes);
     }
     int[] resultOfRow = new int[text.size()];
     for (int row = 0; row < resultOfRow.length; row++) {
       resultOfRow[row] = text.isNull(row) ? known.size() - 1 : codes[row];
     }
-    return known.gather(resultOfRow, resultOfRow.length);
+    return new Scope.Values(known, resultOfRow);
   }
 
   private @Nullable Vector resultsFor(TextEntries entries, int rows) {

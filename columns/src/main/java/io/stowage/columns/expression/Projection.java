@@ -1,6 +1,7 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
@@ -37,11 +38,15 @@ public final class Projection {
 
   /** One column for each expression. Those that only pass an input on stay lazy. */
   public Batch apply(Batch input) {
-    Scope scope = new Scope(input);
-    Batch results =
-        input.rows() == 0
-            ? Batch.allNull(computedTypes, 0)
-            : Batch.of(input.rows(), computed.stream().map(node -> node.evaluate(scope)).toList());
+    Batch results = input.rows() == 0 ? Batch.allNull(computedTypes, 0) : compute(new Scope(input));
     return input.beside(results).project(positions);
+  }
+
+  private Batch compute(Scope scope) {
+    Vector[] results = new Vector[computed.size()];
+    for (int e = 0; e < results.length; e++) {
+      results[e] = computed.get(e).evaluate(scope);
+    }
+    return Batch.of(scope.rows(), results);
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.columns.compare;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Changes;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -35,6 +36,19 @@ public final class KeyRuns {
     return changes;
   }
 
+  /**
+   * Writes the first row of each stretch, and the stretch of each row. Returns how many there are.
+   */
+  public static int number(boolean[] changes, int[] starts, int[] stretchOfRow) {
+    int count = 0;
+    for (int row = 0; row < changes.length; row++) {
+      starts[count] = row;
+      count += changes[row] ? 1 : 0;
+      stretchOfRow[row] = count - 1;
+    }
+    return count;
+  }
+
   /** Whether the second batch starts with the keys that the first ends with. Neither is empty. */
   public static boolean continues(Batch earlier, Batch later) {
     return KeyEquality.equal(earlier, earlier.rows() - 1, later, 0);
@@ -42,10 +56,7 @@ public final class KeyRuns {
 
   private static void markChanges(Vector key, boolean[] changes) {
     if (key.nulls() == null && key instanceof LongVector longs) {
-      long[] values = longs.values();
-      for (int i = 1; i < changes.length; i++) {
-        changes[i] |= values[i] != values[i - 1];
-      }
+      Changes.mark(longs.values(), changes);
     } else if (key.nulls() == null && key instanceof TextVector text) {
       for (int i = 1; i < changes.length; i++) {
         if (!changes[i] && text.entry(i) != text.entry(i - 1)) {

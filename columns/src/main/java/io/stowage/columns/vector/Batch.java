@@ -7,7 +7,6 @@ import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -59,6 +58,9 @@ public final class Batch {
 
   /** The rows of one or more batches of the same types, in order. */
   public static Batch concat(List<Batch> parts) {
+    if (parts.size() == 1) {
+      return parts.getFirst();
+    }
     return of(
         parts.stream().map(Batch::rows).reduce(0, Math::addExact),
         IntStream.range(0, parts.getFirst().width())
@@ -87,7 +89,9 @@ public final class Batch {
   /** The columns at these positions, still lazy. */
   public Batch project(int... positions) {
     LazyColumn[] projected = new LazyColumn[positions.length];
-    Arrays.setAll(projected, c -> columns[positions[c]]);
+    for (int c = 0; c < projected.length; c++) {
+      projected[c] = columns[positions[c]];
+    }
     return new Batch(rows, projected);
   }
 
@@ -111,15 +115,43 @@ public final class Batch {
     return selectOwned(Arrays.copyOf(chosen, count), true);
   }
 
-  /** The rows from {@code from} up to {@code to}. */
+  /** The rows from {@code from} up to {@code to}, still lazy. The first rows are not copied. */
   public Batch slice(int from, int to) {
     Objects.checkFromToIndex(from, to, rows);
-    return to - from == rows ? this : map(to - from, vector -> vector.slice(from, to));
+    if (to - from == rows) {
+      return this;
+    }
+    IdentityHashMap<int[], int[]> cut = new IdentityHashMap<>(2);
+    LazyColumn[] sliced = new LazyColumn[columns.length];
+    for (int c = 0; c < sliced.length; c++) {
+      sliced[c] = columns[c].slice(from, to, cut);
+    }
+    return new Batch(to - from, sliced);
+  }
+
+  /**
+   * For each of the first rows, false if it plainly repeats the row before: a join has selected the
+   * same source row again, say. Nothing is gathered and no text is read, so equal rows may be
+   * missed.
+   */
+  public boolean[] mayChange(int count) {
+    boolean[] changes = new boolean[count];
+    Arrays.fill(changes, 0, Math.min(count, 1), true);
+    for (int c = 0; c < columns.length; c++) {
+      if (c == 0 || !columns[c].sharesSelectionWith(columns[c - 1])) {
+        columns[c].markChanges(changes);
+      }
+    }
+    return changes;
   }
 
   /** The same rows, all gathered, and holding on to little more memory than they need. */
   public Batch compact() {
-    return map(rows, Vector::compact);
+    LazyColumn[] compact = new LazyColumn[columns.length];
+    for (int c = 0; c < compact.length; c++) {
+      compact[c] = new LazyColumn(column(c).compact());
+    }
+    return new Batch(rows, compact);
   }
 
   /** The heap that this batch keeps alive, whether or not others share it. */
@@ -153,13 +185,9 @@ public final class Batch {
   private Batch selectOwned(int[] chosen, boolean pads) {
     IdentityHashMap<int[], int[]> composed = new IdentityHashMap<>(2);
     LazyColumn[] selected = new LazyColumn[columns.length];
-    Arrays.setAll(selected, c -> columns[c].select(chosen, pads, composed));
+    for (int c = 0; c < selected.length; c++) {
+      selected[c] = columns[c].select(chosen, pads, composed);
+    }
     return new Batch(chosen.length, selected);
-  }
-
-  private Batch map(int newRows, UnaryOperator<Vector> change) {
-    LazyColumn[] changed = new LazyColumn[columns.length];
-    Arrays.setAll(changed, c -> new LazyColumn(change.apply(column(c))));
-    return new Batch(newRows, changed);
   }
 }

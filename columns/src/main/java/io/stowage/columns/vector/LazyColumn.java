@@ -1,6 +1,7 @@
 package io.stowage.columns.vector;
 
 import io.stowage.model.type.DataType;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -52,10 +53,47 @@ final class LazyColumn {
     return new LazyColumn(source, fromSource, padded || pads);
   }
 
-  /** Values of a fixed width that cannot be NULL are weighed without being gathered. */
+  /** As {@link #select}, for a range of rows. */
+  LazyColumn slice(int from, int to, IdentityHashMap<int[], int[]> cut) {
+    if (rows == null) {
+      return new LazyColumn(slice(source, from, to));
+    }
+    int[] range = cut.computeIfAbsent(rows, all -> Arrays.copyOfRange(all, from, to));
+    LazyColumn sliced = new LazyColumn(source, range, padded);
+    Vector vector = gathered;
+    sliced.gathered = vector == null ? null : slice(vector, from, to);
+    return sliced;
+  }
+
+  private static Vector slice(Vector vector, int from, int to) {
+    return from == 0 ? vector.head(to) : vector.slice(from, to);
+  }
+
+  boolean sharesSelectionWith(LazyColumn other) {
+    return rows != null && Arrays.equals(rows, other.rows);
+  }
+
+  /** See {@link Batch#mayChange}. */
+  void markChanges(boolean[] changes) {
+    if (rows != null) {
+      Changes.mark(rows, changes);
+      return;
+    }
+    switch (source) {
+      case LongVector longs -> Changes.mark(longs.values(), changes);
+      case TextVector text when text.codes() != null ->
+          Changes.mark(Objects.requireNonNull(text.codes()), changes);
+      case TextVector _, DoubleVector _, WideVector _ -> Arrays.fill(changes, true);
+    }
+    Changes.mark(source.nulls(), changes);
+  }
+
+  /** Values of a fixed width are weighed without being gathered. */
   long weight(DataType type) {
-    boolean uniform = !padded && source.nulls() == null && !(source instanceof TextVector);
-    return rows != null && uniform ? (long) rows.length * type.width() : vector().weight(type);
+    if (rows == null || padded || source instanceof TextVector) {
+      return vector().weight(type);
+    }
+    return (long) (rows.length - Nulls.count(source.nulls(), rows)) * type.width();
   }
 
   long retainedBytes() {

@@ -48,6 +48,16 @@ public final class Nulls {
     return count;
   }
 
+  static int count(boolean @Nullable [] nulls, int[] rows) {
+    int count = 0;
+    if (nulls != null) {
+      for (int row : rows) {
+        count += nulls[row] ? 1 : 0;
+      }
+    }
+    return count;
+  }
+
   static boolean @Nullable [] gather(boolean @Nullable [] nulls, int[] rows, int count) {
     if (nulls == null) {
       return null;

@@ -6,6 +6,9 @@ import java.util.Arrays;
 
 /** Builds a {@link TextVector} with its own copy of each row's bytes. */
 public final class TextBuilder extends VectorBuilder {
+  /** How many bytes may be set aside for rows that have not come yet. */
+  private static final int LONGEST_GUESS = 1 << 18;
+
   private byte[] bytes;
   private int[] offsets;
   private int used;
@@ -79,10 +82,12 @@ public final class TextBuilder extends VectorBuilder {
   @Override
   void copyRange(Vector source, int from, int count) {
     TextVector text = (TextVector) source;
-    if (text.codes() != null) {
+    if (text.codes() != null || text.nulls() != null) {
+      int[] rows = new int[count];
       for (int i = 0; i < count; i++) {
-        copy(text, from + i, size + i);
+        rows[i] = from + i;
       }
+      copyRows(text, rows, 0, count);
       return;
     }
     int[] sourceOffsets = text.entries().offsets();
@@ -93,23 +98,53 @@ public final class TextBuilder extends VectorBuilder {
     }
   }
 
+  /** Lengths first, so that the bytes are copied by a loop that checks for nothing. */
   @Override
   void copyRows(Vector source, int[] rows, int from, int count) {
     TextVector text = (TextVector) source;
+    long needed = placeRows(text, rows, from, count);
+    if (needed > bytes.length) {
+      // Rows yet to come will be about as long as those so far.
+      long expected = needed * (offsets.length - 1) / (size + count);
+      bytes =
+          Arrays.copyOf(
+              bytes,
+              grown(
+                  bytes.length,
+                  Math.clamp(expected + expected / 16, needed, Math.max(needed, LONGEST_GUESS))));
+    }
+    copyPlaced(text, rows, from, count);
+    used = (int) needed;
+  }
+
+  /** Writes the rows' offsets, and returns where the last one ends. */
+  private long placeRows(TextVector text, int[] rows, int from, int count) {
+    int[] ends = offsets;
+    int first = size + 1;
+    long end = used;
     for (int i = 0; i < count; i++) {
-      copy(text, rows[from + i], size + i);
+      int row = rows[from + i];
+      int length = text.length(row);
+      end += text.isNull(row) ? 0 : length;
+      ends[first + i] = (int) end;
+    }
+    return end;
+  }
+
+  private void copyPlaced(TextVector text, int[] rows, int from, int count) {
+    byte[] source = text.bytes();
+    int[] starts = text.entries().offsets();
+    int[] codes = text.codes();
+    byte[] target = bytes;
+    int[] places = offsets;
+    for (int i = 0, at = size; i < count; i++, at++) {
+      int entry = codes == null ? rows[from + i] : codes[rows[from + i]];
+      System.arraycopy(source, starts[entry], target, places[at], places[at + 1] - places[at]);
     }
   }
 
   @Override
   void resize(int newCapacity) {
     offsets = Arrays.copyOf(offsets, newCapacity + 1);
-  }
-
-  private void copy(TextVector text, int row, int at) {
-    if (!text.isNull(row)) {
-      extend(text.bytes(), text.start(row), text.end(row));
-    }
-    offsets[at + 1] = used;
   }
 }

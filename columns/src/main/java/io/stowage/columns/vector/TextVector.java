@@ -66,9 +66,23 @@ public final class TextVector extends Vector {
     if (codes == null && nulls() == null) {
       return (long) entries.offsets()[size()] - entries.offsets()[0];
     }
+    int[] offsets = entries.offsets();
+    return codes == null || nulls() != null ? lengthOfPresent() : lengthOf(offsets, codes, size());
+  }
+
+  private long lengthOfPresent() {
     long total = 0;
     for (int row = 0; row < size(); row++) {
-      total += isNull(row) ? 0 : length(row);
+      int length = length(row);
+      total += isNull(row) ? 0 : length;
+    }
+    return total;
+  }
+
+  private static long lengthOf(int[] offsets, int[] codes, int count) {
+    long total = 0;
+    for (int i = 0; i < count; i++) {
+      total += offsets[codes[i] + 1] - offsets[codes[i]];
     }
     return total;
   }
@@ -99,7 +113,9 @@ public final class TextVector extends Vector {
 
   @Override
   public TextVector head(int count) {
-    return new TextVector(entries, codes, nulls(), count);
+    return codes == null
+        ? flat(bytes(), entries.offsets(), nulls(), count)
+        : new TextVector(entries, codes, nulls(), count);
   }
 
   @Override
@@ -122,9 +138,7 @@ public final class TextVector extends Vector {
   /** A copy with one entry for each row, and empty entries for NULLs. */
   public TextVector flatten() {
     TextBuilder builder = new TextBuilder(size(), totalLength());
-    for (int row = 0; row < size(); row++) {
-      builder.appendRow(this, row);
-    }
+    builder.appendRange(this, 0, size());
     return builder.build();
   }
 

@@ -43,16 +43,23 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
       return parts.getFirst();
     }
     int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
-    VectorBuilder builder =
-        switch (parts.getFirst()) {
-          case LongVector _, WideVector _ ->
+    return switch (parts.getFirst()) {
+      case LongVector _, WideVector _ ->
+          copy(
+              parts,
               parts.stream().anyMatch(WideVector.class::isInstance)
                   ? new WideBuilder(size)
-                  : new LongBuilder(size);
-          case DoubleVector _ -> new DoubleBuilder(size);
-          case TextVector _ -> new TextBuilder(size);
-        };
-    parts.forEach(part -> builder.appendRange(part, 0, part.size()));
+                  : new LongBuilder(size));
+      case DoubleVector _ -> copy(parts, new DoubleBuilder(size));
+      case TextVector _ ->
+          TextConcatenation.of(parts.stream().map(TextVector.class::cast).toList(), size);
+    };
+  }
+
+  static Vector copy(List<? extends Vector> parts, VectorBuilder builder) {
+    for (Vector part : parts) {
+      builder.appendRange(part, 0, part.size());
+    }
     return builder.build();
   }
 

@@ -34,6 +34,11 @@ class BatchTest {
               ? batch.selectOrNull(chosen, chosen.length)
               : batch.select(chosen, chosen.length);
       Arrays.fill(chosen, 99);
+      int from = samples.below(2) * samples.below(rows.size() + 1);
+      int to = from + samples.below(rows.size() - from + 1);
+      assertThat(batch.slice(from, to).measure(types))
+          .isEqualTo(Batch.ofRows(types, rows.subList(from, to)).measure(types));
+      assertThat(batch.slice(from, to).toRows(types)).isEqualTo(rows.subList(from, to));
       assertThat(batch.column(samples.below(types.size())).size()).isEqualTo(rows.size());
     }
     assertThat(batch.toRows(types)).isEqualTo(rows);
@@ -68,6 +73,35 @@ class BatchTest {
     assertThat(Batch.concat(slices).toRows(types)).isEqualTo(expected);
     assertThat(slices.stream().map(slice -> slice.measure(types)).reduce(Measure::plus))
         .contains(built.measure(types));
+  }
+
+  @Property(tries = 300)
+  void onlyARowThatEqualsTheOneBeforeIsSaidNotToChange(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<DataType> types = samples.types(2);
+    Batch batch = samples.batch(types, samples.rows(types, 40));
+    boolean[] changes = batch.mayChange(40);
+    for (int row = 0; row < changes.length; row++) {
+      assertThat(changes[row] || batch.row(row, types).equals(batch.row(row - 1, types))).isTrue();
+    }
+    assertThat(batch.select(new int[] {3, 3, 5, 5}, 4).mayChange(4))
+        .containsExactly(true, false, true, false);
+  }
+
+  @Test
+  void textsWithSmallDictionariesKeepThemWhenPutTogether() {
+    List<DataType> types = List.of(DataType.TEXT);
+    List<Batch> parts = new ArrayList<>();
+    List<List<Value>> expected = new ArrayList<>();
+    for (String text : List.of("a", "bc")) {
+      Batch entries =
+          Batch.ofRows(types, List.of(List.of(new Value.Text(text)), List.of(Value.NULL)));
+      parts.add(entries.select(new int[] {0, 1, 0, 0, 1}, 5));
+      expected.addAll(parts.getLast().toRows(types));
+    }
+    Batch whole = Batch.concat(parts);
+    assertThat(whole.toRows(types)).isEqualTo(expected);
+    assertThat(((TextVector) whole.column(0)).entries().count()).isEqualTo(4);
   }
 
   @Test

@@ -1,7 +1,8 @@
 package io.stowage.execution.operator;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.BatchBuilder;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Joins small batches into larger ones, keeping their order. Large ones pass without a copy. */
@@ -22,16 +23,21 @@ public final class Coalesce extends Pipe {
     if (first == null || first.rows() >= SMALL_ROWS) {
       return first;
     }
-    BatchBuilder joined = new BatchBuilder(types(), SMALL_ROWS);
-    joined.appendRange(first, 0, first.rows());
-    while (joined.rows() < Batch.TARGET_ROWS / 2 && joined.retainedBytes() < ENOUGH_BYTES) {
-      Batch batch = input.next();
-      if (batch == null || batch.rows() >= SMALL_ROWS) {
+    List<Batch> parts = new ArrayList<>();
+    int rows = 0;
+    long bytes = 0;
+    for (Batch batch = first; batch != null; batch = input.next()) {
+      if (batch.rows() >= SMALL_ROWS) {
         waiting = batch;
         break;
       }
-      joined.appendRange(batch, 0, batch.rows());
+      parts.add(batch.compact());
+      rows += batch.rows();
+      bytes += parts.getLast().retainedBytes();
+      if (rows >= Batch.TARGET_ROWS / 2 || bytes >= ENOUGH_BYTES) {
+        break;
+      }
     }
-    return joined.build();
+    return Batch.concat(parts);
   }
 }

@@ -77,6 +77,11 @@ final class Accumulators {
     }
   }
 
+  /** Forgets the first groups. */
+  void reset(int groups) {
+    accumulators.forEach(accumulator -> accumulator.reset(0, groups));
+  }
+
   /** Forgets the first groups, and makes the one after them, which must exist, group 0. */
   void dropFirst(int groups) {
     for (Accumulator accumulator : accumulators) {

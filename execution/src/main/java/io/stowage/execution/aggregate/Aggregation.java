@@ -28,6 +28,9 @@ final class Aggregation implements Resource {
   /** 32^8 files would part any keys but those whose 64-bit hashes are equal. */
   private static final int DEEPEST = 8;
 
+  private static final long ALWAYS_KEPT_BYTES = 1 << 20;
+  private static final long KEPT_BYTES_PER_GROUP = 256;
+
   private record Spilled(SpillFile states, int depth) {}
 
   private final TaskContext context;
@@ -73,7 +76,7 @@ final class Aggregation implements Resource {
         returned = groups.endOfBatch(from);
         return groups.results(from, returned);
       }
-      clear();
+      recycle();
       Spilled spilled = waiting.pollFirst();
       if (spilled == null) {
         return null;
@@ -131,6 +134,17 @@ final class Aggregation implements Resource {
         aggregate.calls().stream()
             .map(call -> new Column(call.output().id(), "state", call.stateType()));
     return Stream.concat(aggregate.keys().stream(), states).toList();
+  }
+
+  /** A table that is small, or was well filled, is cheaper to empty than to make again. */
+  private void recycle() {
+    long worthKeeping =
+        Math.min(
+            context.pool().minimum(), ALWAYS_KEPT_BYTES + KEPT_BYTES_PER_GROUP * groups.size());
+    if (groups.size() > 0 && groups.bytesWith(0) <= worthKeeping) {
+      groups.clear();
+    }
+    clear();
   }
 
   private void clear() {

@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.KeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
 import io.stowage.execution.hash.GroupTable;
@@ -11,6 +12,11 @@ import java.util.stream.Stream;
 
 /** Numbers an aggregate's groups by the keys that tell them apart, and keeps the others beside. */
 final class GroupKeys {
+  /** The start of a batch tells whether its keys come in runs, of which one row is looked up. */
+  private static final int SAMPLED_ROWS = 128;
+
+  private static final int SHORTEST_MEAN_RUN = 3;
+
   private final int[] telling;
   private final int[] dependent;
 
@@ -19,6 +25,7 @@ final class GroupKeys {
 
   private final GroupTable table;
   private final BatchBuilder firstRows;
+  private int[] groups = new int[0];
 
   GroupKeys(Aggregate aggregate) {
     List<Column> keys = aggregate.keys();
@@ -34,18 +41,59 @@ final class GroupKeys {
 
   /** As {@link GroupTable#insert}, for a batch of all the keys. */
   int[] insert(Batch keys) {
+    int rows = keys.rows();
+    Batch told = keys.project(telling);
+    int sampled = Math.min(rows, SAMPLED_ROWS);
+    if (count(told.mayChange(sampled)) * SHORTEST_MEAN_RUN > sampled) {
+      return insertEach(keys);
+    }
+    if (groups.length < rows) {
+      groups = new int[rows];
+    }
+    int[] starts = new int[rows];
+    int runs = KeyRuns.number(told.mayChange(rows), starts, groups);
+    spread(insertEach(keys.select(starts, runs)), rows);
+    return groups;
+  }
+
+  private static int count(boolean[] changes) {
+    int count = 0;
+    for (boolean change : changes) {
+      count += change ? 1 : 0;
+    }
+    return count;
+  }
+
+  /** Replaces each row's run by that run's group. */
+  private void spread(int[] groupOfRun, int rows) {
+    for (int row = 0; row < rows; row++) {
+      groups[row] = groupOfRun[groups[row]];
+    }
+  }
+
+  private int[] insertEach(Batch keys) {
     int known = table.size();
-    int[] groups = table.insert(keys.project(telling));
+    int[] ids = table.insert(keys.project(telling));
     int added = table.size() - known;
     if (dependent.length > 0 && added > 0) {
-      int[] rows = new int[added];
-      for (int row = 0, found = 0; found < added; row++) {
-        rows[found] = row;
-        found += groups[row] == known + found ? 1 : 0;
-      }
-      firstRows.appendRange(keys.project(dependent).select(rows, added), 0, added);
+      firstRows.appendRange(
+          keys.project(dependent).select(firstRowsOf(ids, known, added), added), 0, added);
     }
-    return groups;
+    return ids;
+  }
+
+  private static int[] firstRowsOf(int[] ids, int firstId, int count) {
+    int[] rows = new int[count];
+    for (int row = 0, found = 0; found < count; row++) {
+      rows[found] = row;
+      found += ids[row] == firstId + found ? 1 : 0;
+    }
+    return rows;
+  }
+
+  void clear() {
+    table.clear();
+    firstRows.take();
   }
 
   int size() {

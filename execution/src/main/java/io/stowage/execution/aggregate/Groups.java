@@ -54,7 +54,7 @@ final class Groups {
   }
 
   Batch keys(int from, int to) {
-    return table.keys(from, to).compact();
+    return table.keys(from, to);
   }
 
   Batch states(int from, int to) {
@@ -68,6 +68,12 @@ final class Groups {
   /** About how much memory the groups will take with this many more rows. */
   long bytesWith(int rows) {
     return table.bytesWith(rows) + accumulators.bytes();
+  }
+
+  /** Forgets every group, and keeps the arrays. */
+  void clear() {
+    accumulators.reset(size());
+    table.clear();
   }
 
   Accumulators accumulators() {

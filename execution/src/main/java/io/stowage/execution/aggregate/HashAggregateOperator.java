@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Coalesce;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Pipe;
 import io.stowage.execution.operator.Resource;
@@ -14,12 +15,14 @@ import org.jspecify.annotations.Nullable;
 public final class HashAggregateOperator extends Pipe {
   private final List<Column> columns;
   private final Aggregation aggregation;
+  private final Buckets buckets;
   private boolean loaded;
 
   public HashAggregateOperator(TaskContext context, HashAggregate plan, Operator input) {
-    super(input);
+    super(new Coalesce(input));
     columns = plan.columns(List.of(input.columns()));
     aggregation = new Aggregation(context, plan.aggregate(), input.columns());
+    buckets = new Buckets(context, plan.aggregate().telling(), input.columns(), aggregation::add);
   }
 
   @Override
@@ -31,16 +34,21 @@ public final class HashAggregateOperator extends Pipe {
   public @Nullable Batch next() {
     if (!loaded) {
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
-        aggregation.add(batch);
+        buckets.add(batch);
       }
       input.close();
+      buckets.finish();
       loaded = true;
     }
-    return aggregation.next();
+    Batch results = aggregation.next();
+    while (results == null && buckets.passNext()) {
+      results = aggregation.next();
+    }
+    return results;
   }
 
   @Override
   public void close() {
-    Resource.closeAll(List.of(aggregation, input));
+    Resource.closeAll(List.of(aggregation, buckets, input));
   }
 }

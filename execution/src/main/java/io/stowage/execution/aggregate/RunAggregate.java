@@ -66,7 +66,7 @@ final class RunAggregate extends Pipe {
       groups = new int[rows];
       starts = new int[rows + 1];
     }
-    int runs = numberRuns(changes, starts, groups);
+    int runs = KeyRuns.number(changes, starts, groups);
     starts[runs] = rows;
     accumulators.grow(runs + 1);
     if (rows >= LONG_RUN * runs) {
@@ -75,16 +75,6 @@ final class RunAggregate extends Pipe {
       accumulators.add(batch, groups);
     }
     memory.resize(accumulators.bytes());
-    return runs;
-  }
-
-  private static int numberRuns(boolean[] changes, int[] starts, int[] groups) {
-    int runs = 0;
-    for (int row = 0; row < changes.length; row++) {
-      starts[runs] = row;
-      runs += changes[row] ? 1 : 0;
-      groups[row] = runs - 1;
-    }
     return runs;
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.Coalesce;
 import io.stowage.execution.operator.KeyChanges;
 import io.stowage.execution.operator.Operator;
@@ -8,8 +9,12 @@ import io.stowage.execution.operator.Pipe;
 import io.stowage.execution.operator.Resource;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +23,14 @@ import org.jspecify.annotations.Nullable;
  * Only the open segment can outgrow memory, and it is alone in the table when it spills.
  */
 final class SegmentAggregate extends Pipe {
+  /**
+   * Stands in the table for the keys that segments differ in, since it is small and its range stays
+   * put. The open segment is number 0. No column of a plan has a negative id.
+   */
+  private static final Column SEGMENT = new Column(-1, "segment", DataType.BIGINT);
+
   private final List<Column> columns;
+  private final int[] output;
   private final KeyChanges segments;
   private final Aggregation aggregation;
   private boolean ended;
@@ -28,11 +40,28 @@ final class SegmentAggregate extends Pipe {
 
   private @Nullable Batch tail;
 
+  // The table keeps no vector of numbers, so their arrays can serve every batch.
+  private long[] numbers = new long[0];
+  private long[] zeros = new long[0];
+
   SegmentAggregate(TaskContext context, StreamAggregate plan, Operator input) {
     super(new Coalesce(input));
+    Aggregate aggregate = plan.aggregate();
+    List<Column> dependent =
+        Stream.concat(aggregate.dependent().stream(), plan.segment().stream()).distinct().toList();
     columns = plan.columns(List.of(input.columns()));
+    output = IntStream.rangeClosed(1, columns.size()).toArray();
     segments = new KeyChanges(input.positionsOf(plan.segment()));
-    aggregation = new Aggregation(context, plan.aggregate(), input.columns());
+    aggregation =
+        new Aggregation(
+            context,
+            new Aggregate(
+                afterSegment(aggregate.keys()), aggregate.calls(), aggregate.states(), dependent),
+            afterSegment(input.columns()));
+  }
+
+  private static List<Column> afterSegment(List<Column> columns) {
+    return Stream.concat(Stream.of(SEGMENT), columns.stream()).toList();
   }
 
   @Override
@@ -45,7 +74,7 @@ final class SegmentAggregate extends Pipe {
     while (true) {
       Batch results = aggregation.next();
       if (results != null || ended) {
-        return results;
+        return results == null ? null : results.project(output);
       }
       if (whole == null) {
         readToEndOfSegment();
@@ -59,22 +88,50 @@ final class SegmentAggregate extends Pipe {
 
   private void readToEndOfSegment() {
     if (tail != null) {
-      aggregation.add(tail);
+      addToOpen(tail);
     }
     for (Batch batch = input.next(); batch != null; batch = input.next()) {
-      int[] starts = segments.starts(batch);
-      int continued = starts.length == 0 ? batch.rows() : starts[0];
-      if (continued > 0) {
-        aggregation.add(batch.slice(0, continued));
+      boolean[] changes = segments.changes(batch);
+      int last = changes.length - 1;
+      while (last >= 0 && !changes[last]) {
+        last--;
       }
-      if (starts.length > 0) {
-        int last = starts[starts.length - 1];
-        whole = continued < last ? batch.slice(continued, last) : null;
-        tail = batch.slice(last, batch.rows());
+      if (last >= 0) {
+        cut(batch, changes, last);
         return;
       }
+      addToOpen(batch);
     }
     ended = true;
+  }
+
+  /** The end of the open segment goes with the whole ones, unless it is to be drained alone. */
+  private void cut(Batch batch, boolean[] changes, int last) {
+    int first = 0;
+    while (aggregation.hasSpilled() && !changes[first]) {
+      first++;
+    }
+    if (first > 0) {
+      addToOpen(batch.slice(0, first));
+    }
+    whole = first < last ? numbered(changes).beside(batch).slice(first, last) : null;
+    tail = batch.slice(last, batch.rows());
+  }
+
+  private void addToOpen(Batch batch) {
+    zeros = zeros.length < batch.rows() ? new long[batch.rows()] : zeros;
+    aggregation.add(
+        Batch.of(batch.rows(), new LongVector(zeros, null, batch.rows())).beside(batch));
+  }
+
+  private Batch numbered(boolean[] changes) {
+    numbers = numbers.length < changes.length ? new long[changes.length] : numbers;
+    long segment = 0;
+    for (int row = 0; row < changes.length; row++) {
+      segment += changes[row] ? 1 : 0;
+      numbers[row] = segment;
+    }
+    return Batch.of(changes.length, new LongVector(numbers, null, changes.length));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package io.stowage.execution.hash;
 
+import java.util.Arrays;
+
 /**
  * For keys that are known beforehand and spread thinly over a range, as a filter leaves them: one
  * bit for each value of the range. A key's rank among the set bits is a perfect hash, and a key
@@ -63,6 +65,11 @@ final class BitmapIndex implements Index {
     long upToKey = bitmap[word] << ~key;
     int present = (int) (upToKey >> 63);
     return (ranks[word & present] + Long.bitCount(upToKey)) & present;
+  }
+
+  @Override
+  public void clear() {
+    Arrays.fill(slots, 0);
   }
 
   @Override

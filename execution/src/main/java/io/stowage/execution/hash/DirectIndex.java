@@ -1,5 +1,7 @@
 package io.stowage.execution.hash;
 
+import java.util.Arrays;
+
 /** For keys that fill a small range: the packed key is a position in an array. */
 final class DirectIndex implements Index {
   /** Each id plus one, so that a fresh array is empty. */
@@ -34,6 +36,11 @@ final class DirectIndex implements Index {
       }
     }
     return size;
+  }
+
+  @Override
+  public void clear() {
+    Arrays.fill(slots, 0);
   }
 
   @Override

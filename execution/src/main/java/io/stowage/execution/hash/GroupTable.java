@@ -49,7 +49,7 @@ public final class GroupTable {
       return ids;
     }
     long[][] values = lanes.encode(keys);
-    if (size == 0 || !index.holds(size + rows) || !pack(values, rows)) {
+    if (stored[0].length == 0 || !index.holds(size + rows) || !pack(values, rows)) {
       reorganize(values, rows);
       pack(values, rows);
     }
@@ -66,6 +66,13 @@ public final class GroupTable {
   /** The keys with these ids. Text among them refers to all of the table's, until compacted. */
   public Batch keys(int from, int to) {
     return lanes.decode(packing.unpack(stored, from, to), to - from);
+  }
+
+  /** Forgets every key, but keeps the arrays and the packing for more keys of the same kind. */
+  public void clear() {
+    index.clear();
+    lanes.clear();
+    size = 0;
   }
 
   public long bytes() {
@@ -88,7 +95,7 @@ public final class GroupTable {
     bits = Arrays.copyOf(bits, ranges.length);
     for (int lane = 0; lane < ranges.length; lane++) {
       ranges[lane] = Range.of(held[lane], size).union(Range.of(incoming[lane], rows));
-      int outgrown = size > 0 && !packing.fits(lane, ranges[lane]) ? 1 : 0;
+      int outgrown = stored[0].length > 0 && !packing.fits(lane, ranges[lane]) ? 1 : 0;
       bits[lane] = Math.clamp(bits[lane] + outgrown, ranges[lane].bits(), Long.SIZE);
     }
     int keys = size + rows;

@@ -1,5 +1,7 @@
 package io.stowage.execution.hash;
 
+import java.util.Arrays;
+
 /**
  * Linear probing, at most half full, with each key beside its id so that a lookup is one cache
  * miss. Rows go through in strides: all are hashed, their first slots prefetched, and then they
@@ -56,6 +58,11 @@ abstract sealed class HashedIndex implements Index permits OneWordIndex, ManyWor
   @Override
   public final boolean holds(int keys) {
     return keys <= (mask + 1) / 2;
+  }
+
+  @Override
+  public final void clear() {
+    Arrays.fill(slots, 0);
   }
 
   @Override

@@ -19,6 +19,9 @@ sealed interface Index permits DirectIndex, BitmapIndex, HashedIndex {
    */
   int insert(long[][] words, int rows, int[] ids, long[][] stored, int size);
 
+  /** Forgets every key. */
+  void clear();
+
   /** Whether it can hold this many keys. */
   default boolean holds(int keys) {
     return true;

@@ -24,5 +24,8 @@ sealed interface KeyColumn permits NumberKey, TextKey {
   /** See {@link Lanes#reader}. */
   KeyColumn reader();
 
+  /** Says that no lane encoded so far will be decoded or compared again. */
+  default void clear() {}
+
   long bytes();
 }

@@ -57,6 +57,11 @@ final class Lanes {
     return Batch.of(rows, vectors);
   }
 
+  /** See {@link KeyColumn#clear}. */
+  void clear() {
+    columns.forEach(KeyColumn::clear);
+  }
+
   long bytes() {
     long bytes = 0;
     for (KeyColumn column : columns) {

@@ -112,6 +112,14 @@ final class TextKey implements KeyColumn {
     return new TextKey(table, false);
   }
 
+  /** The ids of a dictionary's entries are worth keeping for its next rows. */
+  @Override
+  public void clear() {
+    if (known.length == 0) {
+      table.clear();
+    }
+  }
+
   @Override
   public long bytes() {
     return table.bytes() + (long) Integer.BYTES * known.length;

@@ -116,6 +116,15 @@ final class TextTable {
     }
   }
 
+  /** Forgets every string. Their bytes are left to the vectors that still refer to them. */
+  void clear() {
+    Arrays.fill(slots, 0);
+    bytes = new byte[offsets[count] + offsets[count] / 8 + 1];
+    offsets = new int[count + count / 8 + 1];
+    count = 1;
+    entries = null;
+  }
+
   /** The strings by id. It is the same object until one is added. */
   TextEntries entries() {
     if (entries == null || entries.count() != count) {

@@ -24,12 +24,14 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
@@ -155,6 +157,52 @@ class AggregateOperatorsTest {
         assertThat(scratch.context().counters().spilledBytes()).isPositive();
         assertThat(scratch.pool().peak()).isLessThan(scratch.pool().capacity());
       }
+    }
+  }
+
+  @Test
+  void manyGroupsAreRightWhetherBucketsHoldThemOrGiveUpForRepeatsOrMemory() {
+    int groups = 4 * Buckets.FEWEST_ROWS;
+    for (int repeats : List.of(1, 2, 8)) {
+      for (long memory : List.of(4L << 20, Streams.PLENTY)) {
+        try (Scratch scratch = new Scratch(memory)) {
+          Operator input =
+              Streams.series(COLUMNS, repeats * groups, _ -> 7, i -> i % groups * 1001, _ -> 3);
+          List<List<Value>> rows =
+              Streams.rows(
+                  new HashAggregateOperator(
+                      scratch.context(), new HashAggregate(SUM_BY_KEYS), input));
+          assertThat(rows).hasSize(groups);
+          assertThat(rows.stream().map(row -> row.get(1)).distinct().count()).isEqualTo(groups);
+          assertThat(rows.stream().map(List::getLast).distinct())
+              .containsExactly(new Value.Exact(BigDecimal.valueOf(3L * repeats)));
+        }
+      }
+    }
+  }
+
+  @Property(tries = 200)
+  void rowsThatAJoinRepeatedAreAllCounted(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    RandomAggregate drawn = RandomAggregate.draw(samples);
+    int[] chosen =
+        IntStream.range(0, drawn.rows().size())
+            .flatMap(row -> IntStream.generate(() -> row).limit(samples.below(12)))
+            .toArray();
+    Batch repeated =
+        Batch.ofRows(Columns.types(drawn.columns()), drawn.rows()).select(chosen, chosen.length);
+    RandomAggregate job =
+        new RandomAggregate(
+            drawn.aggregate(),
+            drawn.columns(),
+            Arrays.stream(chosen).mapToObj(drawn.rows()::get).toList());
+    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
+      Operator sums =
+          new HashAggregateOperator(
+              scratch.context(),
+              new HashAggregate(job.aggregate()),
+              Operator.of(job.columns(), List.of(repeated)));
+      assertThat(Streams.multiset(Streams.rows(sums))).isEqualTo(Streams.multiset(job.expected()));
     }
   }
 

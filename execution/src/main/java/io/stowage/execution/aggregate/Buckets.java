@@ -1,0 +1,158 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.hash.Scatter;
+import io.stowage.execution.memory.Reservation;
+import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands before a hash table whose keys hardly repeat. It holds the rows back in buckets, and
+ * passes on one bucket at a time: the table then stays in the cache, and never has to grow.
+ *
+ * <p>Rows go straight on if they are few, if their keys repeat, or once memory has been refused.
+ */
+final class Buckets implements Resource {
+  /** A table of fewer groups is cheap enough as it is. */
+  static final int FEWEST_ROWS = 1 << 15;
+
+  private static final int SAMPLED_ROWS = 1 << 13;
+
+  /** So many sampled rows have a key of their own if there are some 15,000 keys in all. */
+  private static final double DISTINCT_SHARE = 0.75;
+
+  /** With more rows to a key, copying them costs more than their groups' cache misses. */
+  private static final int MOST_ROWS_PER_KEY = 3;
+
+  private static final long BLOCK_BYTES = 128 << 10;
+
+  /** Not one of those that spilled rows are split by. */
+  private static final int SALT = -1;
+
+  private final int[] keyPositions;
+  private final List<DataType> keyTypes;
+  private final List<DataType> types;
+  private final Consumer<Batch> table;
+  private final Reservation memory;
+
+  /** The first rows, until they show what to do; and later the buckets. */
+  private final List<Batch> first = new ArrayList<>();
+
+  private final List<List<Batch>> buckets = new ArrayList<>();
+  private @Nullable Scatter scatter;
+  private boolean passing;
+  private long rows;
+
+  /** How many blocks the first bucket is to have at the next review. */
+  private int blocksAtReview = 1;
+
+  Buckets(TaskContext context, List<Column> keys, List<Column> columns, Consumer<Batch> table) {
+    this.keyTypes = Columns.types(keys);
+    this.keyPositions = Columns.positions(keys, columns);
+    this.types = Columns.types(columns);
+    this.table = table;
+    this.memory = context.reserve();
+    this.passing = keys.isEmpty();
+  }
+
+  void add(Batch batch) {
+    if (!passing && !memory.tryGrow(Scatter.bytesOf(batch))) {
+      passAll();
+    }
+    if (passing) {
+      table.accept(batch);
+    } else if (scatter != null) {
+      scatter.add(batch);
+      review();
+    } else {
+      first.add(batch);
+      rows += batch.rows();
+      if (rows >= FEWEST_ROWS) {
+        decide();
+      }
+    }
+  }
+
+  /** Ends the adding. What has gone to the table by then shares no key with any bucket. */
+  void finish() {
+    first.forEach(table);
+    first.clear();
+    if (scatter != null) {
+      scatter.flush();
+      scatter = null;
+    }
+  }
+
+  /** Passes on a bucket, if there is one left. */
+  boolean passNext() {
+    if (buckets.isEmpty()) {
+      memory.close();
+      return false;
+    }
+    memory.resize(memory.bytes() - memory.bytes() / buckets.size());
+    buckets.removeLast().forEach(table);
+    return true;
+  }
+
+  private void passAll() {
+    finish();
+    passing = true;
+    buckets.forEach(bucket -> bucket.forEach(table));
+    close();
+  }
+
+  private void decide() {
+    int sampled = 0;
+    for (long seen = 0; seen < SAMPLED_ROWS; sampled++) {
+      seen += first.get(sampled).rows();
+    }
+    if (distinctShare(first.subList(0, sampled)) < DISTINCT_SHARE) {
+      passAll();
+      return;
+    }
+    Stream.<List<Batch>>generate(ArrayList::new).limit(Scatter.PARTS).forEach(buckets::add);
+    scatter =
+        new Scatter(
+            types, keyPositions, SALT, BLOCK_BYTES, (block, part) -> buckets.get(part).add(block));
+    first.forEach(scatter::add);
+    first.clear();
+  }
+
+  /** A bucket has all the rows of its keys, so any one tells how often keys have repeated. */
+  private void review() {
+    List<Batch> bucket = buckets.getFirst();
+    if (bucket.size() >= blocksAtReview) {
+      blocksAtReview = 2 * bucket.size();
+      if (distinctShare(bucket) * MOST_ROWS_PER_KEY < 1) {
+        passAll();
+      }
+    }
+  }
+
+  private double distinctShare(List<Batch> batches) {
+    GroupTable sample = new GroupTable(keyTypes);
+    long count = 0;
+    for (Batch batch : batches) {
+      sample.insert(batch.project(keyPositions));
+      count += batch.rows();
+    }
+    return (double) sample.size() / count;
+  }
+
+  @Override
+  public void close() {
+    first.clear();
+    buckets.clear();
+    scatter = null;
+    memory.close();
+  }
+}

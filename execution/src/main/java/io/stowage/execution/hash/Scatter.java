@@ -1,0 +1,105 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.route.Split;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.WideVector;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/** Deals rows out to parts, so that equal keys share one, and hands them on a block at a time. */
+public final class Scatter {
+  public static final int PARTS = 32;
+
+  private static final int BLOCK_ROWS = Batch.TARGET_ROWS / 2;
+
+  private final List<DataType> types;
+  private final int[] keys;
+  private final int salt;
+  private final long blockBytes;
+  private final ObjIntConsumer<Batch> receiver;
+  private final @Nullable BatchBuilder[] blocks = new BatchBuilder[PARTS];
+
+  /** The rows of a block: as many of the first batch's as take half of its bytes. */
+  private int capacity;
+
+  /** Rows that one salt has put together, another parts again. */
+  public Scatter(
+      List<DataType> types, int[] keys, int salt, long blockBytes, ObjIntConsumer<Batch> receiver) {
+    this.types = types;
+    this.keys = keys;
+    this.salt = salt;
+    this.blockBytes = blockBytes;
+    this.receiver = receiver;
+  }
+
+  /** What a batch's rows take in blocks. */
+  public static long bytesOf(Batch batch) {
+    long bytes = 1;
+    for (Vector column : batch.columns()) {
+      bytes +=
+          (long) Long.BYTES * column.size() * (column instanceof WideVector ? 2 : 1)
+              + (column instanceof TextVector text ? text.totalLength() : 0);
+    }
+    return bytes;
+  }
+
+  public void add(Batch batch) {
+    if (capacity == 0) {
+      capacity =
+          Math.clamp(
+              blockBytes / 2 * batch.rows() / bytesOf(batch),
+              Batch.TARGET_ROWS / PARTS,
+              BLOCK_ROWS);
+    }
+    Split split = Split.of(partsOf(RowHashes.of(batch.project(keys))), PARTS);
+    for (int part = 0; part < PARTS; part++) {
+      for (int from = split.start(part); from < split.end(part); ) {
+        from = append(part, batch, split.rows(), from, split.end(part));
+      }
+    }
+  }
+
+  /** Hands on the blocks that are not full. */
+  public void flush() {
+    for (int part = 0; part < PARTS; part++) {
+      flush(part);
+    }
+  }
+
+  private int[] partsOf(long[] hashes) {
+    int[] parts = new int[hashes.length];
+    for (int row = 0; row < parts.length; row++) {
+      parts[row] = (int) Mixing.mix(hashes[row] + salt) & (PARTS - 1);
+    }
+    return parts;
+  }
+
+  /** Appends as many rows as the part's block has room for, and returns where they end. */
+  private int append(int part, Batch batch, int[] rows, int from, int to) {
+    BatchBuilder block = blocks[part];
+    if (block == null) {
+      block = new BatchBuilder(types, capacity);
+      blocks[part] = block;
+    }
+    int end = Math.min(to, from + capacity - block.rows());
+    block.appendRows(batch, rows, from, end);
+    if (block.rows() == capacity || block.retainedBytes() > blockBytes) {
+      flush(part);
+    }
+    return end;
+  }
+
+  private void flush(int part) {
+    BatchBuilder block = blocks[part];
+    blocks[part] = null;
+    if (block != null) {
+      receiver.accept(block.build(), part);
+    }
+  }
+}

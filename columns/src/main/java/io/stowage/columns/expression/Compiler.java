@@ -23,12 +23,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /** Turns expressions that are evaluated together into nodes and conditions. */
 final class Compiler {
+  private static final Set<ScalarFunction> CALENDAR =
+      EnumSet.of(ScalarFunction.ADD_MONTHS, ScalarFunction.EXTRACT, ScalarFunction.DATE_TRUNC);
+
   private final List<Column> inputs;
-  private final boolean usesDictionaries;
+
+  /** Whether a call may be computed ahead for every value that its column can have. */
+  private final boolean tabulates;
+
   private final Map<Call, Integer> occurrences = new HashMap<>();
   private final Map<Expr, Node> compiled = new HashMap<>();
 
@@ -36,10 +43,9 @@ final class Compiler {
     this(expressions, inputs, true);
   }
 
-  private Compiler(
-      List<? extends Expr> expressions, List<Column> inputs, boolean usesDictionaries) {
+  private Compiler(List<? extends Expr> expressions, List<Column> inputs, boolean tabulates) {
     this.inputs = inputs;
-    this.usesDictionaries = usesDictionaries;
+    this.tabulates = tabulates;
     expressions.forEach(this::countOccurrences);
   }
 
@@ -82,13 +88,18 @@ final class Compiler {
     return Condition.is(node, wanted);
   }
 
-  /** Computes a call as rarely as it can be: once in all, once per entry, or once per batch. */
+  /**
+   * Computes a call as rarely as it can be: once in all, once per entry or day, or once per batch.
+   */
   private Node sparingly(Call call) {
     if (call.columns().findAny().isEmpty()) {
       return new Constant(call(call));
     }
     Node node =
-        dictionaryColumn(call).map(text -> perEntry(call, text)).orElseGet(() -> call(call));
+        dictionaryColumn(call)
+            .map(text -> perEntry(call, text))
+            .or(() -> calendarColumn(call).map(date -> perDay(call, date)))
+            .orElseGet(() -> call(call));
     return occurrences.getOrDefault(call, 0) > 1 ? new Node.Shared(node) : node;
   }
 
@@ -178,11 +189,30 @@ final class Compiler {
         position(text), new Compiler(List.of(call), List.of(text), false).node(call));
   }
 
+  private Node perDay(Call call, Column date) {
+    return new PerDay(position(date), new Compiler(List.of(call), List.of(date), false).node(call));
+  }
+
+  /** The one column that a call reads, if that is a DATE and the call needs the calendar. */
+  private Optional<Column> calendarColumn(Call call) {
+    return call.columns()
+        .findFirst()
+        .filter(first -> tabulates && first.type().equals(DataType.DATE))
+        .filter(first -> needsCalendar(call) && call.columns().allMatch(first::equals));
+  }
+
+  private static boolean needsCalendar(Expr expr) {
+    return expr instanceof Call call
+        && (CALENDAR.contains(call.function())
+            || call.type().equals(DataType.TEXT)
+            || call.arguments().stream().anyMatch(Compiler::needsCalendar));
+  }
+
   /** The one column that a call reads, if that is text and the call looks at its bytes. */
   private Optional<Column> dictionaryColumn(Call call) {
     return call.columns()
         .findFirst()
-        .filter(first -> usesDictionaries && first.type().equals(DataType.TEXT))
+        .filter(first -> tabulates && first.type().equals(DataType.TEXT))
         .filter(first -> !isNullTest(call) && call.columns().allMatch(first::equals));
   }
 

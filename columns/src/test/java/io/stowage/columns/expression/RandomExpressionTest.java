@@ -11,8 +11,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -26,6 +29,44 @@ class RandomExpressionTest {
   @Example
   void aNullConjunctOfACaseDoesNotHideTheNextOnesError() {
     computesAndFailsAsTheReferenceDoes(-187434, true);
+  }
+
+  @Property(tries = 500)
+  void datesThatLieCloseTogetherGiveWhatEachWouldAlone(@ForAll long seed) {
+    Samples samples = new Samples(seed);
+    List<Column> date = List.of(new Column(0, "d", DataType.DATE));
+    List<DataType> types = List.of(DataType.DATE);
+    Expr text =
+        Call.of(
+            ScalarFunction.COALESCE,
+            DataType.TEXT,
+            Call.of(ScalarFunction.CAST, DataType.TEXT, date.getFirst()),
+            new Literal(new Value.Text("never"), DataType.TEXT));
+    Projection projection = Projection.compile(List.of(text), date);
+    for (int round = 0; round < 6; round++) {
+      int first = samples.below(6) - 3;
+      int days = 1 + samples.below(40);
+      List<List<Value>> rows =
+          Stream.generate(
+                  () ->
+                      List.of(
+                          samples.below(9) == 0
+                              ? Value.NULL
+                              : new Value.Whole(first + samples.below(days))))
+              .limit(1 + samples.below(60))
+              .toList();
+      assertThat(projection.apply(samples.batch(types, rows)).toRows(List.of(DataType.TEXT)))
+          .isEqualTo(
+              rows.stream()
+                  .map(
+                      row ->
+                          List.<Value>of(
+                              new Value.Text(
+                                  row.getFirst() instanceof Value.Whole(long day)
+                                      ? LocalDate.ofEpochDay(day).toString()
+                                      : "never")))
+                  .toList());
+    }
   }
 
   @Property(tries = 4000)

@@ -1,0 +1,89 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
+
+/**
+ * An expression of one DATE column, computed once for each day of a range. As in {@link PerEntry},
+ * that waits until it at most doubles the work done, and an error leaves the rows to be computed
+ * one by one.
+ */
+final class PerDay implements Node {
+  private static final int MOST_DAYS = 1 << 15;
+
+  /** A range is widened by this part of itself at each end, since the next batch will differ. */
+  private static final int MARGIN = 8;
+
+  private final int position;
+
+  /** Takes the column as its only input. */
+  private final Node node;
+
+  private long rowsSinceTry;
+  private long firstDay;
+
+  /** One row for each day from the first on, and then one for NULL. */
+  private Vector results = LongVector.of(0);
+
+  PerDay(int position, Node node) {
+    this.position = position;
+    this.node = node;
+  }
+
+  @Override
+  public Vector evaluate(Scope scope) {
+    LongVector dates = (LongVector) scope.input().column(position);
+    int[] rows = new int[dates.size()];
+    return locate(dates, rows) || (cover(dates) && locate(dates, rows))
+        ? results.gather(rows, rows.length)
+        : node.evaluate(new Scope(Batch.of(dates.size(), dates)));
+  }
+
+  /** Finds each date's row of the results, if all have one. */
+  private boolean locate(LongVector dates, int[] rows) {
+    long[] values = dates.values();
+    int days = results.size() - 1;
+    long outside = days - 1L;
+    for (int row = 0; row < rows.length; row++) {
+      long day = dates.isNull(row) ? 0 : values[row] - firstDay;
+      outside |= day | (days - 1 - day);
+      rows[row] = dates.isNull(row) ? days : (int) day;
+    }
+    return outside >= 0;
+  }
+
+  private boolean cover(LongVector dates) {
+    long min = Integer.MAX_VALUE;
+    long max = Integer.MIN_VALUE;
+    for (int row = 0; row < dates.size(); row++) {
+      if (!dates.isNull(row)) {
+        min = Math.min(min, dates.values()[row]);
+        max = Math.max(max, dates.values()[row]);
+      }
+    }
+    long margin = (max - min) / MARGIN;
+    long days = max - min + 1 + 2 * margin;
+    rowsSinceTry += dates.size();
+    if (min > max || days > Math.min(rowsSinceTry, MOST_DAYS)) {
+      return false;
+    }
+    rowsSinceTry = 0;
+    return tryEvery(min - margin, (int) days);
+  }
+
+  private boolean tryEvery(long first, int days) {
+    boolean[] nulls = new boolean[days + 1];
+    nulls[days] = true;
+    Vector every = LongVector.generate(days + 1, day -> first + day).withNulls(nulls);
+    try {
+      results = node.evaluate(new Scope(Batch.of(days + 1, every)));
+      firstDay = first;
+      return true;
+    } catch (StowageException _) {
+      rowsSinceTry = Long.MIN_VALUE;
+      return false;
+    }
+  }
+}

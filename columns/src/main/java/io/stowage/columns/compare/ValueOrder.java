@@ -62,7 +62,7 @@ public final class ValueOrder {
   }
 
   /** The first eight bytes, most significant first, padded with zeros. */
-  static long head(byte[] bytes, int from, int to) {
+  public static long head(byte[] bytes, int from, int to) {
     int length = to - from;
     if (from <= bytes.length - Long.BYTES) {
       long word = (long) BIG_ENDIAN.get(bytes, from);

@@ -127,12 +127,23 @@ public final class Rewriting {
     TextVector flat = text.codes() == null ? text : text.flatten();
     int[] offsets = Arrays.copyOf(flat.entries().offsets(), flat.size() + 1);
     int base = offsets[0];
-    byte[] bytes = Arrays.copyOfRange(flat.bytes(), base, offsets[flat.size()]);
-    for (int i = 0; i < bytes.length; i++) {
-      int letter = bytes[i] - first;
-      bytes[i] = (byte) (bytes[i] ^ ((~letter & (letter - 26)) >> 31 & CASE_BIT));
+    byte[] bytes = Arrays.copyOfRange(flat.bytes(), base, offsets[flat.size()] + Long.BYTES);
+    flipCase(bytes, first);
+    for (int row = 0; row < offsets.length; row++) {
+      offsets[row] -= base;
     }
-    Arrays.setAll(offsets, row -> offsets[row] - base);
     return TextVector.flat(bytes, offsets, null, flat.size());
+  }
+
+  /** A word at a time. An addition carries into a byte's top bit from a given value on. */
+  private static void flipCase(byte[] bytes, char first) {
+    long fromFirst = Utf8.LOW_BITS * (0x80 - first);
+    long pastLast = Utf8.LOW_BITS * (0x80 - first - 26);
+    for (int at = 0; at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) Utf8.WORDS.get(bytes, at);
+      long low = word & ~Utf8.HIGH_BITS;
+      long letters = (low + fromFirst) & ~(low + pastLast) & ~word & Utf8.HIGH_BITS;
+      Utf8.WORDS.set(bytes, at, word ^ (letters >>> 2));
+    }
   }
 }

@@ -10,10 +10,10 @@ import java.nio.charset.StandardCharsets;
 
 /** A view of one value's bytes. Counts are in characters, and positions in bytes of the buffer. */
 public final class Utf8 {
-  private static final VarHandle WORDS =
+  static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-  private static final long LOW_BITS = 0x0101_0101_0101_0101L;
-  private static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+  static final long LOW_BITS = 0x0101_0101_0101_0101L;
+  static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
   final byte[] bytes;
   final int from;
@@ -44,9 +44,15 @@ public final class Utf8 {
   }
 
   public int characters() {
-    int count = 0;
-    for (int at = from; at < to; at++) {
-      count += isContinuation(bytes[at]) ? 0 : 1;
+    int count = octets();
+    int at = from;
+    for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
+      long word = (long) WORDS.get(bytes, at);
+      long own = -1L >>> (Byte.SIZE * Math.max(0, at + Long.BYTES - to));
+      count -= Long.bitCount(word & ~(word << 1) & HIGH_BITS & own);
+    }
+    for (; at < to; at++) {
+      count -= isContinuation(bytes[at]) ? 1 : 0;
     }
     return count;
   }

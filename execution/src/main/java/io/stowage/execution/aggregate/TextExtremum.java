@@ -1,5 +1,6 @@
 package io.stowage.execution.aggregate;
 
+import io.stowage.columns.compare.ValueOrder;
 import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -9,10 +10,14 @@ import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of text. UTF-8 sorts by code point when its bytes are compared unsigned. */
 final class TextExtremum extends Accumulator {
-  private static final int HEAP_BYTES_PER_GROUP = 24;
+  private static final int HEAP_BYTES_PER_GROUP = 32;
 
   private final boolean greatest;
   private byte[] @Nullable [] best = new byte[0][];
+
+  /** The first bytes of each best text, which turn most rows away without a look at it. */
+  private long[] heads = new long[0];
+
   private long totalLength;
 
   TextExtremum(boolean greatest) {
@@ -23,6 +28,7 @@ final class TextExtremum extends Accumulator {
   public void grow(int groups) {
     if (groups > best.length) {
       best = Arrays.copyOf(best, grown(best.length, groups));
+      heads = Arrays.copyOf(heads, best.length);
     }
   }
 
@@ -93,15 +99,20 @@ final class TextExtremum extends Accumulator {
   }
 
   private void offer(int group, byte[] bytes, int from, int to) {
+    long head = ValueOrder.head(bytes, from, to);
     byte[] held = best[group];
     if (held != null) {
-      int order = Arrays.compareUnsigned(bytes, from, to, held, 0, held.length);
+      int order =
+          head != heads[group]
+              ? Long.compareUnsigned(head, heads[group])
+              : ValueOrder.compare(bytes, from, to, held, 0, held.length);
       if (greatest ? order <= 0 : order >= 0) {
         return;
       }
       totalLength -= held.length;
     }
     best[group] = Arrays.copyOfRange(bytes, from, to);
+    heads[group] = head;
     totalLength += to - from;
   }
 }

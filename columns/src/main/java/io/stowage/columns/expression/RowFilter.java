@@ -29,6 +29,11 @@ public final class RowFilter {
     return count == 0 ? 0 : condition.select(new Scope(input), Selections.all(count), count, rows);
   }
 
+  /** Keeps those of some ascending rows, at least one, that pass. Returns how many they are. */
+  public int narrow(Batch input, int[] rows, int count) {
+    return condition.select(new Scope(input), rows, count, rows);
+  }
+
   /** The rows that pass, lazily. */
   public Batch apply(Batch input) {
     if (scratch.length < input.rows()) {

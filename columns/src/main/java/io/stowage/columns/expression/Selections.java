@@ -7,13 +7,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Ascending row numbers, held at the start of an array. */
-final class Selections {
+public final class Selections {
   private static final int[] COUNTING = IntStream.range(0, 4 * Batch.TARGET_ROWS).toArray();
 
   private Selections() {}
 
   /** Every row. The array is shared: do not write to it. */
-  static int[] all(int count) {
+  public static int[] all(int count) {
     return count <= COUNTING.length ? COUNTING : IntStream.range(0, count).toArray();
   }
 

@@ -1,5 +1,6 @@
 package io.stowage.execution.filter;
 
+import io.stowage.columns.expression.Selections;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.execution.operator.Operator;
@@ -68,7 +69,12 @@ public final class KeyFilter {
     return new FilterOperator(
         batch -> {
           int[] passed = new int[batch.rows()];
-          int count = keys.select((LongVector) batch.column(position), passed);
+          int count =
+              keys.select(
+                  (LongVector) batch.column(position),
+                  Selections.all(passed.length),
+                  passed.length,
+                  passed);
           return count == batch.rows() ? batch : batch.select(passed, count);
         },
         input);
@@ -106,9 +112,9 @@ public final class KeyFilter {
     }
 
     @Override
-    public int select(Batch rows, int[] passed) {
-      int count = keys.select((LongVector) rows.column(0), passed);
-      rowsTried += rows.rows();
+    public int narrow(Batch page, int[] rows, int tried) {
+      int count = keys.select((LongVector) page.column(0), rows, tried, rows);
+      rowsTried += tried;
       rowsPassed += count;
       return count;
     }

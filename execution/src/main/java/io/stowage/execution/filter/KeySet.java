@@ -54,11 +54,12 @@ final class KeySet {
     return from >= min && to <= max && !anyBucket(from, to, -1);
   }
 
-  /** Writes the rows whose keys it may have, and returns how many they are. */
-  int select(LongVector keys, int[] passed) {
+  /** Writes those of some rows whose keys it may have, perhaps in place, and counts them. */
+  int select(LongVector keys, int[] rows, int tried, int[] passed) {
     long[] values = keys.values();
     int count = 0;
-    for (int row = 0; row < keys.size(); row++) {
+    for (int i = 0; i < tried; i++) {
+      int row = rows[i];
       long within = Math.min(Math.max(values[row], min), max);
       int bucket = bucketOf(within);
       passed[count] = row;

@@ -2,6 +2,7 @@ package io.stowage.execution.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.columns.expression.Selections;
 import io.stowage.columns.vector.LongVector;
 import java.util.Arrays;
 import java.util.Random;
@@ -30,7 +31,12 @@ final class KeySetTest {
   void turnsAwayNullsAllOthersAmongDenseKeysAndMostAmongScatteredOnes() {
     KeySet even = setOf(LongStream.range(0, 1000).map(key -> 2 * key).toArray());
     assertThat(passing(even, LongStream.range(-5000, 5000).toArray())).isEqualTo(1000);
-    assertThat(even.select(new LongVector(new long[2], new boolean[] {true, false}, 2), new int[2]))
+    assertThat(
+            even.select(
+                new LongVector(new long[2], new boolean[] {true, false}, 2),
+                new int[] {0, 1},
+                2,
+                new int[2]))
         .isOne();
 
     Random random = new Random(1);
@@ -47,6 +53,7 @@ final class KeySetTest {
   }
 
   private static int passing(KeySet set, long[] keys) {
-    return set.select(LongVector.of(keys), new int[keys.length]);
+    return set.select(
+        LongVector.of(keys), Selections.all(keys.length), keys.length, new int[keys.length]);
   }
 }

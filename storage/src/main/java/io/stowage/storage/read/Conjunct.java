@@ -26,7 +26,7 @@ record Conjunct(Expr expression, List<Column> inputs, RowFilter filter) implemen
   }
 
   @Override
-  public int select(Batch rows, int[] passed) {
-    return filter.select(rows, passed);
+  public int narrow(Batch page, int[] rows, int count) {
+    return filter.narrow(page, rows, count);
   }
 }

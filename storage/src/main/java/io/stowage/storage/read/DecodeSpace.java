@@ -1,5 +1,6 @@
 package io.stowage.storage.read;
 
+import io.stowage.columns.expression.Selections;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
@@ -54,8 +55,10 @@ final class DecodeSpace {
     return lengths;
   }
 
-  int[] selection(int count) {
+  /** The numbers of so many rows, in an array that may be written to. */
+  int[] everyRow(int count) {
     selection = selection.length < count ? new int[count] : selection;
+    System.arraycopy(Selections.all(count), 0, selection, 0, count);
     return selection;
   }
 }

@@ -103,8 +103,10 @@ public final class FileScan implements AutoCloseable {
     Batch batch = Batch.of(Math.min(blankRows, Batch.TARGET_ROWS));
     blankRows -= batch.rows();
     scannedRows += batch.rows();
-    int[] passed = spec.space().selection(batch.rows());
-    return spec.sieves().stream().allMatch(sieve -> sieve.select(batch, passed) > 0) ? batch : null;
+    int[] passed = spec.space().everyRow(1);
+    return spec.sieves().stream().allMatch(sieve -> sieve.narrow(batch, passed, 1) > 0)
+        ? batch
+        : null;
   }
 
   /** The rows so far that their bounds did not rule out. */

@@ -6,7 +6,6 @@ import io.stowage.model.expr.Column;
 import io.stowage.storage.format.Bounds;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,45 +55,46 @@ final class GroupScan {
 
   private @Nullable Batch filter() {
     int rows = pageRows();
-    int[] survivors = null;
+    int[] survivors = spec.space().everyRow(rows);
+    int count = rows;
     for (Sieve sieve : spec.sieves()) {
-      if (sieve.allPass(this::bounds)) {
-        continue;
-      }
-      Batch inputs =
-          Batch.of(rows, sieve.inputs().stream().map(spec::positionOf).map(this::column).toList());
-      survivors = narrow(sieve, inputs, survivors);
-      if (survivors != null && survivors.length == 0) {
-        Arrays.stream(decoded).filter(Objects::nonNull).forEach(spec.space()::recycle);
-        return null;
+      if (!sieve.allPass(this::bounds)) {
+        count = sieve.narrow(inputsOf(sieve), survivors, count);
+        if (count == 0) {
+          recycle();
+          return null;
+        }
       }
     }
     Vector[] columns = new Vector[chunks.size()];
-    if (survivors != null && survivors.length <= rows / SPARSE) {
+    if (count <= rows / SPARSE) {
       for (int position = 0; position < columns.length; position++) {
-        columns[position] = column(position).gather(survivors, survivors.length);
+        columns[position] = column(position).gather(survivors, count);
         spec.space().recycle(column(position));
       }
-      return Batch.of(survivors.length, columns);
+      return Batch.of(count, columns);
     }
-    Arrays.setAll(columns, this::column);
+    for (int position = 0; position < columns.length; position++) {
+      columns[position] = column(position);
+    }
     Batch all = Batch.of(rows, columns);
-    return survivors == null ? all : all.select(survivors, survivors.length);
+    return count == rows ? all : all.select(survivors, count);
   }
 
-  /** Those of the {@code candidates} that pass a sieve, where null stands for all rows. */
-  private int @Nullable [] narrow(Sieve sieve, Batch inputs, int @Nullable [] candidates) {
-    Batch tried = candidates == null ? inputs : inputs.select(candidates, candidates.length);
-    int[] passed = spec.space().selection(tried.rows());
-    int count = sieve.select(tried, passed);
-    if (count == tried.rows()) {
-      return candidates;
+  private Batch inputsOf(Sieve sieve) {
+    Vector[] inputs = new Vector[sieve.inputs().size()];
+    for (int i = 0; i < inputs.length; i++) {
+      inputs[i] = column(spec.positionOf(sieve.inputs().get(i)));
     }
-    int[] survivors = Arrays.copyOf(passed, count);
-    for (int i = 0; candidates != null && i < count; i++) {
-      survivors[i] = candidates[survivors[i]];
+    return Batch.of(pageRows(), inputs);
+  }
+
+  private void recycle() {
+    for (Vector vector : decoded) {
+      if (vector != null) {
+        spec.space().recycle(vector);
+      }
     }
-    return survivors;
   }
 
   private Vector column(int position) {

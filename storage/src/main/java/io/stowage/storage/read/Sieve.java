@@ -17,14 +17,14 @@ public interface Sieve {
   /** False only if no row within these bounds can pass: a row group or page is then skipped. */
   boolean mayPass(Function<Column, Bounds> bounds);
 
-  /** True only if {@link #select} need not be asked about the rows within these bounds. */
+  /** True only if {@link #narrow} need not be asked about the rows within these bounds. */
   boolean allPass(Function<Column, Bounds> bounds);
 
   /**
-   * Writes the rows that pass, in order, and returns how many they are.
+   * Keeps those of some ascending rows that pass, and returns how many they are.
    *
-   * @param rows with a column for each of {@link #inputs}, and past the sieves before this one.
-   *     They must not be kept.
+   * @param page with a column for each of {@link #inputs}. Its arrays may serve the next page.
+   * @param rows the first {@code count}, at least one, are past the sieves before this one
    */
-  int select(Batch rows, int[] passed);
+  int narrow(Batch page, int[] rows, int count);
 }

@@ -3,8 +3,10 @@ package io.stowage.acceptance.cluster;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,7 +19,8 @@ final class WorkloadsTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"night --jobs 40 --scale 0.03", "tpch --jobs 22 --scale 0.03"})
-  void everyPlannerAgreesWithDuckDb(String workload) throws IOException, SQLException {
+  void everyPlannerAgreesWithDuckDb(String workload, @TempDir Path folder)
+      throws IOException, SQLException {
     try (RealCluster cluster = new RealCluster("--workers", "4")) {
       for (String planner : PLANNERS) {
         String load = planner.equals(PLANNERS.getFirst()) ? "" : " --no-load";
@@ -40,6 +43,31 @@ final class WorkloadsTest {
           .as("jobs within the bytes that the naive plan really moved")
           .hasSizeGreaterThanOrEqualTo(20)
           .containsOnly("t");
+      if (workload.startsWith("night")) {
+        jobsArriveAsSeveralUsers(cluster, folder.resolve("references"));
+      }
     }
+  }
+
+  /** Twice, since the second night finds its users there already. */
+  private static void jobsArriveAsSeveralUsers(RealCluster cluster, Path references) {
+    List<Object> refer = List.of("bench", "references", references, "--scale", 0.01, "--jobs", 12);
+    Program.run(Program.STOWAGE, refer).succeeded();
+    List<Object> send =
+        List.of(
+            "bench",
+            "arrivals",
+            references,
+            "--jobs",
+            24,
+            "--seconds",
+            1,
+            "--users",
+            3,
+            "--url",
+            cluster.urls().getFirst());
+    assertThat(Program.run(Program.STOWAGE, send).succeeded()).containsPattern("\\busers=3\\b");
+    assertThat(Program.run(Program.STOWAGE, send, "--no-load").succeeded())
+        .containsPattern("\\busers=3\\b");
   }
 }

@@ -71,11 +71,12 @@ final class Shuttle<Q, A> implements AutoCloseable {
         }
       }
     } catch (RuntimeException e) {
-      riders.forEach(rider -> rider.answer().completeExceptionally(e));
-      if (e instanceof Silence silence) {
-        // Those behind would only wait out the same silence, one trip after another.
-        strand(silence);
+      if (e instanceof Silence) {
+        // Those behind would only wait out the same silence, one trip after another. They are
+        // taken before anyone is told, so that whoever asks again gets a trip.
+        waiting.drainTo(riders);
       }
+      riders.forEach(rider -> rider.answer().completeExceptionally(e));
     }
   }
 

@@ -48,6 +48,7 @@ record Setting(
           fixed("integer_datetimes", "on", "on").told(),
           fixed("standard_conforming_strings", "on", "on|true").told(),
           fixed("max_identifier_length", "63", "63"),
+          fixed("password_encryption", "scram-sha-256", "scram-sha-256"),
           free("TimeZone", "UTC").told(),
           free("IntervalStyle", "postgres").told(),
           free("application_name", "").told(),

@@ -45,6 +45,7 @@ class UsersTest extends OnCluster {
     assertThat(client.run("SELECT * FROM system.users ORDER BY name"))
         .isEqualTo("Zed|f|t\nadmin|t|t\nann|f|f\neve|t|f");
     assertThat(eve.run("SELECT current_user, session_user")).isEqualTo("eve|eve");
+    assertThat(eve.run("SHOW password_encryption")).as("what psql asks").isEqualTo("scram-sha-256");
   }
 
   @Test

@@ -55,7 +55,8 @@ public final class Import extends Subcommand {
   @Override
   public Integer call() throws IOException, SQLException {
     Importer importer =
-        Importer.of(files, new Dialect.Csv(delimiter, '"', '"', nullText, !noHeader, Set.of(), Set.of()));
+        Importer.of(
+            files, new Dialect.Csv(delimiter, '"', '"', nullText, !noHeader, Set.of(), Set.of()));
     try (Connection connection = target.coordinators().connect()) {
       long rows =
           importer.into(

@@ -1,24 +1,12 @@
 package io.stowage.cli.transfer;
 
 import io.stowage.columns.codec.BlockCodec;
-import java.util.function.Function;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.io.ByteArrayInputStream;
-import io.stowage.storage.encoding.ByteSink;
-import org.postgresql.copy.CopyOut;
-import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import io.stowage.storage.foreign.Dialect;
 import io.stowage.storage.foreign.ParquetExport;
-import io.stowage.storage.foreign.TextRows;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -29,7 +17,7 @@ import java.sql.Types;
 import java.util.ArrayList;
 import java.util.List;
 import org.postgresql.PGConnection;
-import org.postgresql.copy.PGCopyInputStream;
+import org.postgresql.copy.CopyOut;
 
 /**
  * Writes a table as one Parquet file, in the table's order. The file appears whole or not at all.
@@ -44,7 +32,10 @@ public final class Exporter {
     List<Field> fields = fieldsOf(connection, query);
     Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
     CopyOut copy =
-        connection.unwrap(PGConnection.class).getCopyAPI().copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
+        connection
+            .unwrap(PGConnection.class)
+            .getCopyAPI()
+            .copyOut("COPY (" + query + ") TO STDOUT (FORMAT blocks)");
     try (ParquetExport parquet = new ParquetExport(file, fields)) {
       BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
       for (byte[] block = copy.readFromCopy(); block != null; block = copy.readFromCopy()) {

@@ -1,5 +1,7 @@
 package io.stowage.cli.transfer;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stowage.cli.client.SqlText;
 import io.stowage.model.table.Field;
 import io.stowage.storage.foreign.Dialect;
@@ -15,7 +17,6 @@ import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyIn;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
 /**
  * Loads files into a new table with one statement, so that it appears whole or not at all. The
@@ -24,17 +25,25 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 public abstract sealed class Importer permits ParquetImporter, TextImporter {
   private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(UTF_8);
 
-  /** The first file decides between Parquet and text. The types of text are inferred from all of it. */
+  /**
+   * The first file decides between Parquet and text. The types of text are inferred from all of it.
+   */
   public static Importer of(List<Path> files, Dialect.Csv dialect) throws IOException {
-    return isParquet(files.getFirst()) ? new ParquetImporter(files) : new TextImporter(files, dialect);
+    return isParquet(files.getFirst())
+        ? new ParquetImporter(files)
+        : new TextImporter(files, dialect);
   }
 
-  /** Returns the number of rows. On a failure the caller closes the connection, which ends the load. */
-  public final long into(Connection connection, String table, String layout, Consumer<Path> progress)
+  /**
+   * Returns the number of rows. On a failure the caller closes the connection, which ends the load.
+   */
+  public final long into(
+      Connection connection, String table, String layout, Consumer<Path> progress)
       throws SQLException, IOException {
     String create =
-        "CREATE TABLE %s (%s) %s FROM STDIN (%s)".formatted(table, declared(fields()), layout, options());
-CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
+        "CREATE TABLE %s (%s) %s FROM STDIN (%s)"
+            .formatted(table, declared(fields()), layout, options());
+    CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
     send(copy, progress);
     return copy.endCopy();
   }
@@ -42,7 +51,7 @@ CopyIn copy = connection.unwrap(PGConnection.class).getCopyAPI().copyIn(create);
   abstract List<Field> fields();
 
   /** COPY's options for the rows that are sent. */
- abstract String options();
+  abstract String options();
 
   abstract void send(CopyIn copy, Consumer<Path> progress) throws SQLException, IOException;
 

@@ -1,21 +1,13 @@
 package io.stowage.cli.transfer;
 
 import io.stowage.columns.codec.BlockCodec;
-import io.stowage.protocol.engine.RowForm;
-import io.stowage.protocol.engine.TextRows;
-import java.io.UncheckedIOException;
-import java.io.IOException;
 import io.stowage.columns.vector.Batch;
-import io.stowage.storage.encoding.ByteSink;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.statement.CopyOptions;
-import io.stowage.storage.foreign.Dialect;
 import io.stowage.storage.foreign.ForeignRows;
 import io.stowage.storage.foreign.ParquetRows;
-import io.stowage.worker.text.RowText;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.Iterator;
@@ -48,7 +40,8 @@ final class ParquetImporter extends Importer {
   }
 
   @Override
-  String options() { return "FORMAT blocks";
+  String options() {
+    return "FORMAT blocks";
   }
 
   @Override
@@ -63,7 +56,9 @@ final class ParquetImporter extends Importer {
                   .formatted(file, declared(rows.fields()), files.getFirst(), declared(fields)));
         }
         Iterator<List<byte[]>> blocks =
-            rows.batches().gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, this::blocksOf)).iterator();
+            rows.batches()
+                .gather(Gatherers.mapConcurrent(BATCHES_UNDER_WAY, this::blocksOf))
+                .iterator();
         while (blocks.hasNext()) {
           for (byte[] block : blocks.next()) {
             copy.writeToCopy(block, 0, block.length);
@@ -78,6 +73,8 @@ final class ParquetImporter extends Importer {
     int rows = batch.rows();
     return rows == 1 || batch.measure(types).bytes() <= BLOCK_BYTES
         ? List.of(new BlockCodec(types).encode(batch))
-        : Stream.of(batch.slice(0, rows / 2), batch.slice(rows / 2, rows)).flatMap(half -> blocksOf(half).stream()).toList();
+        : Stream.of(batch.slice(0, rows / 2), batch.slice(rows / 2, rows))
+            .flatMap(half -> blocksOf(half).stream())
+            .toList();
   }
 }

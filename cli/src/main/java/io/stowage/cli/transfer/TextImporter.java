@@ -31,7 +31,11 @@ final class TextImporter extends Importer {
   }
 
   @Override
-  String options() { return "FORMAT csv, DELIMITER %s, NULL %s".formatted(SqlText.literal(String.valueOf(dialect.delimiter())), SqlText.literal(dialect.nullText()));
+  String options() {
+    return "FORMAT csv, DELIMITER %s, NULL %s"
+        .formatted(
+            SqlText.literal(String.valueOf(dialect.delimiter())),
+            SqlText.literal(dialect.nullText()));
   }
 
   @Override

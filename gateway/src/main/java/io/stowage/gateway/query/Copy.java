@@ -38,9 +38,9 @@ final class Copy {
   }
 
   /** Returns the number of rows. */
-  static long out(RowStream rows,  Outbox out) throws IOException {
+  static long out(RowStream rows, Outbox out) throws IOException {
     out.beginCopyOut(rows.fields().size());
-    
+
     long count = 0;
     for (Optional<TextRows> page = rows.next(); page.isPresent(); page = rows.next()) {
       page.get().forEach(out::copyData);

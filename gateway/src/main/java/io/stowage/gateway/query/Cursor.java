@@ -18,7 +18,6 @@ import java.util.Optional;
  * sent.
  */
 final class Cursor {
-  
 
   private final RowStream rows;
   private final List<Field> fields;

@@ -1,8 +1,5 @@
 package io.stowage.gateway.server;
 
-import io.stowage.protocol.engine.CopyLines;
-import io.stowage.protocol.engine.RowForm;
-import io.stowage.coordinator.reply.Presentation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.coordinator.order.Backend;
@@ -10,6 +7,7 @@ import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.reply.CopySink;
+import io.stowage.coordinator.reply.Presentation;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
@@ -23,6 +21,8 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import io.stowage.protocol.engine.CopyLines;
+import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.sql.bind.Description;
@@ -106,7 +106,9 @@ final class Stagehand implements Backend, AutoCloseable {
       return new Reply.Done(Tag.of(statement, 1));
     }
     RowStream rows = read(order, cancellation);
-    return statement instanceof Statement.CopyOut ? new Reply.CopyOut(new Lines(rows, Presentation.of(statement, rows.fields()))) : new Reply.Rows(rows);
+    return statement instanceof Statement.CopyOut
+        ? new Reply.CopyOut(new Lines(rows, Presentation.of(statement, rows.fields())))
+        : new Reply.Rows(rows);
   }
 
   @Override
@@ -182,7 +184,8 @@ final class Stagehand implements Backend, AutoCloseable {
 
     @Override
     public Optional<TextRows> next() {
-      Optional<TextRows> page = header.or(() -> rows.next().map(values -> CopyLines.of(values, fields().size(), form)));
+      Optional<TextRows> page =
+          header.or(() -> rows.next().map(values -> CopyLines.of(values, fields().size(), form)));
       header = Optional.empty();
       return page;
     }

@@ -23,7 +23,7 @@ also held to one job for each 64 MB of the workers' memory, which is reasoned an
 [weighed](#memory) as well.
 
 Each coordinator takes a share, by its users' demand, and keeps its own queue, so there is no single scheduler. Fairness is exact only
-among the clients of one coordinator.
+among the clients of one coordinator; [between them](control-plane.md#fairness-between-coordinators) it follows within moments.
 
 ## What a flood costs
 Sixteen small jobs at once, a queue of 32, and 500 clients that send again the moment they are refused:
@@ -82,8 +82,8 @@ because the first sending has already made the table, the failure goes through S
 
 `CREATE OR REPLACE TABLE x AS SELECT 1` makes one read, two log entries and one task, as `StatementsTest` checks for the catalog's
 part. Medians of 200, warm, at a load average of 135: ReadTables 2.9 ms, Submit 9.0, Commit 9.0, and 44 ms in all, most of the
-rest being planning and the two synced copies. With eight files it was 67 ms. The aim is well under 50 ms, and it has yet to be
-measured on a quiet machine. The third copy is reported afterwards, in an entry that concurrent jobs share.
+rest being planning and the two synced copies. With eight files it was 67 ms. The aim is well under 50 ms, and
+[a calmer machine](control-plane.md) met it. The third copy is reported afterwards, in an entry that concurrent jobs share.
 
 ## System tables
 They are not jobs, and have a small gate of their own, so they answer during a flood. With the history full, at 50,000 jobs, a

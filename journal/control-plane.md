@@ -1,0 +1,86 @@
+# What the control plane costs a job
+
+## The problem
+Coordinator and catalog together used more processor time for a freight job than its operators did. And at 600 workers they must
+end 25 jobs a second, each with a task on every worker.
+
+All figures are from four cores of a virtual machine whose other cores were busy. Its speed changed threefold within an hour, so
+compare only within a table. Profiles are async-profiler's.
+
+## Four workers: the profile is flat
+We expected to find Calcite, re-planning and the checker. Half of both processes' time was the optimizing compiler instead.
+CPU seconds for 200 jobs at scale 0.1, one run each:
+
+| | Coordinator, first 200 | second | Catalog, first 200 | second |
+|---|---|---|---|---|
+| Both compilers | 32.8 | 23.8 | 37.7 | 22.7 |
+| C1 only | 22.1 | 11.8 | 21.0 | 11.9 |
+
+With C1, the coordinator's time was 16% binding, 12% search, 11% making and sending stages, 4.5% re-planning and 2.6% parsing
+each query a second time, which is gone. The checker was 1.2% in the first plan and as much in the re-plans. No method of ours
+had 3%. So no re-plan is skipped: nearly every one may change an exchange's width, and skipping all would save 4.5%.
+
+The catalog's time was calls: gRPC, since replaced, was on the stack in 55% of its samples. A read or a command is three calls,
+one to the leader and one to each follower. A job needs one read and two commands, but two things in the background asked about
+as much again. The scrub made three reads for each table, up to ten tables a second, and every job's third copies got a log
+entry. Now the scrub takes sixteen small tables in two reads a second, and reports of copies gather for a quarter of a second.
+
+We then tried to do without the read, by planning from tables that the coordinator remembers. The trial verified nothing, so it
+is a bound on the gain. CPU seconds for 160 jobs at scale 0.01, switched in turn in one warm cluster:
+
+| | Coordinator | Catalog | Workers |
+|---|---|---|---|
+| The old scrub, and an entry for each report | 4.8, 4.5, 4.6 | 4.0, 4.0, 4.0 | 10.3, 11.0, 11.0 |
+| **As it is** | 4.0, 4.7, 4.5 | 3.0, 3.3, 3.6 | 9.7, 11.4, 11.1 |
+| Also planning from memory | 3.8, 4.3, 4.2 | 3.2, 3.0, 3.0 | 9.9, 10.7, 10.4 |
+
+That is 3 ms a job at most, about what the workers' column varies by. To be right it would have to read again before every error,
+`IF NOT EXISTS`, `EXPLAIN` and refusal of rights, and with several coordinators a wrong guess costs a plan and a log entry. It was
+not kept. Lease reads were not tried, since they trust clocks. Ratis's metrics were 1.7% of the catalog, and were left.
+
+`./stowage bench latency`, which makes a small table from another, gave medians of 24 and 17 ms (p99 74 and 28). While the host
+was overloaded, with a quarter of the cores' time stolen at the worst, it gave 197 and 80 ms.
+
+## Six hundred workers
+`./stowage bench headroom` runs a real catalog of three and real coordinators. The workers are **stand-ins** in the benchmark's
+process: each has a port, and joins, beats and collects garbage with a worker's code, but makes its reports up. They never call
+each other, and they report every third copy late, which is the dearer case. Tables have 600 partitions of 100 rows and five
+fields; every job runs on all 600 workers, and four of its five kinds write 600 files.
+
+| Limit | Found by | Now |
+|---|---|---|
+| Every worker showed the catalog 4,000 files every 4 s: 600,000 a second, under its lock | Arithmetic | The catalog names the attempts whose files have just died. Workers show those, and sweep 500 others. |
+| Decoding a stage's schemes and senders' intervals was 17% of the stand-ins' time, besides parsing them | Profile | An even hash scheme travels as its count, and senders without intervals |
+| Each of 600 workers' reports of third copies copied the table's 600 lists of holders | Profile: 13% of the catalog | One pass for all workers |
+| Seating a task made a set of each input's holders, several times; a replicated table has 600 | Reading the code | It tests the preferred worker first |
+| A message to each writer about its third copies, and another to end the attempt | Counting | The first ends it |
+
+The last three together, in turn on the overloaded host: 5.1 and 4.6 jobs a second before and 5.9 and 5.4 after, the coordinator's
+374 and 403 ms a job becoming 300 and 308. The catalog's 165 and 200 became 171 and 166, which shows no gain.
+
+On the calmer host, with **all processes on the same four cores**, which were the limit. So more coordinators could show only
+that they cost little, not that they scale. One run each, 16 jobs at a time:
+
+| Coordinators | C1 only: jobs a second | CPU ms a job: coordinators, catalog | With C2: jobs a second | CPU ms a job |
+|---|---|---|---|---|
+| 1 | 17.3 | 113, 50 | 27.6 | 64, 26 |
+| 2 | 16.2 | 124, 61 | 26.2 | 73, 29 |
+| 4 | 20.6 | 109, 41 | 25.4 | 81, 27 |
+
+Here the loops over workers are hot, and C2 pays: start the nodes of a large cluster with
+`STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4`. The stand-ins took another 48 to 69 ms a job. What is left is some 1,600 messages
+a job, and no single method but the sockets' writes. By calculation, the first thing that more machines cannot relieve is the
+catalog's one thread that applies commands: a third of its 26 ms over three members, or some 300 such jobs a second.
+
+Heartbeats are one a second for each worker and coordinator. Tasks report once, when they end, and leases are renewed by one
+message a worker. None of these grows with the jobs.
+
+## Fairness between coordinators
+Each coordinator had an equal share of the places, so an idle one wasted its share, and a user got one share at each. The catalog
+already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and works out its own
+max-min fair share; a user with jobs at n coordinators gets one n-th of a share at each. Tokens handed out by one scheduler would
+be exact, but would put a call before every job. This was reasoned, and is pinned by `DemandTest`, `GateTest` and `OverloadTest`;
+it was not measured under load.
+
+Running jobs are never stopped, so a lender gets its places back as they end, and keeps two in any case. Jobs do not move between
+coordinators, and the limit on a queue is each coordinator's own.

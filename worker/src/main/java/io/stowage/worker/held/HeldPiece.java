@@ -56,7 +56,8 @@ public final class HeldPiece implements Resource {
       append(batch.slice(rows / 2, rows));
       return;
     }
-    paginate(weight.bytes());
+    // A NULL weighs nothing, but a client is still sent its length.
+    paginate(weight.bytes() + (long) Integer.BYTES * rows * types.size());
     measure = measure.plus(weight);
     if (overflow.count() > 0 || !tryKeep(batch.compact())) {
       overflow.append(codec.encode(batch));

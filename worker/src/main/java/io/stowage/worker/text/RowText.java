@@ -21,6 +21,8 @@ public final class RowText {
   /** A guess that mostly spares the page from growing. */
   private static final int BYTES_PER_VALUE = 20;
 
+  private static final int LARGEST_GUESS = 2 << 20;
+
   private RowText() {}
 
   public static TextPage page(HeldPiece piece, int number, RowForm form) {
@@ -38,7 +40,8 @@ public final class RowText {
   }
 
   private static TextRows values(List<DataType> types, List<Batch> batches, int rows) {
-    ByteSink out = new ByteSink(rows * types.size() * BYTES_PER_VALUE);
+    ByteSink out =
+        new ByteSink(Math.clamp((long) rows * types.size() * BYTES_PER_VALUE, 0, LARGEST_GUESS));
     DataType[] typeOf = types.toArray(DataType[]::new);
     for (Batch batch : batches) {
       Vector[] columns = batch.columns().toArray(Vector[]::new);

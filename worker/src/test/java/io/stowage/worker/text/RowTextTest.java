@@ -4,16 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
 import io.stowage.protocol.engine.RowForm;
+import io.stowage.protocol.engine.TextRows;
 import io.stowage.worker.core.Stages;
+import io.stowage.worker.held.HeldPiece;
+import io.stowage.worker.held.HoldingSpace;
 import java.math.BigDecimal;
 import java.nio.ByteBuffer;
+import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -56,6 +63,22 @@ class RowTextTest {
       check(
           DataType.decimal(18, scale % 19),
           numbers.stream().map(n -> new Value.Exact(BigDecimal.valueOf(n / 10, scale % 19))));
+    }
+  }
+
+  @Test
+  void pagesOfNullsStaySmall() {
+    List<DataType> types = Collections.nCopies(100, DataType.BOOLEAN);
+    Batch nulls = Batch.allNull(types, 100);
+    try (HeldPiece piece =
+        new HeldPiece(types, new HoldingSpace(new MemoryPool(1 << 30), Path.of("unused")))) {
+      Collections.nCopies(100, nulls).forEach(piece::append);
+      List<TextRows> pages =
+          IntStream.range(0, piece.pages())
+              .mapToObj(page -> RowText.page(piece, page, RowForm.VALUES).rows())
+              .toList();
+      assertThat(pages).allMatch(page -> page.values().size() < 1 << 19);
+      assertThat(pages.stream().mapToInt(TextRows::rows).sum()).isEqualTo(10_000);
     }
   }
 

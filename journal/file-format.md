@@ -67,7 +67,8 @@ whole, and the survivors are gathered lazily.
 ## Summaries for the optimizer
 The aim was a tenth of the write. They are taken from pages, where NULLs and bounds are known already, and a dictionary's
 entries are hashed once and not once a row. DataSketches insists on MurmurHash3 for each update, so we fill the HyperLogLog
-registers with a cheaper hash and hand it the image; its own update was not timed.
+registers with a cheaper hash and hand it the image; its own update was not timed. (The library has since gone altogether:
+[scan-cost.md](scan-cost.md).)
 
 | ns a row, summed over the columns | With | Without | Share |
 |---|---|---|---|
@@ -85,4 +86,4 @@ own line and not on a buffer. That costs some speed: 748 ns of CPU against 656 f
 busy machine. Copying plain stretches in bulk did not help (762 against 597, and 439 against 360), so it was left out.
 
 With FastCSV, a row of 131 bytes first took 2,640 ns to read;
-parsing the usual form of a timestamp by hand, and not by a regular expression, brought that to 800.
+parsing the usual form of a timestamp by hand, and not by a regular expression, brought that to 800. Cells have since stopped being strings: [transfers.md](transfers.md).

@@ -32,6 +32,7 @@ public final class Courier implements AutoCloseable {
   private final Workers workers;
   private final int parcelBytes;
   private final Map<WorkerId, Semaphore> turns = new ConcurrentHashMap<>();
+  private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
   public Courier(FileStore store, Workers workers, int parcelBytes) {
@@ -57,6 +58,11 @@ public final class Courier implements AutoCloseable {
           }
         },
         Thread::startVirtualThread);
+  }
+
+  /** How many parcels a worker has taken from this one, of any files. */
+  long parcelsTakenBy(WorkerId worker) {
+    return taken.getOrDefault(worker, 0L);
   }
 
   /** As {@link #send}, from another holder. */
@@ -103,6 +109,7 @@ public final class Courier implements AutoCloseable {
     }
     try {
       workers.link(to).store(parcel).join();
+      taken.merge(to, 1L, Long::sum);
     } catch (CompletionException e) {
       StowageException refusal = Causes.explain(e);
       throw refusal.state() == SqlState.CONNECTION_FAILURE

@@ -35,6 +35,8 @@ final class Fanout {
   private final CompletableFuture<Void> second = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final boolean needed;
+  private final List<WorkerId> asked = new ArrayList<>();
+  private long parcelsSeen;
   private int underWay;
   private String lastRefusal = "";
 
@@ -74,19 +76,34 @@ final class Fanout {
         * (holders.size() - 1 + underWay + members.size());
   }
 
-  /** Tries one more worker if there is no second copy yet, and tells whether it did. */
-  boolean tryOneMore() {
+  /**
+   * Tries one more worker if there is no second copy yet, unless those that were asked have taken
+   * parcels meanwhile: then the link is only full, and another copy would fill it more. Tells
+   * whether to come back.
+   */
+  boolean nudge() {
     Leg leg;
     synchronized (this) {
       Deque<WorkerId> candidates = members.isEmpty() ? spares : members;
       if (!lacksSecond() || candidates.isEmpty()) {
         return false;
       }
-      leg = new Leg(self, candidates.removeFirst());
-      underWay++;
+      long before = parcelsSeen;
+      parcelsSeen = asked.stream().mapToLong(courier::parcelsTakenBy).sum();
+      if (parcelsSeen > before) {
+        return true;
+      }
+      leg = open(self, candidates.removeFirst());
     }
     send(leg);
     return true;
+  }
+
+  private Leg open(WorkerId from, WorkerId to) {
+    underWay++;
+    asked.add(to);
+    parcelsSeen += courier.parcelsTakenBy(to);
+    return new Leg(from, to);
   }
 
   private boolean lacksSecond() {
@@ -96,12 +113,12 @@ final class Fanout {
   private synchronized List<Leg> nextLegs() {
     List<Leg> legs = new ArrayList<>();
     while (!idleSenders.isEmpty() && !members.isEmpty()) {
-      legs.add(new Leg(idleSenders.removeFirst(), members.removeFirst()));
+      legs.add(open(idleSenders.removeFirst(), members.removeFirst()));
     }
-    if (legs.isEmpty() && underWay == 0 && lacksSecond() && !spares.isEmpty()) {
-      legs.add(new Leg(idleSenders.removeFirst(), spares.removeFirst()));
+    if (underWay == 0 && lacksSecond() && !spares.isEmpty()) {
+      legs.add(open(idleSenders.removeFirst(), spares.removeFirst()));
     }
-    underWay += legs.size();
+
     return legs;
   }
 

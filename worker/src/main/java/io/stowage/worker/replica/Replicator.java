@@ -93,7 +93,7 @@ public final class Replicator {
         filesOf(fanouts, ids), fanouts.stream().mapToLong(Fanout::replicaBytes).sum());
   }
 
-  /** Each time that patience runs out without a second copy, one more worker is tried. */
+  /** Each time that patience runs out without a second copy, one more worker may be tried. */
   private static void watch(
       List<Fanout> fanouts, CompletableFuture<Void> secured, long patienceMillis) {
     var _ =
@@ -102,7 +102,7 @@ public final class Replicator {
             .completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS)
             .thenRun(
                 () -> {
-                  List<Fanout> trying = fanouts.stream().filter(Fanout::tryOneMore).toList();
+                  List<Fanout> trying = fanouts.stream().filter(Fanout::nudge).toList();
                   if (!trying.isEmpty()) {
                     watch(trying, secured, patienceMillis);
                   }

@@ -12,6 +12,7 @@ import io.stowage.protocol.link.WorkerLink;
 import io.stowage.worker.core.Stages.Ran;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.HashMap;
 import java.util.List;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -37,6 +39,8 @@ class CopiesTest {
   private final Stages stages = new Stages(engine, 7, ALL);
   private final List<WorkerId> senders = new CopyOnWriteArrayList<>();
   private volatile Predicate<WorkerId> cutOff = _ -> false;
+  private final AtomicBoolean holdNextParcel = new AtomicBoolean();
+  private final CompletableFuture<Void> gate = new CompletableFuture<>();
   @TempDir Path folder;
 
   @BeforeEach
@@ -77,6 +81,36 @@ class CopiesTest {
     assertReachesAll();
   }
 
+  @Test
+  void aSpareStandsInForAMemberThatTakesNothing() {
+    holdNextParcel.set(true);
+    Ran written = stages.write(10, ALL.subList(1, 2), ALL.subList(2, 3));
+
+    assertThat(written.reports().getFirst().files().getFirst().holders())
+        .containsExactly(WRITER, ALL.get(2));
+  }
+
+  @Test
+  void noSpareStandsInForAMemberThatIsBusyWithOtherParcels() throws InterruptedException {
+    holdNextParcel.set(true);
+    CompletableFuture<Ran> waiting =
+        CompletableFuture.supplyAsync(
+            () -> stages.write(10, ALL.subList(1, 2), ALL.subList(2, 3)),
+            Thread::startVirtualThread);
+    while (holdNextParcel.get()) {
+      Thread.sleep(1);
+    }
+    Stages other = new Stages(engine, 8, ALL);
+    for (int i = 0; i < 10; i++) {
+      other.write(10, ALL.subList(1, 2), List.of());
+      Thread.sleep(Duration.ofMillis(200));
+    }
+    gate.complete(null);
+
+    assertThat(waiting.join().reports().getFirst().files().getFirst().holders())
+        .containsExactly(WRITER, ALL.get(1));
+  }
+
   private void assertReachesAll() {
     stages.write(100, ALL, List.of());
     DataFile file = stages.execution().finishCopies().join().getFirst();
@@ -98,8 +132,11 @@ class CopiesTest {
                 return CompletableFuture.failedFuture(
                     new StowageException(SqlState.CONNECTION_FAILURE, "cut off"));
               }
-              if (arguments[0] instanceof Parcel) {
+              if (arguments[0] instanceof Parcel parcel) {
                 senders.add(from);
+                if (holdNextParcel.getAndSet(false)) {
+                  return gate.thenCompose(_ -> worker(to).store(parcel));
+                }
               }
               return method.invoke(worker(to), arguments);
             });

@@ -41,6 +41,9 @@ public final class Grouping {
           AggregateFunction.BOOL_AND,
           AggregateFunction.BOOL_OR);
 
+  /** Where no two rows share a group, grouping first costs as much as one more set. */
+  private static final int FEWEST_SETS_TO_DERIVE = 4;
+
   private final PlanBuilder input;
   private final List<Column> keys;
   private final List<BitSet> sets;
@@ -128,6 +131,29 @@ public final class Grouping {
 
   /** Adds the grouping to the builder that it was given. */
   public PlanBuilder finish() {
+    if (!derivesFromFinest()) {
+      return aggregate();
+    }
+    TwoLevels levels = new TwoLevels(input.ids());
+    plain.forEach(levels::split);
+    input.add(Aggregate.of(keys.stream().distinct().toList(), levels.first));
+    plain.clear();
+    plain.addAll(levels.second);
+    return aggregate().extend(levels.last);
+  }
+
+  /**
+   * Whether the groups of all the keys, which are wanted anyway, are copied in place of the rows.
+   */
+  private boolean derivesFromFinest() {
+    return sets.size() >= FEWEST_SETS_TO_DERIVE
+        && !keys.isEmpty()
+        && sets.contains(allOf(keys.size()))
+        && distinct.isEmpty()
+        && plain.stream().allMatch(TwoLevels::combinesExactly);
+  }
+
+  private PlanBuilder aggregate() {
     if (sets.size() > 1) {
       expand();
     }

@@ -1,0 +1,57 @@
+package io.stowage.sql.build;
+
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.Casts;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Aggregates that are begun on finer groups, and then combined. */
+final class TwoLevels {
+  final List<AggregateCall> first = new ArrayList<>();
+  final List<AggregateCall> second = new ArrayList<>();
+
+  /** What makes the calls' outputs of the second level's. */
+  final List<Assignment> last = new ArrayList<>();
+
+  private final ColumnIds ids;
+
+  TwoLevels(ColumnIds ids) {
+    this.ids = ids;
+  }
+
+  /** A sum of sums of DOUBLEs would be rounded twice, and variances do not add up at all. */
+  static boolean combinesExactly(AggregateCall call) {
+    return !call.stateType().equals(DataType.BYTES);
+  }
+
+  void split(AggregateCall call) {
+    split(call, call.argument(), call.filter());
+  }
+
+  /** The first level reads these columns in place of the call's own. */
+  void split(AggregateCall call, Optional<Column> argument, Optional<Column> filter) {
+    Column output = call.output();
+    Optional<Column> part = Optional.of(ids.like(output));
+    first.add(new AggregateCall(part.get(), call.function(), argument, filter));
+    if (!combinesExactly(call)) {
+      second.add(new AggregateCall(output, AggregateFunction.MIN, part, Optional.empty()));
+    } else if (call.function() == AggregateFunction.COUNT
+        || (call.function() == AggregateFunction.SUM && output.type().isInteger())) {
+      Column sum = ids.fresh("sum", DataType.decimal(DataType.MAX_PRECISION, 0));
+      second.add(new AggregateCall(sum, AggregateFunction.SUM, part, Optional.empty()));
+      Expr total = Casts.to(sum, output.type());
+      boolean isCount = call.function() == AggregateFunction.COUNT;
+      last.add(new Assignment(output, isCount ? Logic.coalesce(total, Literal.bigint(0)) : total));
+    } else {
+      second.add(new AggregateCall(output, call.function(), part, Optional.empty()));
+    }
+  }
+}

@@ -31,6 +31,21 @@ final class Compiler {
   private static final Set<ScalarFunction> CALENDAR =
       EnumSet.of(ScalarFunction.ADD_MONTHS, ScalarFunction.EXTRACT, ScalarFunction.DATE_TRUNC);
 
+  private static final Set<ScalarFunction> TESTS =
+      EnumSet.of(
+          ScalarFunction.AND,
+          ScalarFunction.OR,
+          ScalarFunction.NOT,
+          ScalarFunction.IS_NULL,
+          ScalarFunction.IS_NOT_NULL,
+          ScalarFunction.EQUAL,
+          ScalarFunction.NOT_EQUAL,
+          ScalarFunction.LESS,
+          ScalarFunction.LESS_OR_EQUAL,
+          ScalarFunction.GREATER,
+          ScalarFunction.GREATER_OR_EQUAL,
+          ScalarFunction.IN);
+
   private final List<Column> inputs;
 
   /** Whether a call may be computed ahead for every value that its column can have. */
@@ -170,7 +185,15 @@ final class Compiler {
         predicate instanceof Call call
             && EnumSet.of(ScalarFunction.AND, ScalarFunction.OR, ScalarFunction.NOT)
                 .contains(call.function());
-    return connects ? Condition.is(node(predicate), true) : condition(predicate, true);
+    return connects && !cannotFail(predicate)
+        ? Condition.is(node(predicate), true)
+        : condition(predicate, true);
+  }
+
+  private static boolean cannotFail(Expr expr) {
+    return !(expr instanceof Call call)
+        || (TESTS.contains(call.function())
+            && call.arguments().stream().allMatch(Compiler::cannotFail));
   }
 
   private Node caseOf(List<Expr> arguments) {

@@ -9,6 +9,7 @@ import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.Tables;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import io.stowage.sql.bind.Binder;
 import io.stowage.sql.statement.LayoutClauses;
@@ -17,15 +18,27 @@ import io.stowage.sql.statement.StatementParser;
 import java.time.Instant;
 import java.util.List;
 
-/** Plans a few jobs over made-up tables, so that the first real one does not load the planner. */
+/**
+ * Plans jobs over made-up tables until the planner is loaded and compiled. The first real ones come
+ * all at once after an outage, when the machine is at its busiest.
+ */
 final class WarmUp {
   private static final Cluster CLUSTER = Cluster.even(4, 8, 64 << 20);
+  private static final int ROUNDS = 4;
   private static final long ROWS = 1_000_000;
   private static final String JOBS =
       """
       CREATE TABLE c PARTITIONED BY HASH (k) SORTED BY (k) AS
         SELECT a.k, sum(b.v) AS v FROM a JOIN b ON a.k = b.k JOIN b c ON a.v = c.k WHERE a.v > 1 GROUP BY a.k;
-      SELECT k, row_number() OVER (PARTITION BY v ORDER BY k) FROM a UNION ALL SELECT * FROM b ORDER BY 1 LIMIT 9
+      SELECT k, row_number() OVER (PARTITION BY v ORDER BY k) FROM a UNION ALL SELECT * FROM b ORDER BY 1 LIMIT 9;
+      CREATE TABLE c AS
+        WITH totals AS (SELECT v, count(*) FILTER (WHERE k > 0) AS n, avg(k * 1.5) AS mean FROM a GROUP BY v),
+          firsts AS (SELECT * FROM (SELECT k, v, rank() OVER (PARTITION BY v ORDER BY k DESC) AS r FROM b) s WHERE r = 1)
+        SELECT a.v, count(DISTINCT b.v), max(CASE WHEN t.n > u.n THEN t.mean / 2 ELSE coalesce(f.k, 0) END)
+        FROM a JOIN b ON a.k = b.k JOIN totals t ON t.v = a.v JOIN totals u ON u.v = b.v LEFT JOIN firsts f ON f.v = a.k
+        WHERE DATE '2000-01-01' + CAST(a.v AS INTEGER) < DATE '2001-01-01' AND CAST(b.v AS TEXT) IN ('1', '2')
+          AND NOT EXISTS (SELECT 1 FROM b x WHERE x.v = a.k) AND b.k IN (SELECT v FROM a)
+        GROUP BY a.v HAVING sum(b.k) > 0;
       """;
 
   private WarmUp() {}
@@ -33,9 +46,11 @@ final class WarmUp {
   static void run() {
     Binder.warmUp();
     Tables tables = Tables.of(List.of(table("a"), table("b")));
-    for (Statement job : StatementParser.parse(JOBS)) {
+    for (Statement job : StatementParser.parse(JOBS.repeat(ROUNDS))) {
       Query query = new Binder(tables, CLUSTER, Instant.EPOCH).bind((Statement.Planned) job);
-      new Optimizer(tables, CLUSTER, Settings.DEFAULT).plan(query);
+      for (Planner planner : Planner.values()) {
+        new Optimizer(tables, CLUSTER, Settings.DEFAULT.with(planner)).plan(query);
+      }
     }
   }
 

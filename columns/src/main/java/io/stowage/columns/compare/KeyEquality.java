@@ -35,32 +35,6 @@ public final class KeyEquality {
     };
   }
 
-  /**
-   * Sets {@code differs[p]} for each of the first {@code count} pairs of rows that differ in some
-   * column. It clears none.
-   */
-  public static void markDifferent(
-      Batch left, int[] leftRows, Batch right, int[] rightRows, int count, boolean[] differs) {
-    for (int c = 0; c < left.width(); c++) {
-      Vector a = left.column(c);
-      Vector b = right.column(c);
-      if (a instanceof LongVector x
-          && b instanceof LongVector y
-          && a.nulls() == null
-          && b.nulls() == null) {
-        long[] leftValues = x.values();
-        long[] rightValues = y.values();
-        for (int p = 0; p < count; p++) {
-          differs[p] |= leftValues[leftRows[p]] != rightValues[rightRows[p]];
-        }
-      } else {
-        for (int p = 0; p < count; p++) {
-          differs[p] = differs[p] || !equal(a, leftRows[p], b, rightRows[p]);
-        }
-      }
-    }
-  }
-
   /** Whether two texts are equal, ignoring whether they are NULL. */
   public static boolean equalText(TextVector a, int i, TextVector b, int j) {
     return ValueOrder.equal(a.bytes(), a.start(i), a.end(i), b.bytes(), b.start(j), b.end(j));

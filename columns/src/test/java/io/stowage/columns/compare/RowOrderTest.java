@@ -39,9 +39,6 @@ class RowOrderTest {
         int expected = Integer.signum(reference(types, directions).compare(a.get(i), b.get(j)));
         assertThat(Integer.signum(comparator.compare(i, j))).isEqualTo(expected);
         assertThat(KeyEquality.equal(left, i, right, j)).isEqualTo(expected == 0);
-        boolean[] differs = new boolean[1];
-        KeyEquality.markDifferent(left, new int[] {i}, right, new int[] {j}, 1, differs);
-        assertThat(differs[0]).isEqualTo(expected != 0);
         if (leftPrefixes[i] != rightPrefixes[j] || prefixes.decides(leftPrefixes[i])) {
           int byFirst = directions.getFirst().compare(a.get(i).getFirst(), b.get(j).getFirst());
           assertThat(Long.compare(leftPrefixes[i], rightPrefixes[j]))

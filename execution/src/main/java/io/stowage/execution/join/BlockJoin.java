@@ -39,7 +39,7 @@ final class BlockJoin implements Operator {
     this.roles = roles;
     this.build = build;
     this.probe = probe;
-    this.matcher = new Matcher(context, roles, roles.keyCount(), Solo.NONE);
+    this.matcher = new Matcher(context, roles, Solo.NONE);
     this.finder = startBlock();
     Stream.generate(BitSet::new).limit(probe.batches()).forEach(matched::add);
   }

@@ -24,6 +24,14 @@ final class Candidates {
     }
   }
 
+  /**
+   * Makes the candidates of the first rows those of the rows from {@code from} up to {@code to}.
+   */
+  void moveTo(int from, int to) {
+    System.arraycopy(first, 0, first, from, to - from);
+    System.arraycopy(count, 0, count, from, to - from);
+  }
+
   void strike(boolean @Nullable [] unmatchable, int from, int to) {
     if (unmatchable != null) {
       for (int row = from; row < to; row++) {

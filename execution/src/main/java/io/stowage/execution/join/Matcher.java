@@ -1,9 +1,11 @@
 package io.stowage.execution.join;
 
+import io.stowage.columns.expression.RowFilter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 final class Matcher {
   private final TaskContext context;
   private final Roles roles;
-  private final Condition condition;
+  private final @Nullable RowFilter residual;
   private final int[] output;
   private final Solo probeSolo;
   private final Solo buildSolo;
@@ -35,13 +37,14 @@ final class Matcher {
   /**
    * A matcher with no rows yet.
    *
-   * @param comparedKeys in how many of the first keys candidates are known to agree
    * @param probeSolo the roles', or none if the probe rows will meet further build rows
    */
-  Matcher(TaskContext context, Roles roles, int comparedKeys, Solo probeSolo) {
+  Matcher(TaskContext context, Roles roles, Solo probeSolo) {
     this.context = context;
     this.roles = roles;
-    this.condition = new Condition(roles, comparedKeys);
+    Expr condition = roles.join().residual();
+    this.residual =
+        condition.conjuncts().isEmpty() ? null : RowFilter.compile(condition, roles.pairColumns());
     this.output = roles.positionsInPair(roles.join().output());
     this.probeSolo = probeSolo;
     this.buildSolo = roles.buildSolo();
@@ -81,7 +84,7 @@ final class Matcher {
     while (pairs.row < probeEnd) {
       context.checkCancelled();
       int from = pairs.row;
-      if (roles.returnsPairs() || !condition.alwaysHolds()) {
+      if (roles.returnsPairs() || residual != null) {
         matchPairs();
       } else {
         matchByCandidates(Math.min(probeEnd, from + Batch.TARGET_ROWS));
@@ -122,7 +125,9 @@ final class Matcher {
 
   private void matchPairs() {
     pairs.fill(candidates, probeEnd);
-    condition.filter(pairs, probe, build, scratch);
+    if (residual != null && pairs.size > 0) {
+      pairs.keep(scratch, residual.select(pairs.rows(probe, build, false), scratch));
+    }
     if (buildSolo != Solo.NONE) {
       mark(buildMatched, pairs.build, pairs.size);
     }

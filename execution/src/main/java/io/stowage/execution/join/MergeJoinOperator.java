@@ -11,14 +11,15 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.Side;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Joins two sorted inputs. The one whose order is kept is the probe. The other is the build, of
- * which one {@linkplain Stretches stretch} is in hand at a time. A key with more build rows than
- * fit memory is left to a hash join, which knows how to go through files and keep the probe's
- * order.
+ * which one {@linkplain Stretches stretch} is in hand at a time. If only the first keys are sorted,
+ * each stretch gets a hash table of its own. A key with more build rows than fit memory is left to
+ * a hash join, which knows how to go through files and keep the probe's order.
  */
 public final class MergeJoinOperator implements Operator {
   private final TaskContext context;
@@ -30,6 +31,7 @@ public final class MergeJoinOperator implements Operator {
   private final RunMatch match;
   private @Nullable Runs probe;
   private Stretches.@Nullable InMemory stretch;
+  private @Nullable BiConsumer<Batch, Candidates> finder;
   private @Nullable Operator hotKey;
   private boolean buildEnded;
 
@@ -42,8 +44,10 @@ public final class MergeJoinOperator implements Operator {
     this.sortedKeys = plan.directions().size();
     this.probeInput = build.other().of(inputs);
     this.roles = new Roles(join, build, probeInput.columns(), build.of(inputs).columns());
-    this.stretches = new Stretches(context, build.of(inputs), sortedKeys);
-    this.matcher = new Matcher(context, roles, sortedKeys, roles.probeSolo());
+    this.stretches =
+        new Stretches(
+            context, build.of(inputs), sortedKeys, hashesStretches() ? roles.keyCount() : 0);
+    this.matcher = new Matcher(context, roles, roles.probeSolo());
     this.match = new RunMatch(plan.directions());
   }
 
@@ -67,7 +71,11 @@ public final class MergeJoinOperator implements Operator {
       if (runs != null && stretch != null && match.buildRun < stretch.to()) {
         int from = runs.starts[match.probeRun];
         match.walk(runs, stretch.runs(), stretch.to(), matcher.candidates());
-        matcher.setProbe(runs.rows, from, runs.starts[match.probeRun]);
+        int to = runs.starts[match.probeRun];
+        if (hashesStretches() && from < to) {
+          lookUp(runs.rows, from, to, stretch);
+        }
+        matcher.setProbe(runs.rows, from, to);
         continue;
       }
       rows = matcher.nextOfBuild();
@@ -76,6 +84,25 @@ public final class MergeJoinOperator implements Operator {
       }
       nextStretch();
     }
+  }
+
+  private boolean hashesStretches() {
+    return sortedKeys < roles.keyCount();
+  }
+
+  /** Replaces the candidates that agree in the sorted keys by those that agree in all. */
+  private void lookUp(Batch rows, int from, int to, Stretches.InMemory build) {
+    if (finder == null) {
+      BuildTable table =
+          new BuildTable(
+              roles.buildColumns(),
+              roles.keyCount(),
+              List.of(build.runs().slice(build.from(), build.to())));
+      matcher.setBuild(table.rows(), 0, table.rows().rows());
+      finder = table.finder();
+    }
+    finder.accept(JoinInput.keys(rows, roles.keyCount()).slice(from, to), matcher.candidates());
+    matcher.candidates().moveTo(from, to);
   }
 
   /** The probe batch in hand, or the next if all its runs have been passed; null at the end. */
@@ -89,6 +116,7 @@ public final class MergeJoinOperator implements Operator {
 
   private void nextStretch() {
     stretch = null;
+    finder = null;
     switch (stretches.next()) {
       case null -> buildEnded = true;
       case Stretches.InMemory next -> {

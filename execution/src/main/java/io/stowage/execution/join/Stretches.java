@@ -3,6 +3,7 @@ package io.stowage.execution.join;
 import io.stowage.columns.compare.KeyRuns;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.hash.GroupTable;
+import io.stowage.execution.hash.KeyIndex;
 import io.stowage.execution.memory.Reservation;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Resource;
@@ -29,6 +30,7 @@ final class Stretches implements Resource {
 
   private final Operator input;
   private final int keyCount;
+  private final int hashedKeys;
   private final BatchBuffer straddling;
   private final Reservation copy;
   private @Nullable Runs current;
@@ -36,7 +38,9 @@ final class Stretches implements Resource {
   private boolean started;
   private int run;
 
-  Stretches(TaskContext context, Operator input, int keyCount) {
+  /** Leaves room for a table on the first {@code hashedKeys} columns of a stretch. */
+  Stretches(TaskContext context, Operator input, int keyCount, int hashedKeys) {
+    this.hashedKeys = hashedKeys;
     this.input = input;
     this.keyCount = keyCount;
     this.straddling = new BatchBuffer(context, input.columns());
@@ -72,7 +76,7 @@ final class Stretches implements Resource {
       advance();
       Batch rows = runs.slice(0, 1);
       straddling.append(rows);
-      weight += rows.measure(input.types()).bytes();
+      weight += rows.measure(input.types()).bytes() + bytesToHash(rows);
       run = 1;
     } while (runs.count == 1 && spillsOver(runs));
     if (straddling.hasSpilled() || weight > GroupTable.LARGEST_BYTES || !copy.tryResize(weight)) {
@@ -81,8 +85,12 @@ final class Stretches implements Resource {
     Batch rows =
         Batch.concat(IntStream.range(0, straddling.batches()).mapToObj(straddling::batch).toList());
     straddling.close();
-    copy.resize(rows.retainedBytes());
+    copy.resize(rows.retainedBytes() + bytesToHash(rows));
     return new InMemory(new Runs(rows, keyCount), 0, 1);
+  }
+
+  private long bytesToHash(Batch rows) {
+    return KeyIndex.bytesFor(JoinInput.keys(rows, hashedKeys));
   }
 
   private boolean spillsOver(Runs runs) {

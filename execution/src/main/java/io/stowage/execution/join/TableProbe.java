@@ -19,7 +19,7 @@ final class TableProbe extends Pipe {
   TableProbe(TaskContext context, Roles roles, BuildTable table, Operator probe) {
     super(probe);
     columns = roles.join().output();
-    matcher = new Matcher(context, roles, roles.keyCount(), roles.probeSolo());
+    matcher = new Matcher(context, roles, roles.probeSolo());
     matcher.setBuild(table.rows(), 0, table.rows().rows());
     finder = table.finder();
     probing = table.rows().rows() > 0 || roles.probeSolo() == Solo.UNMATCHED;

@@ -8,8 +8,8 @@ import java.util.stream.IntStream;
 
 /**
  * Joins inputs that are both sorted by the first keys of the join, one key for each of {@code
- * directions}; any further keys are compared pair by pair. Its rows come in the order of the left
- * input, or for a RIGHT join the right. A FULL join's come in no order.
+ * directions}; any further keys are hashed, a batch or so at a time. Its rows come in the order of
+ * the left input, or for a RIGHT join the right. A FULL join's come in no order.
  */
 public record MergeJoin(Join join, List<Direction> directions) implements PhysicalJoin {
   public MergeJoin {

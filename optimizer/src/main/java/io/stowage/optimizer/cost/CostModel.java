@@ -81,11 +81,13 @@ public final class CostModel {
     return Work.misses(looks, table.bytes() * largestShare(table, distribution));
   }
 
-  /** The work of writing out and reading back what does not fit a task's memory. */
+  /**
+   * The work of writing out and reading back what does not fit the memory that a worker's tasks
+   * share.
+   */
   public double spill(Estimate held, Wanted distribution, double bytesAffected) {
-    return held.bytes() * largestShare(held, distribution) > cluster.workerMemory()
-        ? Work.spill(bytesAffected)
-        : 0;
+    double share = Math.max(largestShare(held, distribution), 1.0 / cluster.workers());
+    return held.bytes() * share > cluster.workerMemory() ? Work.spill(bytesAffected) : 0;
   }
 
   public double exchange(Estimate rows, Wanted distribution) {

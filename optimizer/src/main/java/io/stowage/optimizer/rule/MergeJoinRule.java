@@ -112,7 +112,7 @@ final class MergeJoinRule {
         Work.stream(inputs.getFirst().estimate())
             + Work.stream(inputs.getLast().estimate())
             + Work.copy(rows)
-            + strayPairs(merge);
+            + hashing(merge, leader);
     double cost = meeting.cost(work, inputs, costs);
     Required claim = new Required(meeting.claim(), goal.order());
     if (join.kind() == JoinKind.INNER && leader == Side.RIGHT) {
@@ -122,23 +122,14 @@ final class MergeJoinRule {
     return new Step(merge, leader.pair(leading, following), cost, rows, claim, meeting.sources());
   }
 
-  /** The work on pairs that agree in the merged keys, if further keys must tell them apart. */
-  private double strayPairs(MergeJoin merge) {
-    int merged = merge.directions().size();
-    if (merged == join.keys().size()) {
-      return 0;
-    }
-    Estimate left = inputs.getFirst().estimate();
-    Estimate right = inputs.getLast().estimate();
-    double agreeing =
-        Math.max(
-            left.topShare(merge.join().keysOn(Side.LEFT).subList(0, merged))
-                * right.topShare(merge.join().keysOn(Side.RIGHT).subList(0, merged)),
-            1
-                / Math.max(
-                    left.groups(merge.join().keysOn(Side.LEFT).subList(0, merged)),
-                    right.groups(merge.join().keysOn(Side.RIGHT).subList(0, merged))));
-    return Work.comparePairs(left.rows() * right.rows() * agreeing);
+  /**
+   * The work of finding keys that are not sorted, in tables that are small enough for the cache.
+   */
+  private double hashing(MergeJoin merge, Side leader) {
+    return merge.directions().size() == join.keys().size()
+        ? 0
+        : Work.buildTable(leader.other().of(inputs).estimate())
+            + Work.probeTable(leader.of(inputs).estimate());
   }
 
   private static MergeJoin swapped(MergeJoin merge) {

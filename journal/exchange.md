@@ -30,6 +30,14 @@ partition.
 At 16 partitions rounds save a tenth of the bytes and no time. At 600, blocks of seven rows nearly double the bytes. Pieces are
 routed on threads of their own: in task slots, two workers whose slots are full of readers would wait for each other for ever.
 
+**Later, rounds gave way to dealing.** On the freight night, gathering rows took half of the routing threads' time: a round was
+read once for each partition, and no longer in the cache. Now each batch is dealt out at once to a block under way for each
+partition, and all blocks are finished when together they weigh too much. The routing threads' CPU seconds for 80 jobs went from
+2.8 and 2.3 to 2.0 and 1.9 after a start, and from 1.5 and 1.4 to 1.3 and 1.3 when warm. That is less than the profile promised.
+
+**Deliveries to self still pass the codec.** All encoding and decoding was 3% of the workers' CPU, so skipping a quarter of it is
+not worth an inexact `wire_bytes`.
+
 ## Moving: readers pull, and the first answer carries the data
 There is no stream. A worker *opens* all its lanes on a holder in one call, and gets the sizes of all their blocks and as many blocks
 as it has memory for. Tasks take a slot only once that has come. They fetch what is left half a megabyte at a time, a few calls
@@ -58,6 +66,11 @@ networks, where they have not been measured.
 Writing integers, decimals, dates and timestamps straight from vectors takes 243-273 ns a row, against 383 through boxed values
 and strings. Doubles still go the slow way.
 
-## Known costs, by calculation
-A stage names every sender's piece and address, and every opening carries the cuts. At 600 workers that is about 40 KB and 5 KB a
-message. A broadcast, or a replicated table's file, leaves its holder once for each receiver: there is no relay.
+## Freeing
+Outputs used to stay until their attempt ended, where they kept later ones out of memory. One that the rest of the job does not read
+is now freed after its wave, if a worker holds more of it than a 32nd of the job's memory. The price is that losing a later output
+then makes all of the earlier stage run again. Smaller ones stay: freeing costs a message for each worker. This was reasoned and is
+tested, but was not timed. Nor was sizing fetches and parcels by the worker's memory, which bounds what no pool counts.
+
+## Among hundreds of workers
+A call for each pair is too many, and [relays](relays.md) step in.

@@ -23,7 +23,7 @@ two private parts of the JDK, both in `Steps`.
 |---|---|
 | `CoordinatorNode`: sessions, SQL, optimizer, admission, jobs, dispatch, takeover, membership, repair, scrub | The PostgreSQL gateway, by direct calls |
 | `WorkerNode`: operators on real rows, exchanges, Parquet files, copies, garbage | Its disk, by one in memory that loses what was not synced |
-| Protobuf, gRPC's stubs and deadlines, `RemoteCatalog` | Netty, by links that lose, delay and repeat |
+| Protobuf, services and their callers, `RemoteCatalog` | Netty, by links that lose, delay and repeat |
 | `CatalogState`, its snapshots, `Rejoin` and `Standing` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
 
 ## A seed

@@ -28,19 +28,20 @@ public final class Optimizer {
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
       return checked(planning(draft, settings, Progress.NONE, budget).build(true), budget);
     }
-    return withJoinsAsWritten(
-        planning(draft, ordering, Progress.NONE, budget).settle(true), Progress.NONE, budget);
+    Draft ordered = planning(draft, ordering, Progress.NONE, budget).settle(true);
+    return checked(withJoinsAsWritten(ordered, Progress.NONE, budget), budget);
   }
 
   /** Plans again what has not run yet. The logical plan stays, and so does the byte bound. */
-  public CheckedPlan replan(JobPlan plan, Progress progress) {
-    return withJoinsAsWritten(Draft.of(plan, progress.measured().keySet()), progress, budget());
-  }
+  public JobPlan replan(JobPlan plan, Progress progress) { return replan(Draft.of(plan, progress.measured().keySet()), progress); }
 
   /** Likewise, with the reader of a skewed input split in two. */
-  public CheckedPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
-    return withJoinsAsWritten(
-        hot.split(Draft.of(plan, progress.measured().keySet())), progress, budget());
+  public JobPlan replan(JobPlan plan, Progress progress, HotKeys hot) { return replan(hot.split(Draft.of(plan, progress.measured().keySet())), progress); }
+
+  private JobPlan replan(Draft draft, Progress progress) {
+    JobPlan plan = withJoinsAsWritten(draft, progress, budget()).plan();
+    PlanChecker.checkPinned(plan, tables);
+    return plan;
   }
 
   /**
@@ -52,12 +53,12 @@ public final class Optimizer {
     return new Settings(planner, true, true, settings.widths(), settings.budget());
   }
 
-  private CheckedPlan withJoinsAsWritten(Draft draft, Progress progress, Budget budget) {
+  private Planning.Outcome withJoinsAsWritten(Draft draft, Progress progress, Budget budget) {
     Draft settled =
         draft.hasUndecidedLayouts()
             ? planning(draft, settings, progress, budget).settle(false)
             : draft;
-    return checked(planning(settled, settings, progress, budget).build(false), budget);
+    return planning(settled, settings, progress, budget).build(false);
   }
 
   private Planning planning(Draft draft, Settings with, Progress progress, Budget budget) {

@@ -23,8 +23,7 @@ class ReplanTest {
 
     JobPlan next =
         optimizer
-            .replan(first, new Progress(finished, Set.of(), Set.of("depots"), Optional.empty()))
-            .plan();
+            .replan(first, new Progress(finished, Set.of(), Set.of("depots"), Optional.empty()));
 
     assertThat(Notation.tree(first)).doesNotContain("Broadcast");
     assertThat(next.held(0)).isEqualTo(first.held(0));

@@ -75,7 +75,7 @@ final class Replanner {
   void adopt(Move.Launch launch) {
     if (!Fragments.isSame(launch.subtree(), launch.stage())) {
       plan = Fragments.replace(plan, launch.subtree(), launch.stage());
-      PlanChecker.check(plan, tables());
+      PlanChecker.checkPinned(plan, tables());
     }
   }
 
@@ -116,10 +116,7 @@ final class Replanner {
     Optimizer optimizer = new Optimizer(tables(), cluster, settings);
     Progress progress = new Progress(measured, unbroadcastable, ordinary, bounds);
     JobPlan next =
-        (hot.isPresent()
-                ? optimizer.replan(plan, progress, hot.get())
-                : optimizer.replan(plan, progress))
-            .plan();
+        hot.isPresent() ? optimizer.replan(plan, progress, hot.get()) : optimizer.replan(plan, progress);
     changes += outline(next).equals(outline(plan)) ? 0 : 1;
     plan = next;
     nanos += pacer.nanos() - start;

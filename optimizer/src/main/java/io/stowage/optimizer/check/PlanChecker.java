@@ -42,6 +42,17 @@ public final class PlanChecker {
     }
   }
 
+  /** Likewise for a job that has begun. Its tables cannot change, so it may rely on all of them. */
+  public static void checkPinned(JobPlan plan, Tables tables) {
+    try {
+      Placement.check(plan);
+      Map<String, Table> scanned = new PlanChecker(plan, tables).scanned;
+      Derivation.check(plan, scanned, scanned.keySet());
+    } catch (Rejection rejection) {
+      throw rejection.forUser(plan);
+    }
+  }
+
   /** A data version makes a job stale at every INSERT, so only tables that must have one get it. */
   private List<Assumption> assumptions() {
     Set<String> trusted = new HashSet<>();

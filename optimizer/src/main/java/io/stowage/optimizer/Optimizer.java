@@ -33,10 +33,14 @@ public final class Optimizer {
   }
 
   /** Plans again what has not run yet. The logical plan stays, and so does the byte bound. */
-  public JobPlan replan(JobPlan plan, Progress progress) { return replan(Draft.of(plan, progress.measured().keySet()), progress); }
+  public JobPlan replan(JobPlan plan, Progress progress) {
+    return replan(Draft.of(plan, progress.measured().keySet()), progress);
+  }
 
   /** Likewise, with the reader of a skewed input split in two. */
-  public JobPlan replan(JobPlan plan, Progress progress, HotKeys hot) { return replan(hot.split(Draft.of(plan, progress.measured().keySet())), progress); }
+  public JobPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
+    return replan(hot.split(Draft.of(plan, progress.measured().keySet())), progress);
+  }
 
   private JobPlan replan(Draft draft, Progress progress) {
     JobPlan plan = withJoinsAsWritten(draft, progress, budget()).plan();

@@ -22,8 +22,8 @@ class ReplanTest {
     Map<Integer, Measure> finished = Map.of(0, first.held(0).estimate());
 
     JobPlan next =
-        optimizer
-            .replan(first, new Progress(finished, Set.of(), Set.of("depots"), Optional.empty()));
+        optimizer.replan(
+            first, new Progress(finished, Set.of(), Set.of("depots"), Optional.empty()));
 
     assertThat(Notation.tree(first)).doesNotContain("Broadcast");
     assertThat(next.held(0)).isEqualTo(first.held(0));

@@ -116,7 +116,9 @@ final class Replanner {
     Optimizer optimizer = new Optimizer(tables(), cluster, settings);
     Progress progress = new Progress(measured, unbroadcastable, ordinary, bounds);
     JobPlan next =
-        hot.isPresent() ? optimizer.replan(plan, progress, hot.get()) : optimizer.replan(plan, progress);
+        hot.isPresent()
+            ? optimizer.replan(plan, progress, hot.get())
+            : optimizer.replan(plan, progress);
     changes += outline(next).equals(outline(plan)) ? 0 : 1;
     plan = next;
     nanos += pacer.nanos() - start;

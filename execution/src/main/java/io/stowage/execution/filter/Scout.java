@@ -70,10 +70,13 @@ public final class Scout extends Pipe {
   /**
    * Likewise for an input that is sorted by the join's first key. It reads ahead, in case the end
    * is near; if not, the other input can still start at this one's first key.
+   *
+   * @param sparse whether it seems to match few of the other's rows. If not, one batch is far
+   *     enough.
    */
-  public List<KeyFilter> reportSorted(Direction direction) {
+  public List<KeyFilter> reportSorted(Direction direction, boolean sparse) {
     if (!watches.isEmpty()) {
-      readAhead();
+      readAhead(sparse ? MOST_ROWS_AHEAD : Batch.TARGET_ROWS);
     }
     return ended
         ? report()
@@ -84,12 +87,12 @@ public final class Scout extends Pipe {
                     : Optional.empty());
   }
 
-  private void readAhead() {
+  private void readAhead(int mostRows) {
     int rows = 0;
     for (Batch batch = read(); batch != null; batch = read()) {
-      ahead.add(batch.compact());
+      ahead.add(batch);
       rows += batch.rows();
-      if (rows >= MOST_ROWS_AHEAD || !memory.tryGrow(ahead.getLast().retainedBytes())) {
+      if (rows >= mostRows || !memory.tryGrow(batch.retainedBytes())) {
         return;
       }
     }

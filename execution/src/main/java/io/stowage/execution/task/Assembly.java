@@ -57,6 +57,8 @@ import java.util.function.Supplier;
 
 /** Builds the operators of one task, each behind its meter. */
 final class Assembly {
+  private static final int SPARSE_ONE_IN = 4;
+
   private final TaskContext context;
   private final Leaves leaves;
   private final Meters meters;
@@ -142,11 +144,13 @@ final class Assembly {
             List.of(Side.values()),
             Comparator.comparing((Side side) -> join.kind().keepsUnmatched(side.other()))
                 .thenComparingLong(side -> side.of(node.inputs()).plan().estimate().rows()));
-    Scout scout = new Scout(context, join, first, coalesced(first.of(node.inputs())));
+    Node leader = first.of(node.inputs());
+    Node follower = first.other().of(node.inputs());
+    boolean sparse =
+        leader.plan().estimate().rows() < follower.plan().estimate().rows() / SPARSE_ONE_IN;
+    Scout scout = new Scout(context, join, first, coalesced(leader));
     Operator second =
-        filtered(
-            first.other().of(node.inputs()),
-            () -> scout.reportSorted(merge.directions().getFirst()));
+        filtered(follower, () -> scout.reportSorted(merge.directions().getFirst(), sparse));
     List<Operator> inputs = first.pair(scout, new Coalesce(second));
     return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast());
   }

@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -47,6 +48,16 @@ final class WorkloadsTest {
         jobsArriveAsSeveralUsers(cluster, folder.resolve("references"));
       }
     }
+  }
+
+  @Test
+  void standInsGetThroughEveryKindOfJobAsACoordinatorIsAdded() {
+    String words = "bench headroom --workers 12 --coordinators 1,2 --concurrency 5 --seconds 3";
+    assertThat(
+            Program.run(Program.STOWAGE, List.<Object>of((Object[]) words.split(" ", -1)))
+                .succeeded())
+        .contains("12 STAND-IN workers")
+        .containsPattern("(?m)^ +2 +[0-9]");
   }
 
   /** Twice, since the second night finds its users there already. */

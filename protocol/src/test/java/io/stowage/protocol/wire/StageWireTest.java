@@ -46,6 +46,12 @@ class StageWireTest {
         StageProto.Stage.parseFrom(StageWire.encode(stage, Directory.EMPTY).toByteString()));
   }
 
+  private static Stream<Class<?>> recordsOf(Class<?> type) {
+    return type.isSealed()
+        ? Stream.of(type.getPermittedSubclasses()).flatMap(StageWireTest::recordsOf)
+        : Stream.of(type);
+  }
+
   @Test
   void stagesSurviveTheRoundTrip() throws InvalidProtocolBufferException {
     for (int i = 0; i < 300; i++) {
@@ -53,7 +59,7 @@ class StageWireTest {
       assertThat(roundTrip(stage)).isEqualTo(stage);
     }
     assertThat(arbitrary.made())
-        .contains(PhysicalOperator.class.getPermittedSubclasses())
+        .containsAll(recordsOf(PhysicalOperator.class).toList())
         .contains(WindowCall.class.getPermittedSubclasses())
         .contains(Movement.class.getPermittedSubclasses());
   }

@@ -27,7 +27,7 @@ long, against 0.7 for one that is used again. Neither an uninitialized array (1.
 
 So buckets are for many groups of few rows, and the rows decide, since estimates of groups were off by up to six times. The first
 8,192 must be three quarters distinct. A first limit of 96% missed the second line, whose keys are skewed. After that one bucket is a fair
-sample of all keys, and the others are given up when it has three rows to a key, or when memory is refused. The first version lost on
+sample of all keys, and the others are given up when it has three rows to a key. The first version lost on
 four of these six lines by two to sixteen times: each block counted as full as soon as it was made.
 
 | All 40 jobs at scale 3 | Before | After |
@@ -70,6 +70,13 @@ trips. Now it hashes each stretch of the build side, and never compares pairs.
 Small tables were expected to win in memory too. They lose, so the optimizer takes them only where it expects a spill or many cache misses.
 
 Before that change, the whole night at scale 3 with 33 MB a worker spilled 466 MB, in five jobs. The others stream.
+
+Buckets that were refused memory used to go into the table, whose groups were then spilled and read into a table again. Now the rows
+are spilled as they are. With 25 MB a worker that took the first two aggregates' jobs above from 3,100 to 2,025 and from 1,645 to 1,013, and
+the fourth's from 271 to 356.
+
+Just before that, on a real cluster of four `180m` workers, the 40 jobs at scale 3 were right, with no retry. Loading and running spilled 1.2 GB.
+Spilling was not the largest cost there: the collector took 37% of the workers' time, on heaps of 70 MB.
 
 ## One large partition
 Hash tables are cut at every slice whatever their partitions, but an unpartitioned or range table may be one file, and was read by one task.

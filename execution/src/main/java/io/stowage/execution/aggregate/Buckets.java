@@ -3,13 +3,18 @@ package io.stowage.execution.aggregate;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.hash.GroupTable;
 import io.stowage.execution.hash.Scatter;
+import io.stowage.execution.hash.SpillPartitions;
 import io.stowage.execution.memory.Reservation;
 import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Resource;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -19,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  * Stands before a hash table whose keys hardly repeat. It holds the rows back in buckets, and
  * passes on one bucket at a time: the table then stays in the cache, and never has to grow.
  *
- * <p>Rows go straight on if they are few, if their keys repeat, or once memory has been refused.
+ * <p>Rows go straight on if they are few, or if their keys repeat. Buckets that outgrow memory go
+ * to disk as they are, since their groups would be no smaller.
  */
 final class Buckets implements Resource {
   /** A table of fewer groups is cheap enough as it is. */
@@ -33,14 +39,14 @@ final class Buckets implements Resource {
   /** With more rows to a key, copying them costs more than their groups' cache misses. */
   private static final int MOST_ROWS_PER_KEY = 3;
 
-  private static final long BLOCK_BYTES = 128 << 10;
-
   /** Not one of those that spilled rows are split by. */
   private static final int SALT = -1;
 
+  private final TaskContext context;
+  private final List<Column> columns;
   private final int[] keyPositions;
   private final List<DataType> keyTypes;
-  private final List<DataType> types;
+
   private final Consumer<Batch> table;
   private final Reservation memory;
 
@@ -49,6 +55,8 @@ final class Buckets implements Resource {
 
   private final List<List<Batch>> buckets = new ArrayList<>();
   private @Nullable Scatter scatter;
+  private @Nullable SpillPartitions overflow;
+  private final Deque<SpillFile> files = new ArrayDeque<>();
   private boolean passing;
   private long rows;
 
@@ -58,18 +66,25 @@ final class Buckets implements Resource {
   Buckets(TaskContext context, List<Column> keys, List<Column> columns, Consumer<Batch> table) {
     this.keyTypes = Columns.types(keys);
     this.keyPositions = Columns.positions(keys, columns);
-    this.types = Columns.types(columns);
+    this.context = context;
+    this.columns = columns;
     this.table = table;
     this.memory = context.reserve();
     this.passing = keys.isEmpty();
   }
 
   void add(Batch batch) {
-    if (!passing && !memory.tryGrow(Scatter.bytesOf(batch))) {
-      passAll();
+    if (!passing && overflow == null && !memory.tryGrow(Scatter.bytesOf(batch))) {
+      if (scatter == null) {
+        passAll();
+      } else {
+        spill();
+      }
     }
     if (passing) {
       table.accept(batch);
+    } else if (overflow != null) {
+      overflow.add(batch);
     } else if (scatter != null) {
       scatter.add(batch);
       review();
@@ -86,28 +101,57 @@ final class Buckets implements Resource {
   void finish() {
     first.forEach(table);
     first.clear();
-    if (scatter != null) {
+    if (scatter == null) {
+      memory.close();
+    } else {
       scatter.flush();
       scatter = null;
+    }
+    if (overflow != null) {
+      files.addAll(overflow.finish());
+      overflow = null;
     }
   }
 
   /** Passes on a bucket, if there is one left. */
   boolean passNext() {
+    if (!files.isEmpty()) {
+      try (Operator rows = files.removeFirst().drain()) {
+        for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+          table.accept(batch);
+        }
+      }
+      return true;
+    }
     if (buckets.isEmpty()) {
-      memory.close();
       return false;
     }
-    memory.resize(memory.bytes() - memory.bytes() / buckets.size());
-    buckets.removeLast().forEach(table);
+    takeLast().forEach(table);
     return true;
   }
 
+  private List<Batch> takeLast() {
+    memory.resize(memory.bytes() - memory.bytes() / buckets.size());
+    return buckets.removeLast();
+  }
+
   private void passAll() {
-    finish();
+    emptyInto(table);
     passing = true;
-    buckets.forEach(bucket -> bucket.forEach(table));
-    close();
+  }
+
+  private void spill() {
+    SpillPartitions partitions = new SpillPartitions(context, columns, keyPositions, SALT);
+    emptyInto(partitions::add);
+    overflow = partitions;
+  }
+
+  private void emptyInto(Consumer<Batch> receiver) {
+    finish();
+    while (!buckets.isEmpty()) {
+      takeLast().forEach(receiver);
+    }
+    memory.close();
   }
 
   private void decide() {
@@ -122,7 +166,11 @@ final class Buckets implements Resource {
     Stream.<List<Batch>>generate(ArrayList::new).limit(Scatter.PARTS).forEach(buckets::add);
     scatter =
         new Scatter(
-            types, keyPositions, SALT, BLOCK_BYTES, (block, part) -> buckets.get(part).add(block));
+            Columns.types(columns),
+            keyPositions,
+            SALT,
+            Scatter.blockBytes(context.pool()),
+            (block, part) -> buckets.get(part).add(block));
     first.forEach(scatter::add);
     first.clear();
   }
@@ -154,5 +202,9 @@ final class Buckets implements Resource {
     buckets.clear();
     scatter = null;
     memory.close();
+    if (overflow != null) {
+      overflow.close();
+    }
+    Resource.closeAll(files);
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.columns.vector.BatchBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
+import io.stowage.execution.memory.MemoryPool;
 import io.stowage.model.type.DataType;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
@@ -16,6 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class Scatter {
   public static final int PARTS = 32;
 
+  /** The rows on their way to all parts together take this share of the pool, at most. */
+  private static final int POOL_SHARE = 16;
+
+  private static final long LARGEST_BLOCK_BYTES = 128 << 10;
   private static final int BLOCK_ROWS = Batch.TARGET_ROWS / 2;
 
   private final List<DataType> types;
@@ -36,6 +41,10 @@ public final class Scatter {
     this.salt = salt;
     this.blockBytes = blockBytes;
     this.receiver = receiver;
+  }
+
+  public static long blockBytes(MemoryPool pool) {
+    return Math.min(pool.capacity() / POOL_SHARE / PARTS, LARGEST_BLOCK_BYTES);
   }
 
   /** What a batch's rows take in blocks. */

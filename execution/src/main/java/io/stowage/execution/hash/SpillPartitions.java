@@ -16,11 +16,6 @@ import java.util.stream.Stream;
 public final class SpillPartitions implements Resource {
   public static final int COUNT = Scatter.PARTS;
 
-  /** The rows on their way to all files together take this share of the pool, at most. */
-  private static final int POOL_SHARE = 16;
-
-  private static final long LARGEST_BLOCK_BYTES = 256 << 10;
-
   private final long blockBytes;
   private final Reservation memory;
   private final List<SpillFile> files;
@@ -32,13 +27,18 @@ public final class SpillPartitions implements Resource {
    * @param depth how often the rows have been split before; each depth has a hash of its own
    */
   public SpillPartitions(TaskContext context, List<Column> columns, int keyCount, int depth) {
-    this.blockBytes = Math.min(context.pool().capacity() / POOL_SHARE / COUNT, LARGEST_BLOCK_BYTES);
+    this(context, columns, IntStream.range(0, keyCount).toArray(), depth);
+  }
+
+  /** Likewise, by the columns at these positions. */
+  public SpillPartitions(TaskContext context, List<Column> columns, int[] keys, int depth) {
+    this.blockBytes = Scatter.blockBytes(context.pool());
     this.memory = context.reserve();
     this.files = Stream.generate(() -> new SpillFile(context, columns)).limit(COUNT).toList();
     this.scatter =
         new Scatter(
             Columns.types(columns),
-            IntStream.range(0, keyCount).toArray(),
+            keys,
             depth,
             blockBytes,
             (block, part) -> files.get(part).append(block));

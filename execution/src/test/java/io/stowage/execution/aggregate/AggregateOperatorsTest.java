@@ -161,7 +161,7 @@ class AggregateOperatorsTest {
   }
 
   @Test
-  void manyGroupsAreRightWhetherBucketsHoldThemOrGiveUpForRepeatsOrMemory() {
+  void manyGroupsAreRightWhetherBucketsHoldThemOrSpillOrGiveUp() {
     int groups = 4 * Buckets.FEWEST_ROWS;
     for (int repeats : List.of(1, 2, 8)) {
       for (long memory : List.of(4L << 20, Streams.PLENTY)) {

@@ -25,7 +25,7 @@ On two cores of that machine, from a fresh copy, `./stowage demo` took 58 s afte
 shuffled 50.7, but sorted only 2% fewer rows.
 
 ## Where to look first
-None of this has been followed up yet.
+The last three are followed up in [plans.md](plans.md).
 - **Warm-up.** With all four workers in one process and jobs run one at a time, successive rounds of 40 jobs took 82, 24, 22, 14,
   15, 12, 12 and 14 CPU seconds. A real cluster compiles the same code once in each process, and 200 jobs may not finish that.
 - **Hashing the larger side.** To keep a small input's order for the output, `trip_loads` builds its table from 2.9M rows and

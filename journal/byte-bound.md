@@ -27,6 +27,7 @@ is by definition, and the comparison would depend on timing. Workers count too, 
 A join with hot keys becomes the union of two joins, on `KEY_HASH(keys) IN (...)` and on its negation. The hot half has few
 partners, so the ordinary search broadcasts them under the ordinary ledger, and no worker knows about skew. With half of one
 input on one key, the job moved under 76% of the naive bytes. A special exchange would save two passes over the held rows.
+Aggregates are split likewise; see [plans.md](plans.md).
 
 ## Samples
 Range bounds and hot keys come from about a thousand keys for each stage, evenly spaced over each task's output. They travel in

@@ -34,10 +34,13 @@ record Account(
           "spilled_bytes",
           "retries");
 
-  static Map<String, Long> totals(StowageOverJdbc cluster, String prefix) throws SQLException {
+  /** {@code workers} is the fewest that were ever up, since the dead can be given no task. */
+  static Map<String, Long> totals(StowageOverJdbc cluster, String prefix, long workers)
+      throws SQLException {
     Map<String, String> figures = new LinkedHashMap<>();
     SUMMED.forEach(column -> figures.put(column, "sum(" + column + ")"));
     figures.put("max_planning_ms", "max(planning_ms)");
+    figures.put("jobs_on_all_workers", "count(*) FILTER (WHERE workers >= %d)".formatted(workers));
     figures.put("users", "count(DISTINCT user_name)");
     String sql =
         "SELECT %s FROM system.jobs WHERE state = 'done' AND target LIKE '%s%%' AND sql_text LIKE 'CREATE%%'"

@@ -98,7 +98,8 @@ public final class Arrivals implements Callable<Integer> {
               () -> look(driver, admin, changes), 0, BETWEEN_SAMPLES.toSeconds(), TimeUnit.SECONDS);
       driver.run(Duration.ofSeconds(seconds));
     }
-    return new Account(start, driver.passages(), Account.totals(admin, prefix), changes);
+    long workers = changes.stream().mapToLong(Health::workersUp).min().orElse(0);
+    return new Account(start, driver.passages(), Account.totals(admin, prefix, workers), changes);
   }
 
   private void look(Driver driver, StowageOverJdbc admin, List<Health> changes) {

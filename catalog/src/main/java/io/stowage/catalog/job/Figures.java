@@ -15,6 +15,7 @@ public record Figures(
     int sorts,
     long outputRows,
     int replans,
-    int retries) {
-  public static final Figures NONE = new Figures(0, 0, 0, Counters.ZERO, 0, 0, 0, 0, 0, 0, 0, 0);
+    int retries,
+    int workers) {
+  public static final Figures NONE = new Figures(0, 0, 0, Counters.ZERO, 0, 0, 0, 0, 0, 0, 0, 0, 0);
 }

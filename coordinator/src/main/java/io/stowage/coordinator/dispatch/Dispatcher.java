@@ -60,6 +60,7 @@ public final class Dispatcher {
   private Unavailable lastRefusal = Unavailable.noWorker();
   private int nextRelayId = FIRST_RELAY_ID;
   private long relayedBytes;
+  private final Set<WorkerId> employed = new HashSet<>();
   private long repeatedBytes;
   private int retries;
 
@@ -151,6 +152,11 @@ public final class Dispatcher {
   /** How many tasks were started beyond the first of their slot. */
   public int retries() {
     return retries;
+  }
+
+  /** How many workers were given a task. */
+  public int workers() {
+    return employed.size();
   }
 
   private void complete(List<SlotRun> targets, Predicate<SlotRun> isDone)
@@ -262,6 +268,7 @@ public final class Dispatcher {
     }
     Call call = new Call(worker, runs, pacer.nanos(), execution.run(stage, tasks));
     running.add(call);
+    employed.add(worker);
     var _ = call.outcomes().whenComplete((_, _) -> ended.add(call));
   }
 

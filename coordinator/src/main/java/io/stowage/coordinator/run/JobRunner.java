@@ -249,6 +249,7 @@ public final class JobRunner {
         (int) operators.stream().filter(Sort.class::isInstance).count(),
         last.output().rows(),
         replanner.changes(),
-        dispatcher.retries());
+        dispatcher.retries(),
+        dispatcher.workers());
   }
 }

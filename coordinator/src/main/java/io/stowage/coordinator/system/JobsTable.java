@@ -60,6 +60,7 @@ final class JobsTable {
               counter("spilled_bytes", Counters::spilledBytes),
               figure("replans", Figures::replans),
               figure("retries", Figures::retries),
+              figure("workers", Figures::workers),
               nullableText(
                   "error_code", job -> job.failure().map(failure -> failure.state().code())),
               text("coordinator", job -> job.owner().name()),

@@ -130,7 +130,8 @@ public final class Tally {
         runs.stream().mapToInt(Figures::sorts).sum(),
         outputRows,
         replans,
-        retries);
+        retries,
+        runs.stream().mapToInt(Figures::workers).max().orElse(0));
   }
 
   private Counters counters() {

@@ -26,6 +26,15 @@ class SystemTablesTest extends OnCluster {
   }
 
   @Test
+  void aJobTellsHowManyWorkersItUsed() {
+    makeT("PARTITIONED BY HASH (k)");
+    client.run("SELECT count(*) FROM t WHERE v > 0");
+    assertThat(client.lastJob("workers")).isEqualTo("4");
+    client.run("SELECT v FROM t WHERE k = 7");
+    assertThat(client.lastJob("workers")).isEqualTo("1");
+  }
+
+  @Test
   void aPlainLookNeedsNoWorker() {
     cluster.engine().workers().forEach(cluster::bury);
     assertThat(

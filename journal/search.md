@@ -86,3 +86,12 @@ So the clock had given the naive run another join order. A clock of CPU time wou
 is none now. What it protected is kept by spending less: a job gets a tenth of the budget, and more in proportion to the cost of its
 first plan, up to all of it at four core-seconds. For the same reason the order is now chosen for all registered workers, up or not,
 and with trust in contents, though neither was seen to matter.
+
+## Jobs of many waves
+The rest of a job is planned again after each wave, so a join of 64 tables was planned for 3.3 s in all, on a busy machine. Those
+re-plans only improve physical choices, and so may depend on a clock where the join order may not. They now stop after half a second
+in all. Those that the byte bound demands still happen, and the fuzzer runs a seventh of its jobs with no others.
+
+Three other causes of slow planning were [found from outside](outside-check.md). NOT IN read its subquery twice, so nesting doubled
+the plan: a subquery with NOT INs of its own is now shared. The checker's facts doubled with every self-join of a WITH query: beyond 256
+it keeps a summary of them, which is sound but may know less than the search. One estimate was quadratic in the number of aggregates.

@@ -100,7 +100,7 @@ were counted before that fault was added.
 |---|---|---|---|---|---|---|---|
 | 735f20e | Fast links only | 9,999 | 119,692 | 10,341 | 544 | 16 min 38 s | 3031751120 |
 | 3bdec8d | As described above | **10,000** | 123,721 | 11,817 | 912 | 10 min 50 s | 415571257 |
+| 0c83213 | With origins, the aimed fault, stricter checks and the new transport; eight threads | **10,000** | 123,683 | 24,404 | 7,036 | under 17 min | 4060790876 |
 
-The auditor's check of layout versions came after both, and so did origins and the aimed fault. A third run, at 1bf1248 on four cores
-that it had to share, was stopped after 29 minutes: 2,445 of the 2,445 seeds that had ended passed. The full 10,000 have not been run since.
+The auditor's check of layout versions came after the first two.
 `SimulationTest` runs the first 30 seeds, each twice.

@@ -40,6 +40,7 @@ final class Joins {
   private final Lowering lowering;
   private final Leaves leaves;
   private final ColumnIds ids;
+  private final Rereading rereading = new Rereading();
 
   /** Thrown to the outermost Correlate when conditions cannot be lifted out of a subquery. */
   private static final class Entangled extends RuntimeException {
@@ -93,7 +94,8 @@ final class Joins {
     }
     Existence existence =
         new Existence(plan, () -> lowering.lower(join.rel().getLeft(), forLeft).plan());
-    Membership membership = new Membership(existence, () -> tested(join, left.fields(), forRight));
+    Membership membership =
+        new Membership(existence, rereading.limited(() -> tested(join, left.fields(), forRight)));
     List<Term> fields = new ArrayList<>(left.fields());
     Boolean wanted = context.known().get(fields.size());
     if (join.type() != JoinRelType.LEFT_MARK) {

@@ -139,6 +139,27 @@ class BinderTest {
         .isEqualTo(32);
   }
 
+  @Test
+  void correlatedNotInsAreRefusedBeforeTheirPlanHasDoubledOften() {
+    assertThat(scans(correlatedNotIns(7))).isPositive();
+    assertThatThrownBy(() -> bind(correlatedNotIns(30))).hasMessageContaining("more than 7 deep");
+  }
+
+  @Test
+  void aPlanOfTooManyOperatorsIsRefused() {
+    assertThatThrownBy(() -> bind(repeated(16, correlatedNotIns(7), " UNION ALL ")))
+        .hasMessageContaining("10000 operators");
+  }
+
+  private static String correlatedNotIns(int depth) {
+    return IntStream.range(0, depth)
+        .mapToObj(
+            i ->
+                "SELECT k FROM t t%d WHERE k = t%d.k AND k NOT IN ("
+                    .formatted(i, Math.max(0, i - 1)))
+        .collect(Collectors.joining("", "", "SELECT k FROM t" + ")".repeat(depth)));
+  }
+
   @TestFactory
   Stream<DynamicTest> absurdNestingIsRefused() {
     return Stream.of(
@@ -148,12 +169,7 @@ class BinderTest {
             "SELECT k" + "::int".repeat(5000) + " FROM t",
             "SELECT " + repeated(5000, "k", " + ") + " FROM t",
             "SELECT 1 FROM " + repeated(5000, "t t%d", " CROSS JOIN "),
-            IntStream.range(0, 13)
-                .mapToObj(
-                    i ->
-                        "SELECT k FROM t t%d WHERE k = t%d.k AND k NOT IN ("
-                            .formatted(i, Math.max(0, i - 1)))
-                .collect(Collectors.joining("", "", "SELECT k FROM t" + ")".repeat(13))),
+            correlatedNotIns(13),
             "SELECT " + "nullif(".repeat(60) + "k" + ", 1)".repeat(60) + " FROM t",
             "SELECT "
                 + "CASE ".repeat(60)

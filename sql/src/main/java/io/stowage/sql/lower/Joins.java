@@ -92,8 +92,7 @@ final class Joins {
     if (!isSubquery) {
       return pair(join, plan, left.fields(), forRight);
     }
-    Existence existence =
-        new Existence(plan, () -> lowering.lower(join.rel().getLeft(), forLeft).plan());
+    Existence existence = new Existence(plan, () -> again(join.rel().getLeft(), forLeft).plan());
     Membership membership =
         new Membership(existence, rereading.limited(() -> tested(join, left.fields(), forRight)));
     List<Term> fields = new ArrayList<>(left.fields());
@@ -107,6 +106,13 @@ final class Joins {
       fields.add(Term.of(plan.column(membership.value(), "found")));
     }
     return new Relation(plan.build(), fields);
+  }
+
+  /** Outer rows that have subqueries of their own may have been read twice for each of those. */
+  private Relation again(RelNode outer, Context context) {
+    return outer instanceof Correlate && context.equals(Context.TOP)
+        ? leaves.shared(outer)
+        : lowering.lower(outer, context);
   }
 
   private Membership.Tested tested(Joining join, List<Term> left, Context context) {

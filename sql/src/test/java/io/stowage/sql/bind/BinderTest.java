@@ -146,6 +146,12 @@ class BinderTest {
   }
 
   @Test
+  void subqueriesThatReadTheOuterRowsAgainDoNotDoubleThem() {
+    String flag = "EXISTS (SELECT 1 FROM t b WHERE b.k > a.k AND b.k < a.k + %d)";
+    assertThat(scans("SELECT " + repeated(12, flag, ", ") + " FROM t a")).isLessThan(12 * 12);
+  }
+
+  @Test
   void aPlanOfTooManyOperatorsIsRefused() {
     assertThatThrownBy(() -> bind(repeated(16, correlatedNotIns(7), " UNION ALL ")))
         .hasMessageContaining("10000 operators");

@@ -17,30 +17,28 @@ load of 60 to 150. Counts and verdicts stand; times and rates say little.
 - **Within what is promised:** one disk of each role is destroyed at a time, and the next only when `min_copies` is 2 again.
 
 ## Runs
-**The long run failed, by one breach that is still open.** `./stowage bench faults --seed 2`: six workers, two coordinators, three
-catalog members, scale 0.005, 38 minutes. It ran 1f91163 as it was before a rebase, so without the two fixes that came from the
-flood, and was checked at cf1de4d.
+`./stowage bench faults --seed 2`: six workers, two coordinators, three catalog members, scale 0.005, about 40 minutes. Each run
+had 201 faults, 15 or 16 of each of the 13 kinds, all seen to fire. **The first two runs each broke one rule, and the system was changed
+after each. The third kept every promise.**
 
-| | |
-|---|---|
-| Jobs under keys | 20,681, all confirmed: 4,859 INSERTs, 3,897 new tables, 3,725 drops, 3,421 replacements, 2,723 naive runs, 2,056 re-splits and re-layouts |
-| Faults | 201, 15 or 16 of each of the 13 kinds, all seen to fire; 556 re-plans and 6,538 retries |
-| Tables compared with DuckDB | 6,645, none wrong |
-| Lost, partial, doubled, or two outcomes | none |
-| Two machines at confirmation | 12,752 samples, none short |
-| Jobs that shuffled more than their naive run | none of 2,723 |
-| **Jobs whose `naive_bytes` exceeded their naive run** | **1 of 2,723** |
-| Longest planning | 2,846 ms |
-| Disk at the end | 24,394,650 bytes, exactly the live tables' copies |
+| | 1f91163, before a rebase | b13b091 | **0c83213** |
+|---|---|---|---|
+| Jobs under keys, all confirmed | 20,681 | 24,553 | 27,103 |
+| Of them naive runs | 2,723 | 3,683 | 4,104 |
+| Re-plans; retries | 556; 6,538 | 647; 7,590 | 745; 7,409 |
+| Tables compared with DuckDB, none wrong | 6,645 | 8,726 | 9,697 |
+| Lost, partial, doubled, or two outcomes | none | none | none |
+| Samples of two machines at confirmation, none short | 12,752 | 13,970 | 15,335 |
+| Shuffled more than their naive run | none | none | none |
+| `naive_bytes` above their naive run | **1** | none | none |
+| Planned for over 3 s, not counting a pause of their own coordinator | none | **2** | none |
+| Disk at the end beyond the live tables' copies | none | none | none |
 
-The one job, a join of ten tables, shuffled 0 bytes and claimed a bound of 1,235,188. Its naive run shuffled 1,216,273. A blackout
-fell between the two, and the naive run was planned while the workers were coming back. The guess is that another topology gave
-another join order, so that the two were not twins. That is not confirmed, and the checker has not been changed to excuse it.
-
-A first look did not bear that guess out. In one process, 1,000 freight jobs run under both planners on the same state never claimed
-more than their naive run, and 25 instances of `shipment_dossiers`, the job of ten tables, kept their join order for one to six live
-workers. The next suspect is the search's clock: it stops after 1.5 s, this run saw planning take 2.8 s, and a search that is cut short
-may settle on another order.
+- The first breach was a join of ten tables that claimed a bound of 1,235,188 bytes, where its naive run shuffled 1,216,273. We
+  first blamed the number of live workers. It was [the search's clock](search.md#the-clock-had-to-go), which had changed the join order.
+- The second was two jobs planned for 3.1 and 3.3 s, each among the first after a blackout, while eleven processes were starting on
+  eight oversubscribed cores. A coordinator now warms up on a larger job, four times and under each planner. On a calmer machine
+  the slowest of the first eight plans fell from 171, 221 and 168 ms to 79, 88 and 79. A machine that is starved enough can still take 3 s.
 
 **Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs were
 confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held but that on

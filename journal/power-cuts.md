@@ -25,3 +25,8 @@ ended in an error because their coordinator or a worker went away while they ran
 
 With the destroyed machine still missing, every table was back at three copies. Its replacement started on an empty disk, with
 secrets that still had the right to found a cluster; its catalog member caught up to entry 35,113 in under 3 s before taking part.
+
+## Again, with shared syncs
+Small files have since come to travel and be synced together, over a new transport, so the same faults and seed were run at c0a4628.
+All 7,034 keyed jobs ended as done, after 921 sendings that met a broken connection or a starting coordinator. 2,667 answers were right,
+5,538 checks for lost writes found none, and every table was back at three copies.

@@ -1,7 +1,7 @@
 # Testing the promises on real processes
 
-`./stowage bench faults` runs a night while nodes fail. All figures below are from one 32-core machine that other work kept at a
-load of 60 to 150. Counts and verdicts stand; times and rates say little.
+`./stowage bench faults` runs a night while nodes fail. Unless marked as quiet, the figures below are from one 32-core machine that
+other work kept at a load of 60 to 150. Counts and verdicts stand; times and rates say little.
 
 ## The design
 - **Recording and judging are apart.** Clients write every sending and reply as a JSON line, and every table that they read as a
@@ -48,8 +48,23 @@ garbage, which the three workers' `origin` files broke by 288 bytes; see below.
 207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
 
 ## Overload
-**It met its target in the one run with short queues, and in one run of three with those that are shipped.** All runs are of `faults overload
---workers 3 --seconds 30 --scale 0.01` on a busy machine, one run to a row. *Apart* means six cores for the nodes, through a
+**With the queues that are shipped, it met its target in all four runs on a quiet machine with cores to spare, but in only one of three
+on six cores of a busy one, and never with the clients on the same eight.** All runs are of `faults overload --workers 3 --seconds 30
+--scale 0.01`. The target is 80% of the peak, with memory growing by at most a quarter over the flood's second half.
+
+On an otherwise idle 32-core machine, nothing pinned, every promise held:
+
+| Commit | Peak, jobs an hour | Arrivals | Completed | Memory before, midway, after, MB | Growth in the second half |
+|---|---|---|---|---|---|
+| a4a6d93 | not kept | passed | at least 80% | 2,198, 2,939, 3,420 | 16% |
+| a4a6d93 | not kept | passed | at least 80% | 2,216, 3,086, 3,443 | 12% |
+| a4a6d93 | not kept | passed | at least 80% | 2,216, 3,096, 3,567 | 15% |
+| 472e12b | 272,880 | 10.0x | **105%** | 2,125, 2,796, 3,341 | 19% |
+
+That is an easier test, since refusing need not take cores from the jobs. And 105% says that the peak was understated: with 3, 6 and 12
+jobs in flight the rate was 133,920, 204,840 and 272,880, so still climbing. Memory had not levelled off in any of the four.
+
+On the busy machine, one run to a row. *Apart* means six cores for the nodes, through a
 `--launcher` that pins them, and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.
 
 | | Queues | Clients | Peak, jobs an hour | Arrivals | Completed | Memory before, midway, after |
@@ -66,7 +81,7 @@ garbage, which the three workers' `origin` files broke by 288 bytes; see below.
 | The same, but slow from its start, for no cause that we found | 1,000 | apart | 41,000 | 10.0x | **76%** | 1.9, 2.2, 2.9 GB |
 
 - Three things changed at once between 50% and 73%, so their parts are unknown. On shared cores the clients took 0.3 to 2.2 of the
-  eight, and C2 about 2.8. The system as it stands has not been run with clients on its cores, and would do worse there.
+  eight, and C2 about 2.8. The system as it stands has not been run with clients on so few cores, and would do worse there.
 - A refusal now takes 115 to 130 ms at the median, and under 350 ms at the 99th percentile (278 and 533 ms in the slow run).
 - A queue of 1,000 is a minute's work here. Clients give up after 6 s, so 6,572 sendings were repeats, each with a login.
 - The peak is understated, as the nodes are still warming up: the queue drained about 12% faster once the flood was over. Against

@@ -2,13 +2,15 @@
 
 The project's own tests share its authors' blind spots. This check listed the promises from the design, the interface and `docs/`,
 and held a real cluster to them with a client of its own, in Python, with PostgreSQL as the reference. It uses no code of the
-project. The machine's load average was 60 to 160, so times say little.
+project. It was made up to 8abdbfd, and again at 472e12b, after the work on speed and on rights. The machine's load average was 35
+to 160, so times say little.
 
 ## What is promised, and how it was checked
 | Promise | Check |
 |---|---|
 | Right, also in order | Random chains of jobs, each reading the last one's output, against PostgreSQL: outer joins on NULL keys, six key types (with NaN, -0.0 and 2^53+1), swapped key orders, hash against range, unequal partition counts, skew, empty tables |
-| Verified | Two clients split and re-lay those inputs all the time |
+| Right, whatever is known of the data | Jobs written to mislead found keys, run-time filters, dependent group keys, top-1 and shared NOT IN. Keys are unique but for two NULLs, two NaNs, both zeros or a pair at a batch's edge, or only within each file, or until an INSERT. Eleven queries of 1.5 million rows, in four layouts with a long partition, on workers of 200 MB: eleven jobs spilled. |
+| Verified | Two clients split and re-lay those inputs all the time. An INSERT that ends a key's uniqueness, or widens its range, races a query that relies on it. |
 | Atomic; one snapshot | Tagged batches go into two tables that are being re-laid. A reader must see each whole and once, never a failed one, and never one without those confirmed before it. |
 | Durable; no lost update | What was confirmed or seen stays, and a counter equals its increments. Each run ends by killing everything, spoiling a worker's and a catalog member's disk, and reading every table. |
 | Synced on two machines | `strace` must see each new file and its folder synced by two workers, and the log by two members, before the reply (20 jobs). With one machine up, writes are refused. |
@@ -18,13 +20,15 @@ project. The machine's load average was 60 to 160, so times say little.
 | Frugal | Every job against its own `naive_bytes`. Half of the random ones are run again under `naive`, and both figures held against that. |
 | Honest under overload | 200 more clients against queues of four, under faults |
 | Planning under 3 s | Every job, with no allowance for pauses, and 27 statements written to be hard |
+| Rights | Twenty statements on what is another user's are refused, and the system tables hide it. A grant or a revoke holds at once on another coordinator, and after a blackout. A running write cannot publish after a REVOKE or a CANCEL JOB. A key belongs to its user. |
 | A bad disk catches up first | A majority of the catalog is started that lacks confirmed writes, and must not answer. Nor must three empty members. |
 
 The faults strike every role, up to four at once: kill, pause, an emptied or rolled-back folder, flipped bits, and four kinds of
 cut. Fifteen forgeries of a record, such as a lost batch or one byte over the bound, were each caught.
 
-**Not checked:** real power cuts, full disks, skewed clocks, spilling, backup and restore, a key's 24 hours, fairness between users,
-the Spark engine, and scale.
+**Not checked:** real power cuts, full disks, skewed clocks, backup and restore, a key's 24 hours, fairness between users,
+admission by memory, the times given for repair, the scrub, `import` and `export`, the order of a night's jobs, the credentials of
+nodes, the Spark engine, and scale.
 
 ## Runs
 | Commit | Run | Faults | Jobs | Answers compared | Naive twins | Breaches |
@@ -32,20 +36,40 @@ the Spark engine, and scale.
 | 624e291 | 4 workers, 3 coordinators, 3 members | 36 | 5,500 | 1,141 | 181 | none |
 | 79f81d3* | 6 workers on 3 machines, 5 members | 18 | 1,869 | 358 | 59 | none |
 | e144446 | Overload: 17,545 refusals | 6 | 18,618 | 30 | 3 | none |
-| **8abdbfd** | As the first, with the new transport | 19 | 2,061 | 456 | 66 | none |
+| 8abdbfd | As the first, with the new transport | 19 | 2,061 | 456 | 66 | none |
+| **472e12b** | As the first, with a new seed | 29 | 5,709 | 1,233 | 198 | none |
+| **472e12b** | Misleading jobs; 270 races with an INSERT | 1 | 5,979 | 2,379 | | none |
+| **472e12b**† | Both kinds of job, 6 workers on 3 machines; 36 races | 17 | 3,189 | 821 | 80 | none |
+| **472e12b** | Overload: 18,902 refusals | 2 | 20,391 | 39 | 8 | none |
+| **472e12b** | The single experiments, and the 27 hard statements | 1 | 277 | 77 | 7 | none |
+| **472e12b** | Long partitions, rights, and more hard statements, in two runs | 2 | | 91 | 10 | planning: findings 6 and 7 |
+| **b1934cf** | After those two fixes: both kinds of job; 30 races | 7 | 1,439 | 400 | 38 | none |
 
-\* Before a rebase. The single experiments ran at 624e291 and 8e57fff, and the hard statements again at 79f81d3*.
-The check was wrong once: it took the error for another statement under a used key for a second outcome. That error is now documented.
+† With a fan of 2, for 64, and hot keys from 512 rows, so that so small a cluster may use relays and split hot keys.
+
+\* Before a rebase. The single experiments first ran at 624e291 and 8e57fff, and the hard statements again at 79f81d3*.
+The check was wrong twice. It took the error for another statement under a used key, now documented, for a second outcome, and so
+it did two users' jobs under one key. A slip of its own also ended the run of long partitions before its last reading of all tables.
 
 ## Findings
-1. **Fourteen WITH queries that each join the last to itself killed the coordinator**, and a client that resends would kill the
-   next. The plan checker copies a held plan's facts for each reader, so they double at each step. Now refused with 54001.
-2. **So did NOT IN nested 14 deep.** Its subquery is read twice. A plan of over 10,000 operators is now refused with 54001.
-   Both are limits, not cures: the queries are lawful.
-3. **Open: planning can exceed 3 s.** `k NOT IN (...) OR j = 1` nested 8 and 9 deep took 3.4 and 7.9 s.
-4. **Open: the flood fails at the queues that are shipped**; see (c) below. Its clients shared the nodes' cores;
-   [with cores of their own](fault-testing.md) it reached 81%.
-5. **Open: the launcher keeps stale generated sources.** A tree built before 78ff7f7 did not build after it until `target` was removed.
+No run gave a wrong answer or lost a confirmed write.
+
+1. **Cured: fourteen WITH queries that each join the last to itself killed the coordinator.** The plan checker copied a held plan's
+   facts for each reader, so they doubled at each step. It now keeps a summary, and the job is planned in 0.4 s.
+2. **Cured: so did NOT IN nested 14 deep**, since its subquery was read twice. It is now computed once, and planned in 0.7 s.
+3. **Cured: the same, 8 and 9 deep, was planned for 3.4 and 7.9 s.** Now for 0.3 and 0.5 s. The slowest of the 27 took 1.5 s.
+4. **The flood failed at the queues that are shipped**; see (c) below. Its clients shared the nodes' four cores. On a quiet machine
+   of 32 cores it passed three times of three at a4a6d93. That is the project's figure, which this check did not repeat;
+   [on few cores](fault-testing.md#overload) it has still fallen short.
+5. **Cured: the launcher kept stale generated sources.** Since ff3e6a2 it builds from nothing.
+6. **Limited: a correlated NOT IN still doubles the plan at every level.** Nested 8 and 9 deep it was planned for 4.3 and 6.0 s. At 13
+   it was refused, but after 36 s, and a `statement_timeout` of 25 s did not end that. More than 7 levels are now refused, in about a
+   second. That is no cure: the queries are lawful, and two of them used to run. Planning as a whole still has no clock.
+7. **Mostly cured: each EXISTS with two inequalities, used as a value, doubled the outer plan.** Nine in a select list were planned for
+   3.6 s, ten outlasted that timeout on 60 rows, and twelve were refused. The second reading of the outer rows is now shared, so the plan
+   grows with the square of their number. Twelve are planned in 1.5 s, and 25 random queries of the kind agree with PostgreSQL.
+   Judging by the code, it still doubles within another correlated subquery, or where a filter requires one of the subqueries to hold.
+8. **Cured: four planted bugs no longer applied**, so `scripts/planted-bugs` stopped at its first. Nothing in the build notices that.
 
 ## Tests that were changed after they had failed
 | | Was the test wrong? | Was its replacement as strict? |
@@ -56,3 +80,12 @@ The check was wrong once: it took the error for another statement under a used k
 | (d) The missing fence, one pause at a time | Too weak, rather | Yes, no limit moved. But it shows only that the checker *can* see the bug; the default mix missed it. The same command without the bug had no record. It breaks no promise, though it took four `origin` files for garbage, as 74b9b75 no longer does. |
 | (e) Two errors excused in the simulation; no drain before joining | Yes, all three | The drain, yes. The errors, **no**: any reason not to split passed, and "no copy can be read" at any time. Now only a replicated table, and only after the documented wait of 15 s. Seeds 0 to 299 pass. |
 | (f) A broadcast join may split a `single` input | Yes | **Nearly.** It exempted any operator with a replicated input. Now only a join that need not track that input's matches. 3,000 jobs pass. |
+
+## Tests that were changed with the system
+| | Is it as strict as before? |
+|---|---|
+| (g) A worker's `origin` file is no garbage | Yes. Only that one path is left out, at the top of a worker's folder. Every other byte counts. |
+| (h) The simulation creates its users first, as superusers | Yes. No check, rate or limit moved, though each seed now draws another story. It never refuses a right, so rights are not simulated. |
+| (i) `FaultsTest` reads jobs after the third, not the first | Yes. Two jobs that create users come first, and it still asks for exactly the same two rows. |
+| (j) The simulation's transport, and its heartbeat's threads | Yes. Questions, answers and cancellations cross the same links at the same rates, and a question still arrives after its caller has died. Seeds 0 to 299 pass at 472e12b, with 56,674 messages lost, 9,718 late and 58,284 repeated. All eight of its planted bugs are caught, by seed 31 at the latest. The heartbeat's threads are virtual there, so it cannot show one that starves. |
+| (k) Nested NOT IN and self-joined WITH must now succeed | Yes. They go deeper than what was refused, and the first counts its scans. But the refusal that was left passed however long it took: finding 6. |

@@ -1,10 +1,12 @@
 package io.stowage.acceptance.cluster;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
@@ -43,6 +45,8 @@ final class FaultsTest {
     Path record = folder.resolve("record");
     try (RealCluster cluster = new RealCluster("--workers=4", "--coordinators=2")) {
       String urls = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
+      // Asking takes a process, and on a busy machine the night could be over by then.
+      var nodes = cluster.nodes();
       Process recorder =
           Program.builder(
                   Program.STOWAGE,
@@ -57,8 +61,9 @@ final class FaultsTest {
               .start();
       try (BufferedReader said = recorder.inputReader()) {
         assertThat(said.readLine()).startsWith("The night has begun");
+        awaitTally(record.resolve("events.jsonl"), recorder);
         for (String victim : List.of("worker-0", "coordinator-0")) {
-          cluster.signal("KILL", Objects.requireNonNull(cluster.nodes().get(victim)));
+          cluster.signal("KILL", Objects.requireNonNull(nodes.get(victim)));
         }
         assertThat(recorder.waitFor()).isZero();
       } finally {
@@ -69,5 +74,14 @@ final class FaultsTest {
     assertThat(Program.run(Program.STOWAGE, "bench", "faults", "check", record).succeeded())
         .contains("08006=")
         .contains("keeps every promise");
+  }
+
+  /** The client that tallies keeps one connection to the first coordinator, and records its end. */
+  private static void awaitTally(Path events, Process recorder)
+      throws IOException, InterruptedException {
+    while (!Files.readString(events, ISO_8859_1).contains("\"event\":\"Tally\"")) {
+      assertThat(recorder.isAlive()).as("the recorder is running").isTrue();
+      Thread.sleep(20);
+    }
   }
 }

@@ -122,6 +122,8 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
 - The first flood kept at most 1,500 jobs in flight against queues of 2,000, so nothing could be refused. It now keeps 3,000.
 
 [An outside check](outside-check.md) found all three replacements weaker than they had to be, and made them stricter.
+- The short test of `record` once broke no connection, and failed its own check that it had. Our first guess was a kill that came too
+  early. A review found that it had probably come too late, after two slow look-ups of the nodes. They are now looked up beforehand.
 
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.

@@ -7,7 +7,7 @@ import java.util.Optional;
 /**
  * One row of {@code system.jobs}. Times are milliseconds since 1970, by the catalog's clock.
  *
- * @param submission its text is abridged once the job has ended
+ * @param submission abridged in listings, and once the job has ended
  * @param owner the only coordinator that may run it
  * @param attempt the latest
  */
@@ -66,7 +66,7 @@ public record Job(
     return new Job(id, submission, submittedAt, owner, attempt, Optional.of(end));
   }
 
-  public Job abridged(int chars) {
-    return new Job(id, submission.abridged(chars), submittedAt, owner, attempt, outcome);
+  public Job abridgedTo(int chars) {
+    return new Job(id, submission.abridgedTo(chars), submittedAt, owner, attempt, outcome);
   }
 }

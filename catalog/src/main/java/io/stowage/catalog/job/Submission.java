@@ -2,6 +2,7 @@ package io.stowage.catalog.job;
 
 import io.stowage.catalog.node.CoordinatorId;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -12,6 +13,8 @@ import java.util.TreeMap;
  * @param token unique to this submission, such as a random UUID, so that sending it again makes no
  *     second job
  * @param key the client's idempotency key; each user has their own keys
+ * @param parameters their types and values, as the coordinator encodes them
+ * @param abridged whether text or parameters were left out, so that the job cannot be run from this
  * @param settings the session's, so that another coordinator can run the job as it was meant
  * @param target the table to be written, if known already
  */
@@ -19,25 +22,66 @@ public record Submission(
     String token,
     CoordinatorId coordinator,
     Optional<String> key,
+    Fingerprint fingerprint,
     String user,
     String text,
+    List<String> parameters,
+    boolean abridged,
     Map<String, String> settings,
     Optional<String> target) {
+  /** The most text and parameters that the catalog keeps of one unfinished job. */
+  public static final int MAX_CHARS = 1 << 20;
+
+  /** How much of a text {@code system.jobs} shows. */
+  public static final int SHOWN_CHARS = 4096;
+
   public Submission {
+    parameters = List.copyOf(parameters);
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
   }
 
   /** The same, sent through another coordinator. */
   public Submission through(CoordinatorId other) {
-    return new Submission(token, other, key, user, text, settings, target);
+    return new Submission(
+        token, other, key, fingerprint, user, text, parameters, abridged, settings, target);
   }
 
-  /** The same, with no more than the first {@code chars} of its text. */
-  public Submission abridged(int chars) {
-    if (text.length() <= chars) {
+  /** Its size, as far as the client decides it. Each parameter also counts for its overhead. */
+  public long chars() {
+    return text.length()
+        + key.orElse("").length()
+        + target.orElse("").length()
+        + parameters.stream().mapToLong(parameter -> parameter.length() + 24L).sum();
+  }
+
+  /** The same if it is no larger than this, and otherwise only what {@code system.jobs} shows. */
+  public Submission within(long chars) {
+    return chars() <= chars ? this : abridgedTo(SHOWN_CHARS);
+  }
+
+  /** The same, without parameters and with no more than the first {@code chars} of its text. */
+  public Submission abridgedTo(int chars) {
+    if (text.length() <= chars && parameters.isEmpty()) {
       return this;
     }
-    int end = chars > 0 && Character.isHighSurrogate(text.charAt(chars - 1)) ? chars - 1 : chars;
-    return new Submission(token, coordinator, key, user, text.substring(0, end), settings, target);
+    return new Submission(
+        token,
+        coordinator,
+        key,
+        fingerprint,
+        user,
+        prefix(text, chars),
+        List.of(),
+        true,
+        settings,
+        target.map(table -> prefix(table, SHOWN_CHARS)));
+  }
+
+  private static String prefix(String text, int chars) {
+    if (text.length() <= chars) {
+      return text;
+    }
+    boolean splitsPair = chars > 0 && Character.isHighSurrogate(text.charAt(chars - 1));
+    return text.substring(0, splitsPair ? chars - 1 : chars);
   }
 }

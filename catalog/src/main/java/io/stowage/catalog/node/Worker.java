@@ -26,6 +26,11 @@ public record Worker(
     return state == WorkerState.UP || state == WorkerState.DRAINING;
   }
 
+  /** A time far in the future came from a wrong clock, and is not waited for. */
+  public boolean changedWithin(long millis, long now) {
+    return Math.abs(now - since) < millis;
+  }
+
   public Worker in(WorkerState next, long now) {
     return new Worker(spec, incarnation, token, next, leaving, now);
   }

@@ -4,6 +4,7 @@ import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -31,8 +32,8 @@ final class LogMachine extends BaseStateMachine {
 
   private static final System.Logger LOGGER = System.getLogger(LogMachine.class.getName());
 
-  /** A log entry: a command, and the leader's time. */
-  record Entry(long millis, Command<?> command) {}
+  /** A log entry: a command, and the time at which the leader accepted it. */
+  record Entry(CatalogTime time, Command<?> command) {}
 
   /**
    * A command's reply or rejection. It goes to a caller in this process, and so is never encoded.
@@ -102,7 +103,7 @@ final class LogMachine extends BaseStateMachine {
 
   private Applied apply(Entry entry) {
     try {
-      Object reply = state.apply(entry.command(), entry.millis());
+      Object reply = state.apply(entry.command(), entry.time());
       return new Applied(() -> reply);
     } catch (RuntimeException rejection) {
       // Even a defect strikes every member alike. Stopping for it would stop them all, at every

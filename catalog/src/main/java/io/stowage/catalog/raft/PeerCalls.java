@@ -1,6 +1,8 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.primitives.Longs;
+import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.rpc.Form;
 import io.stowage.protocol.rpc.Method;
 
@@ -17,6 +19,12 @@ public final class PeerCalls {
   /** Only a member that votes answers. A leader asks before each read. */
   public static final Method<byte[], Long> READ_TERM =
       new Method<>("read term", Form.BYTES, new Form<>(Longs::toByteArray, Longs::fromByteArray));
+
+  public static final Method<byte[], CatalogTime> READ_CLOCK =
+      new Method<>(
+          "read clock",
+          Form.BYTES,
+          new Form<>(Codec::encode, bytes -> Codec.decode(bytes, CatalogTime.class)));
 
   private PeerCalls() {}
 

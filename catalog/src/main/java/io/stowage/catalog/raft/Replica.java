@@ -8,6 +8,7 @@ import io.stowage.catalog.rejoin.Standing;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.Origin;
@@ -229,8 +230,8 @@ public final class Replica implements AutoCloseable {
    * still take effect.
    */
   @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
-  public <R> Optional<R> apply(Command<R> command, long millis) {
-    byte[] entry = Codec.encode(new LogMachine.Entry(millis, command));
+  public <R> Optional<R> apply(Command<R> command, CatalogTime now) {
+    byte[] entry = Codec.encode(new LogMachine.Entry(now, command));
     if (entry.length > MAX_COMMAND_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -25,7 +25,8 @@ public sealed interface JobCommand<R> extends Command<R> {
   }
 
   /**
-   * Records a job. A key that its user sent in the last 24 hours with another text is an error.
+   * Records a job. A key that its user sent in the last 24 hours with another fingerprint is an
+   * error.
    *
    * @param intent if present, also begins the job, as turn 0, in the same log entry
    */

@@ -27,6 +27,7 @@ public final class CatalogServer implements AutoCloseable {
   private final CatalogConfig config;
   private final MemberFolder folder;
   private final Transport transport;
+  private final QuorumClock clock;
   private final ClientService clients;
   private final Thread lives =
       Thread.ofPlatform().name("catalog-member").unstarted(this::liveUntilClosed);
@@ -40,8 +41,9 @@ public final class CatalogServer implements AutoCloseable {
     this.config = config;
     this.folder = folder;
     founding = config.founding();
-    clients = new ClientService(config, this::living);
     transport = new Transport(config.secrets());
+    clock = new QuorumClock(config.group(), transport);
+    clients = new ClientService(config, clock, this::living);
   }
 
   /**
@@ -100,7 +102,8 @@ public final class CatalogServer implements AutoCloseable {
 
   private void listen() {
     try {
-      transport.serve(config.listen(), clients.service(), new PeerService(this::living).service());
+      transport.serve(
+          config.listen(), clients.service(), new PeerService(clock, this::living).service());
     } catch (StowageException e) {
       close();
       throw e;
@@ -138,6 +141,7 @@ public final class CatalogServer implements AutoCloseable {
       life.rejoin();
       founding &= !life.standing().votes();
       while (!closed && life.replica().isAlive()) {
+        clock.refresh();
         Thread.sleep(WATCH_INTERVAL);
       }
     } finally {
@@ -147,7 +151,7 @@ public final class CatalogServer implements AutoCloseable {
 
   private Member load() throws IOException {
     try {
-      return new Member(config.group(), folder, transport, founding);
+      return new Member(config.group(), folder, transport, clock, founding);
     } catch (StowageException e) {
       if (e.state() != SqlState.DATA_CORRUPTED || config.seeds().size() == 1 || closed) {
         throw e;
@@ -157,7 +161,7 @@ public final class CatalogServer implements AutoCloseable {
           "setting a damaged log aside, to catch up from the other members",
           e);
       folder.setAside();
-      return new Member(config.group(), folder, transport, false);
+      return new Member(config.group(), folder, transport, clock, false);
     }
   }
 }

@@ -28,10 +28,12 @@ import java.util.function.Supplier;
 /** Answers coordinators if this member leads, and otherwise tells them who does. */
 final class ClientService {
   private final CatalogConfig config;
+  private final QuorumClock clock;
   private final Supplier<Optional<Member>> living;
   private final Backups backups;
 
-  ClientService(CatalogConfig config, Supplier<Optional<Member>> living) {
+  ClientService(CatalogConfig config, QuorumClock clock, Supplier<Optional<Member>> living) {
+    this.clock = clock;
     this.config = config;
     this.living = living;
     backups = new Backups(config.data());
@@ -101,15 +103,15 @@ final class ClientService {
   }
 
   /** Throws if the caller means another catalog. False if only the leader can say. */
-  private static boolean isMeant(Replica replica, Origin origin) {
+  private boolean isMeant(Replica replica, Origin origin) {
     return replica.stemsFrom(origin)
         || answer(replica, new NodeCommand.Present(origin)).isPresent();
   }
 
-  private static <R> Optional<byte[]> answer(Replica replica, Request<R> request) {
+  private <R> Optional<byte[]> answer(Replica replica, Request<R> request) {
     Optional<R> answer =
         switch (request) {
-          case Command<R> command -> replica.apply(command, System.currentTimeMillis());
+          case Command<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
           case Query<R> query -> replica.currentState().map(state -> state.read(query));
         };
     return answer.map(value -> Codec.encodeReply(request, value));

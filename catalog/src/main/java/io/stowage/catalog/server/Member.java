@@ -39,16 +39,18 @@ final class Member implements AutoCloseable {
   private final Group group;
   private final MemberFolder folder;
   private final Peers peers;
+  private final QuorumClock clock;
   private final long life = new SecureRandom().nextLong();
   private final Rejoin rejoin;
   private final Replica replica;
   private volatile Standing standing = new Standing.Inquiring("starting");
   private volatile Future<?> lesson = CompletableFuture.completedFuture(false);
 
-  Member(Group group, MemberFolder folder, Transport transport, boolean founding)
+  Member(Group group, MemberFolder folder, Transport transport, QuorumClock clock, boolean founding)
       throws IOException {
     this.group = group;
     this.folder = folder;
+    this.clock = clock;
     peers = new Peers(group, transport);
     rejoin = new Rejoin(group.self(), group.members().size(), life, founding);
     replica = new Replica(group, folder.raft(), transport, () -> standing);
@@ -67,6 +69,7 @@ final class Member implements AutoCloseable {
     long started = System.nanoTime();
     Duration waitForLeader = FIRST_WAIT_FOR_LEADER;
     while (replica.isAlive() && !standing.votes()) {
+      clock.refresh();
       if (rejoin.standing() instanceof Standing.Learning learning) {
         learn(learning, waitForLeader);
         waitForLeader =

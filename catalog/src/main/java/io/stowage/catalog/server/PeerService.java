@@ -13,13 +13,15 @@ import java.util.function.Supplier;
 
 /** Hands other members' calls to this member's present life. */
 final class PeerService {
+  private final QuorumClock clock;
   private final Supplier<Optional<Member>> living;
 
   private interface Handler<A> {
     A handle(Member member, byte[] question) throws IOException;
   }
 
-  PeerService(Supplier<Optional<Member>> living) {
+  PeerService(QuorumClock clock, Supplier<Optional<Member>> living) {
+    this.clock = clock;
     this.living = living;
   }
 
@@ -34,6 +36,7 @@ final class PeerService {
         .answers(
             PeerCalls.INSTALL_SNAPSHOT,
             by((member, it) -> member.replica().onInstallSnapshot(ByteBuffer.wrap(it))))
+        .answers(PeerCalls.READ_CLOCK, _ -> clock.localReading())
         .answers(PeerCalls.READ_TERM, by((member, _) -> term(member)))
         .answers(
             PeerCalls.ASK,

@@ -30,7 +30,6 @@ public final class CatalogImage {
               Charter.BLANK,
               1,
               0,
-              0,
               Roster.Image.EMPTY,
               CopyRules.Image.EMPTY,
               List.of(),
@@ -41,7 +40,7 @@ public final class CatalogImage {
           List.of(),
           Map.of());
 
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /** A restored catalog counts on from its clock times this, which no catalog outruns. */
   private static final long NUMBERS_PER_MS = 1000;
@@ -50,7 +49,6 @@ public final class CatalogImage {
   record Head(
       Charter charter,
       long counter,
-      long clock,
       long lastJob,
       Roster.Image roster,
       CopyRules.Image copies,
@@ -92,7 +90,6 @@ public final class CatalogImage {
         new Head(
             head.charter().restored(),
             skipped,
-            Math.max(head.clock(), now),
             Math.max(head.lastJob(), skipped),
             absent,
             copies,

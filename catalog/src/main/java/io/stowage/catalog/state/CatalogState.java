@@ -20,6 +20,7 @@ import io.stowage.catalog.table.Lineage;
 import io.stowage.catalog.table.RepairSurvey;
 import io.stowage.catalog.table.Summaries;
 import io.stowage.catalog.table.TableStore;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
@@ -58,7 +59,7 @@ public final class CatalogState {
   private final JobRules jobs;
   private final CopyRules copies;
   private final Losses losses;
-  private long clock;
+
   private volatile Charter charter;
   private @Nullable RepairSurvey survey;
 
@@ -68,7 +69,7 @@ public final class CatalogState {
 
   public CatalogState(CatalogImage image) {
     counter = new Counter(image.head.counter());
-    clock = image.head.clock();
+
     charter = image.head.charter();
     roster = new Roster(image.head.roster(), counter);
     losses = new Losses(image.head.losses(), counter);
@@ -89,7 +90,6 @@ public final class CatalogState {
         new CatalogImage.Head(
             charter,
             counter.last(),
-            clock,
             book.lastId(),
             roster.image(),
             copies.image(),
@@ -103,17 +103,16 @@ public final class CatalogState {
   /**
    * Applies a command, or rejects it with a {@link StowageException}.
    *
-   * @param millis the time at which it was accepted. The catalog's clock never goes back, even if
-   *     these do.
+   * @param now the time at which it was accepted, which may be before that of the last command
    */
   @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
-  public synchronized <R> R apply(Command<R> command, long millis) {
+  public synchronized <R> R apply(Command<R> command, CatalogTime now) {
     charter.requireRightful();
-    clock = Math.max(clock, millis);
+
     Object reply =
         switch ((Command<?>) command) {
-          case JobCommand<?> job -> jobs.apply(job, clock);
-          case NodeCommand<?> node -> applyToNodes(node);
+          case JobCommand<?> job -> jobs.apply(job, now);
+          case NodeCommand<?> node -> applyToNodes(node, now.millis());
           case CopyCommand copy -> copies.apply(copy);
         };
     return (R) reply;
@@ -130,32 +129,32 @@ public final class CatalogState {
     return charter.origin().equals(Optional.of(origin));
   }
 
-  private Object applyToNodes(NodeCommand<?> command) {
+  private Object applyToNodes(NodeCommand<?> command, long now) {
     return switch (command) {
       case NodeCommand.Present(Origin remembered) -> {
         charter = charter.shown(remembered);
         yield charter.require(remembered);
       }
-      case NodeCommand.RegisterWorker register -> roster.register(register, clock);
-      case NodeCommand.ReportInventory inventory -> admit(inventory);
-      case NodeCommand.DeclareWorkerDead dead -> roster.declareDead(dead, clock);
-      case NodeCommand.Drain drain -> roster.drain(drain, clock);
-      case NodeCommand.Rebalance rebalance -> roster.rebalance(rebalance, clock);
+      case NodeCommand.RegisterWorker register -> roster.register(register, now);
+      case NodeCommand.ReportInventory inventory -> admit(inventory, now);
+      case NodeCommand.DeclareWorkerDead dead -> roster.declareDead(dead, now);
+      case NodeCommand.Drain drain -> roster.drain(drain, now);
+      case NodeCommand.Rebalance rebalance -> roster.rebalance(rebalance, now);
       case NodeCommand.RegisterCoordinator register -> {
-        charter = charter.founded(new Origin(clock, register.token()));
+        charter = charter.founded(new Origin(now, register.token()));
         yield roster.register(register);
       }
       case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> roster.declareDead(id);
     };
   }
 
-  private Worker admit(NodeCommand.ReportInventory inventory) {
+  private Worker admit(NodeCommand.ReportInventory inventory, long now) {
     Worker worker = roster.worker(inventory.worker());
     if (worker.incarnation() != inventory.incarnation() || worker.state() != WorkerState.JOINING) {
       return worker;
     }
     copies.correct(worker.id(), inventory.files());
-    return roster.admit(worker, clock);
+    return roster.admit(worker, now);
   }
 
   private synchronized Supplier<?> prepare(Query<?> query) {

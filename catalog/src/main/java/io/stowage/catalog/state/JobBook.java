@@ -1,12 +1,12 @@
 package io.stowage.catalog.state;
 
-import com.google.common.hash.Hashing;
+import io.stowage.catalog.job.Fingerprint;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,14 +30,16 @@ final class JobBook {
   private static final int MAX_UNFINISHED = 100_000;
   private static final int MAX_KEYS = 1_000_000;
   private static final int MAX_KEY_CHARS = 256;
-  private static final int MAX_TEXT_CHARS = 1 << 20;
-  private static final int HISTORY_TEXT_CHARS = 4096;
 
   /**
-   * The job that a key stands for. It outlives the history, and so has a digest in place of the
-   * text.
+   * Once unfinished jobs take this much, long statements are abridged, and cannot be taken over.
    */
-  record KeyUse(String digest, Job job) {}
+  static final long ABRIDGE_BEYOND_CHARS = 32 << 20;
+
+  private static final long MAX_UNFINISHED_CHARS = 2 * ABRIDGE_BEYOND_CHARS;
+
+  /** The job that a key stands for. It outlives the history, without its text. */
+  record KeyUse(Job job, long expiresAt) {}
 
   private record Key(String user, String key) {}
 
@@ -46,9 +48,11 @@ final class JobBook {
   private final Map<String, Long> byToken = new HashMap<>();
   private final Map<String, NavigableSet<Long>> byKey = new HashMap<>();
   private final Map<Key, KeyUse> keys = new HashMap<>();
-  private final NavigableSet<Job> keysByEnd =
-      new TreeSet<>(Comparator.comparingLong(JobBook::endedAt).thenComparingLong(Job::id));
+  private final NavigableSet<KeyUse> keysByExpiry =
+      new TreeSet<>(
+          Comparator.comparingLong(KeyUse::expiresAt).thenComparingLong(use -> use.job().id()));
   private long lastId;
+  private long unfinishedChars;
 
   JobBook(long lastId, List<Job> jobs, List<KeyUse> keyUses) {
     this.lastId = lastId;
@@ -99,6 +103,7 @@ final class JobBook {
     return Stream.concat(ended, unfinished.tailMap(after, false).values().stream().limit(limit))
         .sorted(Comparator.comparingLong(Job::id))
         .limit(limit)
+        .map(JobBook::shown)
         .toList();
   }
 
@@ -107,6 +112,7 @@ final class JobBook {
     return byKey.getOrDefault(key, Collections.emptyNavigableSet()).reversed().stream()
         .limit(limit)
         .map(this::get)
+        .map(JobBook::shown)
         .toList()
         .reversed();
   }
@@ -117,66 +123,75 @@ final class JobBook {
   }
 
   /** The job that has this submission's key. */
-  Optional<Job> holderOfKey(Submission submission, long now) {
-    while (!keysByEnd.isEmpty() && now - endedAt(keysByEnd.first()) > KEY_LIFE_MS) {
-      keyOf(keysByEnd.removeFirst().submission()).ifPresent(keys::remove);
+  Optional<Job> holderOfKey(Submission submission, CatalogTime now) {
+    while (!keysByExpiry.isEmpty() && now.earliest() > keysByExpiry.first().expiresAt()) {
+      keyOf(keysByExpiry.removeFirst().job().submission()).ifPresent(keys::remove);
     }
     return keyOf(submission)
         .map(keys::get)
         .map(
             use -> {
-              if (!use.digest().equals(digest(submission))) {
+              Fingerprint first = use.job().submission().fingerprint();
+              if (!first.isRepeatedBy(submission.fingerprint())) {
                 throw new StowageException(
                     SqlState.INVALID_PARAMETER_VALUE,
-                    "job key \"%s\" belongs to job %d, which has a different statement; choose another key"
-                        .formatted(submission.key().orElseThrow(), use.job().id()));
+                    "job key \"%s\" belongs to job %d, which has %s; choose another key"
+                        .formatted(
+                            submission.key().orElseThrow(),
+                            use.job().id(),
+                            first.statement().equals(submission.fingerprint().statement())
+                                ? "different parameters or rows"
+                                : "a different statement"));
               }
-              return find(use.job().id()).orElse(use.job());
+              return find(use.job().id()).map(JobBook::shown).orElse(use.job());
             });
   }
 
-  Job add(Submission submission, long now) {
-    if (submission.text().length() > MAX_TEXT_CHARS
-        || submission.key().orElse("").length() > MAX_KEY_CHARS) {
+  Job add(Submission submission, CatalogTime now) {
+    if (submission.key().orElse("").length() > MAX_KEY_CHARS) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a statement may have %d characters and a job key %d; shorten it"
-              .formatted(MAX_TEXT_CHARS, MAX_KEY_CHARS));
+          "a job key may have %d characters; shorten it".formatted(MAX_KEY_CHARS));
     }
     if (unfinished.size() >= MAX_UNFINISHED
+        || unfinishedChars >= MAX_UNFINISHED_CHARS
         || (submission.key().isPresent() && keys.size() >= MAX_KEYS)) {
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES,
           "the catalog is full, with %d unfinished jobs and %d job keys; try again later"
               .formatted(unfinished.size(), keys.size()));
     }
+    long room =
+        unfinishedChars < ABRIDGE_BEYOND_CHARS ? Submission.MAX_CHARS : Submission.SHOWN_CHARS;
     Job job =
         new Job(
             ++lastId,
-            submission,
-            now,
+            submission.within(room),
+            now.millis(),
             submission.coordinator(),
             Optional.empty(),
             Optional.empty());
     file(job);
     if (submission.key().isPresent()) {
-      remember(new KeyUse(digest(submission), job.abridged(0)));
+      remember(new KeyUse(job.abridgedTo(0), Long.MAX_VALUE));
     }
     return job;
   }
 
-  /** Replaces a job that had not ended. */
-  Job update(Job job) {
-    if (!job.ended()) {
-      file(job);
-      return job;
-    }
-    Job ended = job.abridged(HISTORY_TEXT_CHARS);
+  /** Replaces an unfinished job with its next state, in which it is still unfinished. */
+  void update(Job job) {
+    unfinished.put(job.id(), job);
+  }
+
+  /** Moves a job that has just ended to the history. */
+  Job end(Job job, CatalogTime now) {
+    Job ended = shown(job);
     unfinished.remove(job.id());
+    unfinishedChars -= job.submission().chars();
     file(ended);
     Optional<KeyUse> use = keyOf(job.submission()).map(keys::remove);
     if (use.isPresent() && job.state() != JobState.REFUSED) {
-      remember(new KeyUse(use.get().digest(), job.abridged(0)));
+      remember(new KeyUse(job.abridgedTo(0), now.latest() + KEY_LIFE_MS));
     }
     if (history.size() > MAX_HISTORY) {
       // Never the job that just ended, however old: its owner may still have to ask again.
@@ -197,6 +212,7 @@ final class JobBook {
 
   private void file(Job job) {
     (job.ended() ? history : unfinished).put(job.id(), job);
+    unfinishedChars += job.ended() ? 0 : job.submission().chars();
     byToken.put(job.submission().token(), job.id());
     job.submission()
         .key()
@@ -206,7 +222,7 @@ final class JobBook {
   private void remember(KeyUse use) {
     keys.put(keyOf(use.job().submission()).orElseThrow(), use);
     if (use.job().ended()) {
-      keysByEnd.add(use.job());
+      keysByExpiry.add(use);
     }
   }
 
@@ -214,11 +230,7 @@ final class JobBook {
     return submission.key().map(key -> new Key(submission.user(), key));
   }
 
-  private static String digest(Submission submission) {
-    return Hashing.sha256().hashString(submission.text(), StandardCharsets.UTF_8).toString();
-  }
-
-  private static long endedAt(Job job) {
-    return job.outcome().orElseThrow().at();
+  private static Job shown(Job job) {
+    return job.abridgedTo(Submission.SHOWN_CHARS);
   }
 }

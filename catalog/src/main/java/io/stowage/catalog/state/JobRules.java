@@ -19,6 +19,7 @@ import io.stowage.catalog.reply.Publication;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.table.Succession;
 import io.stowage.catalog.table.TableStore;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -81,7 +82,7 @@ final class JobRules {
     return counts;
   }
 
-  Object apply(JobCommand<?> command, long now) {
+  Object apply(JobCommand<?> command, CatalogTime now) {
     return switch (command) {
       case JobCommand.Arrival arrival -> arrive(arrival, now);
       case JobCommand.Arrivals(List<JobCommand.Arrival> arrivals) ->
@@ -94,7 +95,7 @@ final class JobRules {
     };
   }
 
-  private Admission arrive(JobCommand.Arrival arrival, long now) {
+  private Admission arrive(JobCommand.Arrival arrival, CatalogTime now) {
     return admit(
         arrival.submission(),
         now,
@@ -114,33 +115,29 @@ final class JobRules {
                       job.ended() ? job : enact(job, decree, now), Optional.empty());
               case JobCommand.Refuse(Submission _, Failure reason) ->
                   new Admission.Recorded(
-                      end(
-                          job,
-                          new Outcome(JobState.REFUSED, now, Optional.of(reason), Figures.NONE)),
+                      end(job, JobState.REFUSED, Optional.of(reason), Figures.NONE, now),
                       Optional.empty());
             });
   }
 
-  private Job enact(Job job, Decree decree, long now) {
+  private Job enact(Job job, Decree decree, CatalogTime now) {
     Decrees decrees =
         new Decrees(
             rights,
             book::get,
             (other, reason) ->
-                end(
-                    other,
-                    new Outcome(JobState.CANCELLED, now, Optional.of(reason), Figures.NONE)));
-    Outcome outcome = new Outcome(JobState.DONE, now, Optional.empty(), Figures.NONE);
+                end(other, JobState.CANCELLED, Optional.of(reason), Figures.NONE, now));
+
     try {
       decrees.enact(decree, job);
     } catch (StowageException e) {
-      outcome = new Outcome(JobState.FAILED, now, Optional.of(Failure.of(e)), Figures.NONE);
+      return end(job, JobState.FAILED, Optional.of(Failure.of(e)), Figures.NONE, now);
     }
     // It may have cancelled itself.
-    return end(book.get(job.id()), outcome);
+    return end(book.get(job.id()), JobState.DONE, Optional.empty(), Figures.NONE, now);
   }
 
-  private Optional<Admission> arriveAmongOthers(JobCommand.Arrival arrival, long now) {
+  private Optional<Admission> arriveAmongOthers(JobCommand.Arrival arrival, CatalogTime now) {
     try {
       return Optional.of(arrive(arrival, now));
     } catch (StowageException _) {
@@ -148,7 +145,7 @@ final class JobRules {
     }
   }
 
-  private Admission admit(Submission submission, long now, Function<Job, Admission> then) {
+  private Admission admit(Submission submission, CatalogTime now, Function<Job, Admission> then) {
     Optional<Job> again = book.madeBy(submission);
     if (again.isPresent()) {
       return then.apply(again.get());
@@ -162,7 +159,7 @@ final class JobRules {
         : new Admission.Disowned();
   }
 
-  private Beginning begin(JobCommand.Begin command, long now) {
+  private Beginning begin(JobCommand.Begin command, CatalogTime now) {
     Job job = book.get(command.job());
     Optional<Attempt> live = job.liveAttempt();
     if (job.ended()
@@ -196,7 +193,8 @@ final class JobRules {
             .map(name -> new Attempt.Input(name, tables.table(name).orElseThrow().dataVersion()))
             .toList();
     Attempt attempt =
-        new Attempt(counter.next(), command.owner(), command.turn(), now, intent.target(), inputs);
+        new Attempt(
+            counter.next(), command.owner(), command.turn(), now.millis(), intent.target(), inputs);
     open(attempt);
     live.ifPresent(this::close);
     book.update(job.running(attempt));
@@ -214,7 +212,7 @@ final class JobRules {
         attempt.number(), inputs, attempt.target().flatMap(tables::table), roster.version());
   }
 
-  private Publication commit(JobCommand.Commit command, long now) {
+  private Publication commit(JobCommand.Commit command, CatalogTime now) {
     Job job = book.get(command.job());
     Optional<Attempt> named = job.attempt().filter(latest -> latest.number() == command.attempt());
     if (named.isPresent() && job.state() == JobState.DONE) {
@@ -275,7 +273,7 @@ final class JobRules {
         manifest -> tables.publish(manifest.table(), attempt.number(), manifest.files()),
         () -> tables.drop(target));
     return new Publication.Published(
-        end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures())));
+        end(job, JobState.DONE, Optional.empty(), command.figures(), now));
   }
 
   private static boolean isRetrying(Job job, String target) {
@@ -308,14 +306,14 @@ final class JobRules {
         .count();
   }
 
-  private Job finish(JobCommand.Finish command, long now) {
+  private Job finish(JobCommand.Finish command, CatalogTime now) {
     Job job = book.get(command.job());
     return job.owner().equals(command.owner())
-        ? end(job, new Outcome(JobState.DONE, now, Optional.empty(), command.figures()))
+        ? end(job, JobState.DONE, Optional.empty(), command.figures(), now)
         : job;
   }
 
-  private Job abort(JobCommand.Abort command, long now) {
+  private Job abort(JobCommand.Abort command, CatalogTime now) {
     if (!EnumSet.of(JobState.FAILED, JobState.CANCELLED, JobState.REFUSED)
         .contains(command.state())) {
       throw new StowageException(
@@ -325,9 +323,7 @@ final class JobRules {
     Job job = book.get(command.job());
     boolean entitled = command.owner().map(job.owner()::equals).orElse(true);
     return entitled
-        ? end(
-            job,
-            new Outcome(command.state(), now, Optional.of(command.failure()), command.figures()))
+        ? end(job, command.state(), Optional.of(command.failure()), command.figures(), now)
         : job;
   }
 
@@ -349,12 +345,13 @@ final class JobRules {
   }
 
   /** The first ending wins. */
-  private Job end(Job job, Outcome outcome) {
+  private Job end(
+      Job job, JobState state, Optional<Failure> failure, Figures figures, CatalogTime now) {
     if (job.ended()) {
       return job;
     }
     job.liveAttempt().ifPresent(this::close);
-    return book.update(job.endedWith(outcome));
+    return book.end(job.endedWith(new Outcome(state, now.millis(), failure, figures)), now);
   }
 
   private void open(Attempt attempt) {

@@ -156,7 +156,7 @@ final class Roster {
   }
 
   long rebalance(NodeCommand.Rebalance command, long now) {
-    Predicate<Worker> awaited = absent -> now - absent.since() < command.patienceMs();
+    Predicate<Worker> awaited = absent -> absent.changedWithin(command.patienceMs(), now);
     if (seated().stream()
         .map(this::worker)
         .anyMatch(worker -> !worker.serves() && !awaited.test(worker))) {

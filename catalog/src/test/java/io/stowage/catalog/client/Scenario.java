@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.job.Change;
 import io.stowage.catalog.job.Failure;
 import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Fingerprint;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
@@ -90,7 +91,16 @@ public final class Scenario {
 
   public Submission submission(String text, Optional<String> key) {
     return new Submission(
-        token(), coordinator, key, "admin", text, Map.of("planner", "aware"), Optional.empty());
+        token(),
+        coordinator,
+        key,
+        new Fingerprint(Integer.toString(text.hashCode()), Optional.empty()),
+        "admin",
+        text,
+        List.of(),
+        false,
+        Map.of("planner", "aware"),
+        Optional.empty());
   }
 
   public Intent intent(String target, String... inputs) {

@@ -11,6 +11,7 @@ import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
@@ -169,7 +170,7 @@ final class CatalogBenchmark {
               @Override
               public <R> R call(Request<R> request) {
                 return request instanceof Command<R> command
-                    ? state.apply(command, 0)
+                    ? state.apply(command, CatalogTime.exactly(0))
                     : state.read((Query<R>) request);
               }
             },

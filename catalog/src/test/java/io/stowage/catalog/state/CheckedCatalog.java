@@ -8,6 +8,7 @@ import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
+import io.stowage.catalog.time.CatalogTime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -21,6 +22,9 @@ import java.io.UncheckedIOException;
 final class CheckedCatalog implements Catalog {
   CatalogState state = new CatalogState();
   long now = 1_000;
+
+  /** How far the members' clocks disagree. */
+  long doubt;
 
   @Override
   @SuppressWarnings("unchecked")
@@ -43,7 +47,7 @@ final class CheckedCatalog implements Catalog {
 
   private <R> R run(CatalogState on, Request<R> request) {
     return switch (request) {
-      case Command<R> command -> on.apply(command, now);
+      case Command<R> command -> on.apply(command, new CatalogTime(now, now - doubt, now + doubt));
       case Query<R> query -> on.read(query);
     };
   }

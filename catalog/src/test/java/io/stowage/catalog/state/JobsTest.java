@@ -13,6 +13,7 @@ import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.Submission;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.Admission;
 import io.stowage.catalog.reply.Beginning;
@@ -25,7 +26,9 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JobsTest {
@@ -43,6 +46,45 @@ class JobsTest {
     assertThat(((Admission.Repeated) submit("a", "k")).job().state()).isEqualTo(JobState.DONE);
     catalog.now++;
     assertThat(recorded(submit("b", "k")).id()).isGreaterThan(id);
+  }
+
+  @Test
+  void aKeyOutlastsAnyDoubtAboutTheTime() {
+    long start = catalog.now;
+    long dayAndMore = JobBook.KEY_LIFE_MS + 3_600_000;
+    // It ends while one of the two clocks that are left is far behind.
+    catalog.now = start - dayAndMore;
+    catalog.doubt = dayAndMore;
+    s.cancel(recorded(submit("a", "k")).id());
+
+    catalog.now = start + dayAndMore;
+    assertThat(submit("a", "k")).isInstanceOf(Admission.Repeated.class);
+
+    catalog.now = start;
+    catalog.doubt = 0;
+    assertThat(submit("a", "k")).isInstanceOf(Admission.Repeated.class);
+    assertThat(recorded(submit("b", "l")).submittedAt()).isEqualTo(start);
+  }
+
+  @Test
+  void longStatementsAreKeptWholeOnlyWithinABudget() {
+    Scenario fast = new Scenario(new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH)), 0);
+    String text = "x".repeat(Submission.MAX_CHARS);
+    Function<String, Job> submit =
+        sql ->
+            recorded(
+                fast.catalog.call(
+                    new JobCommand.Submit(
+                        fast.submission(sql, Optional.empty()), Optional.empty())));
+    List<Job> jobs = Stream.generate(() -> submit.apply(text)).limit(100).toList();
+
+    assertThat(jobs.stream().filter(job -> !job.submission().abridged()))
+        .hasSize((int) (JobBook.ABRIDGE_BEYOND_CHARS / text.length()));
+    assertThat(submit.apply("short").submission().abridged()).isFalse();
+    assertThat(fast.catalog.allJobs())
+        .allMatch(job -> job.submission().chars() <= Submission.SHOWN_CHARS);
+    jobs.forEach(job -> fast.cancel(job.id()));
+    assertThat(submit.apply(text).submission().abridged()).isFalse();
   }
 
   @Test

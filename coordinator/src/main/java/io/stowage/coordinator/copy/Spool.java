@@ -1,5 +1,8 @@
 package io.stowage.coordinator.copy;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
 import io.stowage.coordinator.reply.Presentation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -17,6 +20,7 @@ import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
@@ -33,6 +37,8 @@ public final class Spool implements AutoCloseable {
   private final Cutter cutter;
   private final File file;
   private final OutputStream out;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private Optional<HashCode> digest = Optional.empty();
   private List<Cutter.Stretch> stretches = List.of();
   private long bytesSinceCheck;
 
@@ -67,6 +73,7 @@ public final class Spool implements AutoCloseable {
     byte[] array = new byte[bytes.remaining()];
     bytes.get(array);
     cutter.scan(array);
+    hasher.putBytes(array);
     bytesSinceCheck += array.length;
     if (bytesSinceCheck > CHUNK_BYTES) {
       bytesSinceCheck = 0;
@@ -86,11 +93,17 @@ public final class Spool implements AutoCloseable {
   /** Ends the input. */
   public void seal() {
     stretches = cutter.finish();
+    digest = Optional.of(hasher.hash());
     try {
       out.close();
     } catch (IOException e) {
       throw failure(e);
     }
+  }
+
+  /** Of all the input's bytes, however they were cut into messages, once it has ended. */
+  public Optional<HashCode> digest() {
+    return digest;
   }
 
   int chunks() {

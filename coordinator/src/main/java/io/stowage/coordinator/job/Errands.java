@@ -2,7 +2,6 @@ package io.stowage.coordinator.job;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.Job;
-import io.stowage.catalog.job.Submission;
 import io.stowage.catalog.reply.Admission;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.Query;
@@ -43,7 +42,7 @@ final class Errands implements AutoCloseable {
   /** One that the catalog rejects among others is sent by itself, to be told why. */
   Admission record(JobCommand.Arrival arrival) {
     Optional<Admission> shared =
-        charsOf(arrival.submission()) <= MOST_SHARED_CHARS
+        arrival.submission().chars() <= MOST_SHARED_CHARS
             ? answerOf(arrivals.ask(arrival))
             : Optional.empty();
     return shared.orElseGet(() -> catalog.call(arrival));
@@ -82,12 +81,6 @@ final class Errands implements AutoCloseable {
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }
-  }
-
-  private static long charsOf(Submission submission) {
-    return submission.text().length()
-        + submission.key().orElse("").length()
-        + submission.settings().values().stream().mapToLong(String::length).sum();
   }
 
   @Override

@@ -22,6 +22,7 @@ import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.model.access.Decree;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.Engine;
@@ -167,7 +168,8 @@ public final class Jobs implements Backend, AutoCloseable {
       Cancellation cancellation,
       Function<Life, Step.Last> course) {
     Instant now = Instant.now();
-    Submission submission = Submissions.of(order, office.standing().self());
+    Submission submission =
+        Submissions.of(order, input.flatMap(Spool::digest), office.standing().self());
     Docket docket = new Docket(submission, office);
     Step.Last last =
         course.apply(
@@ -193,19 +195,39 @@ public final class Jobs implements Backend, AutoCloseable {
               .snapshot(order.statement(), order.terms().user(), Instant.now())
               .inputFields(order.statement())
               .size();
-      return new Reply.CopyIn(
-          columns,
-          new Intake(
-              new Spool(spools, options),
-              cancellation,
-              spool -> ((Reply.Done) admit(order, Optional.of(spool), cancellation)).tag(),
-              failure ->
-                  record(Submissions.of(order.withoutKey(), office.standing().self()), failure)));
+      return receive(order, options, columns, cancellation);
     } catch (Silence e) {
       throw e;
     } catch (StowageException e) {
-      return see(order, Optional.empty(), cancellation, life -> life.fail(e));
+      return failBeforeInput(order, options, e, cancellation);
     }
+  }
+
+  /**
+   * The key may belong to a COPY that did get its rows, before its table was dropped. Then only the
+   * rows can tell whether this is a repeat of it.
+   */
+  private Reply failBeforeInput(
+      Order order, CopyOptions options, StowageException failure, Cancellation cancellation) {
+    try {
+      return see(order, Optional.empty(), cancellation, life -> life.fail(failure));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.INVALID_PARAMETER_VALUE || failure.state() == e.state()) {
+        throw e;
+      }
+      return receive(order, options, 0, cancellation);
+    }
+  }
+
+  private Reply receive(Order order, CopyOptions options, int columns, Cancellation cancellation) {
+    return new Reply.CopyIn(
+        columns,
+        new Intake(
+            new Spool(spools, options),
+            cancellation,
+            spool -> ((Reply.Done) admit(order, Optional.of(spool), cancellation)).tag(),
+            failure ->
+                record(Submissions.of(order.withoutKey(), office.standing().self()), failure)));
   }
 
   /** The client hears of the failure itself, whether or not it can be recorded. */

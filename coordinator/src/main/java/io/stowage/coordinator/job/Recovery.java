@@ -117,7 +117,7 @@ final class Recovery implements AutoCloseable {
       docket.abort(
           new StowageException(
               SqlState.IO_ERROR,
-              "the job was interrupted, and its input or result was lost with its connection; send it again under a new key"),
+              "the job was interrupted, and its input, its result or its very long statement was lost with its connection; send it again under a new key"),
           Figures.NONE);
       return;
     }
@@ -138,6 +138,7 @@ final class Recovery implements AutoCloseable {
   private static Optional<Order> selfContained(Submission submission) {
     return submission
         .target()
+        .filter(_ -> !submission.abridged())
         .map(_ -> Submissions.orderOf(submission))
         .filter(order -> order.input().isEmpty());
   }

@@ -1,5 +1,10 @@
 package io.stowage.coordinator.order;
 
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import io.stowage.catalog.job.Fingerprint;
 import io.stowage.catalog.job.Submission;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.model.expr.Literal;
@@ -10,8 +15,6 @@ import io.stowage.optimizer.Planner;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,19 +31,26 @@ public final class Submissions {
   private Submissions() {}
 
   public static Submission of(Order order, CoordinatorId coordinator) {
-    Map<String, String> settings = settings(order.terms());
-    for (int i = 0; i < order.parameters().size(); i++) {
-      settings.put("$" + (i + 1), encode(order.parameters().get(i)));
-    }
+    return of(order, Optional.empty(), coordinator);
+  }
+
+  /** {@code rows} is the digest of the input that a COPY has received. */
+  public static Submission of(Order order, Optional<HashCode> rows, CoordinatorId coordinator) {
     return submission(
-        order.terms(), order.statement().text(), settings, order.statement().writes(), coordinator);
+        order.terms(),
+        order.statement().text(),
+        order.parameters().stream().map(Submissions::encode).toList(),
+        rows,
+        order.statement().writes(),
+        coordinator);
   }
 
   /** For a text that cannot be run. */
   public static Submission of(Terms terms, String text, CoordinatorId coordinator) {
-    return submission(terms, text, settings(terms), Optional.empty(), coordinator);
+    return submission(terms, text, List.of(), Optional.empty(), Optional.empty(), coordinator);
   }
 
+  /** The submission must not be abridged. */
   public static Order orderOf(Submission submission) {
     Map<String, String> settings = submission.settings();
     Terms terms =
@@ -50,10 +60,7 @@ public final class Submissions {
             Planner.valueOf(settings.getOrDefault(PLANNER, "aware").toUpperCase(Locale.ROOT)),
             Boolean.parseBoolean(settings.getOrDefault(BROADCAST, "true")),
             settings.getOrDefault(ENGINE, Terms.NATIVE));
-    List<Parameter> parameters = new ArrayList<>();
-    for (int n = 1; settings.containsKey("$" + n); n++) {
-      parameters.add(decode(settings.getOrDefault("$" + n, "")));
-    }
+    List<Parameter> parameters = submission.parameters().stream().map(Submissions::decode).toList();
     // An unsound query must fail in an attempt, where failures are recorded.
     return new Order(
         terms, StatementParser.skim(submission.text()).getFirst(), parameters, Duration.ZERO);
@@ -62,28 +69,58 @@ public final class Submissions {
   private static Submission submission(
       Terms terms,
       String text,
-      Map<String, String> settings,
+      List<String> parameters,
+      Optional<HashCode> rows,
       Optional<String> target,
       CoordinatorId coordinator) {
     return new Submission(
-        UUID.randomUUID().toString(),
-        coordinator,
-        terms.key(),
-        terms.user(),
-        text,
-        settings,
-        target);
+            UUID.randomUUID().toString(),
+            coordinator,
+            terms.key(),
+            terms.key().isPresent() ? fingerprint(text, parameters, rows) : Fingerprint.NONE,
+            terms.user(),
+            text,
+            parameters,
+            false,
+            settings(terms),
+            target)
+        .within(Submission.MAX_CHARS);
+  }
+
+  /**
+   * Takes in the parameters' values but not their types, which a driver may declare on one
+   * connection and leave open on the next.
+   */
+  private static Fingerprint fingerprint(
+      String text, List<String> parameters, Optional<HashCode> rows) {
+    Hasher data = Hashing.sha256().newHasher();
+    for (String parameter : parameters) {
+      Optional<String> value = valueOf(parameter);
+      data.putInt(value.map(String::length).orElse(-1)).putUnencodedChars(value.orElse(""));
+    }
+    rows.ifPresent(digest -> data.putBytes(digest.asBytes()));
+    return new Fingerprint(
+        shortened(Hashing.sha256().hashUnencodedChars(text)),
+        parameters.isEmpty() && rows.isEmpty()
+            ? Optional.empty()
+            : Optional.of(shortened(data.hash())));
+  }
+
+  /**
+   * 96 bits are plenty to tell two sendings of one user's key apart, and the catalog keeps many.
+   */
+  private static String shortened(HashCode digest) {
+    return BaseEncoding.base64().encode(digest.asBytes(), 0, 12);
   }
 
   private static Map<String, String> settings(Terms terms) {
-    return new HashMap<>(
-        Map.of(
-            PLANNER,
-            terms.planner().name().toLowerCase(Locale.ROOT),
-            BROADCAST,
-            Boolean.toString(terms.broadcast()),
-            ENGINE,
-            terms.engine()));
+    return Map.of(
+        PLANNER,
+        terms.planner().name().toLowerCase(Locale.ROOT),
+        BROADCAST,
+        Boolean.toString(terms.broadcast()),
+        ENGINE,
+        terms.engine());
   }
 
   /** The type, if it has one, and then "=" and the text, unless it is NULL. */
@@ -101,12 +138,12 @@ public final class Submissions {
   }
 
   private static Parameter decode(String encoded) {
-    String[] halves = encoded.split("=", 2);
-    Optional<String> text = Stream.of(halves).skip(1).findFirst();
-    if (halves[0].isEmpty()) {
+    String declared = encoded.split("=", 2)[0];
+    Optional<String> text = valueOf(encoded);
+    if (declared.isEmpty()) {
       return new Parameter.Untyped(text);
     }
-    String[] parts = halves[0].split(",", 3);
+    String[] parts = declared.split(",", 3);
     DataType type =
         new DataType(
             DataType.Kind.valueOf(parts[0]),
@@ -114,5 +151,9 @@ public final class Submissions {
             Integer.parseInt(parts[2]));
     return new Parameter.Typed(
         new Literal(text.map(value -> ValueText.parse(type, value)).orElse(Value.NULL), type));
+  }
+
+  private static Optional<String> valueOf(String encoded) {
+    return Stream.of(encoded.split("=", 2)).skip(1).findFirst();
   }
 }

@@ -65,7 +65,7 @@ public final class Repairer {
         .anyMatch(
             worker ->
                 !worker.serves()
-                    && worker.since() + pace.patience().toMillis() <= now.toEpochMilli());
+                    && !worker.changedWithin(pace.patience().toMillis(), now.toEpochMilli()));
   }
 
   /** A file written in the last two rounds probably has its third copy on the way already. */

@@ -1,14 +1,24 @@
 package io.stowage.coordinator.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.admission.Capacity;
+import io.stowage.coordinator.reply.CopySink;
+import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.session.Session;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.bind.Parameter;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -24,6 +34,50 @@ class KeysTest extends OnCluster {
     assertThat(client.error(MAKE_T.formatted(""))).startsWith("42P07");
     assertThat(client.error("SET job_key = 'c'; DROP TABLE t")).contains("different statement");
     assertThat(client.run("SELECT count(*) FROM system.jobs WHERE job_key = 'c'")).isEqualTo("1");
+  }
+
+  @Test
+  void aKeyStandsForItsParametersToo() {
+    client.run("CREATE TABLE t (a TEXT, b TEXT)");
+    String insert = "SET job_key = 'p'; INSERT INTO t VALUES ($1, $2)";
+    assertThat(client.run(insert, text("ab"), text("c"))).isEqualTo("INSERT 0 1");
+    assertThat(elsewhere().run(insert, text("ab"), text("c"))).isEqualTo("INSERT 0 1");
+    assertConflict(() -> client.run(insert, text("a"), text("bc")));
+    assertConflict(() -> client.run(insert, text("ab"), new Parameter.Untyped(Optional.empty())));
+    assertThat(client.run("SELECT * FROM t")).isEqualTo("ab|c");
+  }
+
+  @Test
+  void aKeyStandsForTheRowsOfItsCopyHoweverTheyAreCut() {
+    client.run("CREATE TABLE t (k INTEGER)");
+    assertThat(keyedCopy("1\n2\n")).isEqualTo("COPY 2");
+    assertThat(keyedCopy("1", "\n2", "\n")).isEqualTo("COPY 2");
+    assertConflict(() -> keyedCopy("1\n3\n"));
+    assertThat(client.run("SELECT sum(k) FROM t")).isEqualTo("3");
+
+    client.run("DROP TABLE t");
+    assertThat(keyedCopy("1\n2\n")).isEqualTo("COPY 2");
+    assertConflict(() -> keyedCopy("1\n3\n"));
+  }
+
+  @Test
+  void largeParametersWorkButStayOutOfTheCatalog() {
+    client.run("CREATE TABLE t (a TEXT)");
+    String insert = "SET job_key = 'p'; INSERT INTO t VALUES ($1)";
+    String large = "x".repeat(2 * Submission.MAX_CHARS);
+    List<Long> sent = new CopyOnWriteArrayList<>();
+    cluster.first().tap =
+        (request, call) -> {
+          if (request instanceof JobCommand.Arrival arrival) {
+            sent.add(arrival.submission().chars());
+          }
+          return call.get();
+        };
+    assertThat(client.run(insert, text(large))).isEqualTo("INSERT 0 1");
+    assertThat(client.run(insert, text(large))).isEqualTo("INSERT 0 1");
+    assertConflict(() -> client.run(insert, text(large + "y")));
+    assertThat(sent).isNotEmpty().allMatch(chars -> chars < 100);
+    assertThat(client.run("SELECT length(a) FROM t")).isEqualTo("" + large.length());
   }
 
   @Test
@@ -124,5 +178,26 @@ class KeysTest extends OnCluster {
     }
     assertThat(admitted).map(CompletableFuture::join).containsOnly("1000");
     assertThat(late.run(KEYED)).isEqualTo("INSERT 0 1000");
+  }
+
+  private String keyedCopy(String... messages) {
+    client.run("SET job_key = 'rows'");
+    try (CopySink sink = ((Reply.CopyIn) client.reply("COPY t FROM STDIN (FORMAT csv)")).sink()) {
+      for (String message : messages) {
+        sink.write(StandardCharsets.UTF_8.encode(message));
+      }
+      return sink.finish().toString();
+    }
+  }
+
+  private static Parameter text(String value) {
+    return new Parameter.Untyped(Optional.of(value));
+  }
+
+  private static void assertConflict(Runnable sending) {
+    assertThatThrownBy(sending::run)
+        .hasMessageContaining("different parameters or rows")
+        .isInstanceOfSatisfying(
+            StowageException.class, e -> assertThat(e.state().code()).isEqualTo("22023"));
   }
 }

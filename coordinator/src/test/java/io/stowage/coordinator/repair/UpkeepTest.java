@@ -6,6 +6,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.job.Change;
 import io.stowage.catalog.job.Figures;
+import io.stowage.catalog.job.Fingerprint;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Submission;
 import io.stowage.catalog.node.Worker;
@@ -167,8 +168,11 @@ class UpkeepTest {
             UUID.randomUUID().toString(),
             membership.self(),
             Optional.empty(),
+            Fingerprint.NONE,
             "admin",
             "write",
+            List.of(),
+            false,
             Map.of(),
             Optional.empty());
     var recorded =

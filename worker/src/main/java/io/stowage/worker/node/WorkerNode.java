@@ -11,11 +11,18 @@ import io.stowage.worker.core.Equipment;
 import io.stowage.worker.core.Observers;
 import io.stowage.worker.core.Worker;
 import io.stowage.worker.member.Shelf;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
 
 /** A worker with its sockets. It keeps the process alive until it is closed. */
 public final class WorkerNode implements AutoCloseable {
+  /**
+   * A worker only measures how long things have lain idle, which no jump of the date may change.
+   */
+  private static final InstantSource MONOTONIC_CLOCK =
+      () -> Instant.EPOCH.plusNanos(System.nanoTime());
+
   /** Work may overtake the news of the worker's own admission, so it waits this long for that. */
   private static final long ADMISSION_MILLIS = 1000;
 
@@ -36,7 +43,7 @@ public final class WorkerNode implements AutoCloseable {
         new Worker(
             new Equipment(id, config.data(), config.cores(), config.memory()),
             peers,
-            InstantSource.system(),
+            MONOTONIC_CLOCK,
             Observers.NONE);
     presence =
         new Presence(

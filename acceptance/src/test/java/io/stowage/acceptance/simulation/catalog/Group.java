@@ -11,6 +11,7 @@ import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -131,7 +132,7 @@ public final class Group {
     R reply =
         switch (request) {
           case Query<R> query -> state.read(query);
-          case Command<R> command -> state.apply(command, millis);
+          case Command<R> command -> state.apply(command, CatalogTime.exactly(millis));
         };
     if (request instanceof Command<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));

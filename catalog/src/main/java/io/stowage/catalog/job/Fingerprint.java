@@ -1,0 +1,20 @@
+package io.stowage.catalog.job;
+
+import java.util.Optional;
+
+/**
+ * Digests of what was sent under a job key, which tell a repeat from another job.
+ *
+ * @param statement of the whole SQL text
+ * @param data of the parameters' values and the rows of a COPY. It is empty if there were none, or
+ *     if the job failed before they had arrived.
+ */
+public record Fingerprint(String statement, Optional<String> data) {
+  /** For a job without a key, which is never compared with another. */
+  public static final Fingerprint NONE = new Fingerprint("", Optional.empty());
+
+  /** A failure that came before the data does not depend on it, so it answers for any data. */
+  public boolean isRepeatedBy(Fingerprint later) {
+    return statement.equals(later.statement) && (data.isEmpty() || data.equals(later.data));
+  }
+}

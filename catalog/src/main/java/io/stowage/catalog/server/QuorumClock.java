@@ -1,0 +1,85 @@
+package io.stowage.catalog.server;
+
+import io.stowage.catalog.raft.Group;
+import io.stowage.catalog.raft.PeerCalls;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.catalog.time.LocalClock;
+import io.stowage.protocol.rpc.Peer;
+import io.stowage.protocol.rpc.Transport;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * The time by the clocks of a majority of the members. It asks the others in the background, so no
+ * command waits for them.
+ */
+final class QuorumClock {
+  private static final long ASK_EVERY_MS = 1000;
+  private static final Duration DEADLINE = Duration.ofSeconds(10);
+
+  /** This member's own monotonic clock is trusted to carry another's reading this far forward. */
+  private static final long SAMPLE_LIFE_MS = 60_000;
+
+  private record Sample(CatalogTime reading, long receivedAt) {}
+
+  private final LocalClock local = new LocalClock(InstantSource.system(), QuorumClock::monotonic);
+  private final List<Peer> others;
+  private final int majority;
+  private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
+  private long askedAt = monotonic() - ASK_EVERY_MS;
+
+  QuorumClock(Group group, Transport transport) {
+    others =
+        IntStream.range(0, group.members().size())
+            .filter(member -> member != group.self())
+            .mapToObj(member -> new Peer(transport, group.members().get(member), PeerCalls.SERVICE))
+            .toList();
+    majority = group.members().size() / 2 + 1;
+  }
+
+  CatalogTime localReading() {
+    return local.read();
+  }
+
+  /** To be called a few times a second, by one thread. */
+  void refresh() {
+    if (monotonic() - askedAt < ASK_EVERY_MS && now().isPresent()) {
+      return;
+    }
+    askedAt = monotonic();
+    IntStream.range(0, others.size()).forEach(this::ask);
+  }
+
+  /** Empty unless a majority has answered lately. */
+  Optional<CatalogTime> now() {
+    List<CatalogTime> readings = new ArrayList<>(List.of(local.read()));
+    for (Sample sample : samples.values()) {
+      long age = monotonic() - sample.receivedAt();
+      if (Math.abs(age) < SAMPLE_LIFE_MS) {
+        readings.add(sample.reading().plus(age));
+      }
+    }
+    return readings.size() < majority
+        ? Optional.empty()
+        : Optional.of(CatalogTime.agreed(readings, majority));
+  }
+
+  private void ask(int other) {
+    var _ =
+        others
+            .get(other)
+            .start(PeerCalls.READ_CLOCK, new byte[0], Optional.of(DEADLINE), reading -> reading)
+            .thenAccept(reading -> samples.put(other, new Sample(reading, monotonic())));
+  }
+
+  private static long monotonic() {
+    return TimeUnit.NANOSECONDS.toMillis(System.nanoTime());
+  }
+}

@@ -160,3 +160,7 @@ SELECT DISTINCT ON (k) k, (SELECT count(*) FROM b WHERE b.k = a.v) FROM a ORDER 
 SELECT DISTINCT ON (k % 2) v FROM (SELECT * FROM c) t WHERE k < 6 ORDER BY k % 2, k DESC;
 SELECT * FROM a, b, c WHERE a.k = b.k AND EXISTS (SELECT 1 FROM a x WHERE x.k = c.v AND x.v = b.v AND EXISTS (SELECT 1 FROM c y WHERE y.k = a.v + x.k));
 SELECT k, (SELECT count(*) FROM (SELECT x.k FROM b x WHERE NOT EXISTS (SELECT 1 FROM c WHERE c.k = x.v)) p JOIN (SELECT y.k FROM c y WHERE NOT EXISTS (SELECT 1 FROM b WHERE b.k = y.v)) q ON p.k = q.k WHERE a.v <> p.k AND a.k = p.k) FROM a;
+
+-- A condition that accepts NULLs says nothing about the joins inside a padded side
+SELECT c.k FROM c LEFT JOIN (SELECT m.k, coalesce(b.v, 0) v FROM c m LEFT JOIN b ON b.k = m.k) r ON r.k = c.k WHERE r.v IS NULL OR r.v > 2;
+SELECT k FROM c WHERE (SELECT count(*) FROM b WHERE b.k > c.k) IS NULL;

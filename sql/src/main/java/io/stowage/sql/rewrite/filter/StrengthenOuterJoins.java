@@ -83,12 +83,18 @@ public final class StrengthenOuterJoins {
         join.keys(),
         join.residual(),
         Stream.of(Side.values())
-            .map(
-                side ->
-                    under(
-                        kind.keepsUnmatched(side) ? required : plus(required, join.residual()),
-                        side.of(inputs)))
+            .map(side -> under(requiredOf(side, kind, required, join.residual()), side.of(inputs)))
             .toList());
+  }
+
+  /**
+   * Nothing from above holds for a side that is still padded. Leaving out one of its rows may make
+   * a padded row in its place, and that one can pass a condition such as {@code v IS NULL OR v >
+   * 6}.
+   */
+  private static List<Expr> requiredOf(Side side, JoinKind kind, List<Expr> above, Expr residual) {
+    List<Expr> inherited = kind.pads(side) ? List.of() : above;
+    return kind.keepsUnmatched(side) ? inherited : plus(inherited, residual);
   }
 
   private static JoinKind kindPadding(boolean left, boolean right) {

@@ -1,7 +1,7 @@
 package io.stowage.catalog.client;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.disk.ImageFile;
 import io.stowage.catalog.request.Command;
@@ -85,13 +85,14 @@ public final class RemoteCatalog implements Catalog {
   @Override
   public <R> R call(Request<R> request) {
     CatalogCall.Builder call =
-        CatalogCall.newBuilder().setRequest(UnsafeByteOperations.unsafeWrap(Codec.encode(request)));
+        CatalogCall.newBuilder()
+            .setRequest(UnsafeByteOperations.unsafeWrap(RequestCodec.encode(request)));
     origin.get().map(MembershipWire::encode).ifPresent(call::setOrigin);
     SqlState unanswered =
         request instanceof Command
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
-    return Codec.decodeReply(
+    return RequestCodec.decodeReply(
         request,
         atLeader(
                 unanswered,

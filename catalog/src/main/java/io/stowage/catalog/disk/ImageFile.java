@@ -36,7 +36,7 @@ public final class ImageFile {
   public static CatalogImage read(Path file) throws IOException {
     verify(file);
     try (InputStream in = Files.newInputStream(file)) {
-      return CatalogImage.readFrom(in);
+      return CatalogImage.readFrom(ByteStreams.limit(in, Files.size(file) - Integer.BYTES));
     }
   }
 

@@ -2,10 +2,14 @@ package io.stowage.catalog.disk;
 
 import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.FileSignature;
+import io.stowage.catalog.codec.MembersProto;
+import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -33,6 +37,9 @@ public final class MemberFolder implements AutoCloseable {
    * @param blank whether the folder has been empty, and has not been caught up since
    */
   record Card(Owner owner, long promised, boolean blank) {}
+
+  static final ProtoCodec<Card, MembersProto.Card> CARD =
+      new ProtoCodec<>(Card.class, MembersProto.Card.getDefaultInstance());
 
   private final Path root;
   private final FileChannel lock;
@@ -118,7 +125,10 @@ public final class MemberFolder implements AutoCloseable {
   }
 
   private void write(Card next) throws IOException {
-    byte[] bytes = Codec.encode(next);
+    var signed = new ByteArrayOutputStream();
+    FileSignature.write(signed);
+    signed.write(CARD.encode(next));
+    byte[] bytes = signed.toByteArray();
     byte[] checked =
         ByteBuffer.allocate(Integer.BYTES + bytes.length)
             .putInt(checksum(bytes))
@@ -135,9 +145,12 @@ public final class MemberFolder implements AutoCloseable {
       return Optional.empty();
     }
     byte[] bytes = Arrays.copyOfRange(checked, Integer.BYTES, checked.length);
-    return ByteBuffer.wrap(checked).getInt() == checksum(bytes)
-        ? Optional.of(Codec.decode(bytes, Card.class))
-        : Optional.empty();
+    if (ByteBuffer.wrap(checked).getInt() != checksum(bytes)) {
+      return Optional.empty();
+    }
+    var signed = new ByteArrayInputStream(bytes);
+    FileSignature.require(signed, "the catalog in " + file.getParent());
+    return Optional.of(CARD.decode(signed.readAllBytes()));
   }
 
   private static int checksum(byte[] bytes) {

@@ -1,6 +1,7 @@
 package io.stowage.catalog.raft;
 
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.state.CatalogState;
@@ -34,6 +35,9 @@ final class LogMachine extends BaseStateMachine {
 
   /** A log entry: a command, and the time at which the leader accepted it. */
   record Entry(CatalogTime time, Command<?> command) {}
+
+  static final ProtoCodec<Entry, RequestsProto.LogEntry> ENTRY =
+      new ProtoCodec<>(Entry.class, RequestsProto.LogEntry.getDefaultInstance());
 
   /**
    * A command's reply or rejection. It goes to a caller in this process, and so is never encoded.
@@ -95,7 +99,7 @@ final class LogMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
-    Applied applied = apply(Codec.decode(bytes, Entry.class));
+    Applied applied = apply(ENTRY.decode(bytes));
     bytesSinceSnapshot += bytes.length;
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(applied);

@@ -1,7 +1,8 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.primitives.Longs;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.rpc.Form;
 import io.stowage.protocol.rpc.Method;
@@ -24,7 +25,8 @@ public final class PeerCalls {
       new Method<>(
           "read clock",
           Form.BYTES,
-          new Form<>(Codec::encode, bytes -> Codec.decode(bytes, CatalogTime.class)));
+          new ProtoCodec<>(CatalogTime.class, RecordsProto.CatalogTime.getDefaultInstance())
+              .form());
 
   private PeerCalls() {}
 

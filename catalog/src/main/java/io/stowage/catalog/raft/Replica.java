@@ -1,7 +1,6 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.base.Throwables;
-import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.rejoin.Position;
 import io.stowage.catalog.rejoin.Standing;
@@ -231,7 +230,8 @@ public final class Replica implements AutoCloseable {
    */
   @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
   public <R> Optional<R> apply(Command<R> command, CatalogTime now) {
-    byte[] entry = Codec.encode(new LogMachine.Entry(now, command));
+    byte[] entry = LogMachine.ENTRY.encode(new LogMachine.Entry(now, command));
+
     if (entry.length > MAX_COMMAND_BYTES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,

@@ -2,7 +2,7 @@ package io.stowage.catalog.server;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.UnsafeByteOperations;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.catalog.raft.Replica;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.NodeCommand;
@@ -90,7 +90,7 @@ final class ClientService {
   }
 
   private CatalogReply call(CatalogCall call) {
-    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
+    Request<?> request = RequestCodec.decode(call.getRequest().toByteArray());
     return living
         .get()
         .map(Member::replica)
@@ -114,7 +114,7 @@ final class ClientService {
           case Command<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
           case Query<R> query -> replica.currentState().map(state -> state.read(query));
         };
-    return answer.map(value -> Codec.encodeReply(request, value));
+    return answer.map(value -> RequestCodec.encodeReply(request, value));
   }
 
   private CatalogReply backup(BackupPosition position) {

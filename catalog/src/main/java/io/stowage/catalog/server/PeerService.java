@@ -1,6 +1,5 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.raft.PeerCalls;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -40,7 +39,7 @@ final class PeerService {
         .answers(PeerCalls.READ_TERM, by((member, _) -> term(member)))
         .answers(
             PeerCalls.ASK,
-            by((member, it) -> Codec.encode(member.answer(Codec.decode(it, Peers.Inquiry.class)))))
+            by((member, it) -> Peers.REPORT.encode(member.answer(Peers.INQUIRY.decode(it)))))
         .answers(PeerCalls.TEACH, by(PeerService::teach));
   }
 
@@ -52,7 +51,7 @@ final class PeerService {
   }
 
   private static byte[] teach(Member member, byte[] request) throws IOException {
-    Peers.Lesson lesson = Codec.decode(request, Peers.Lesson.class);
+    Peers.Lesson lesson = Peers.LESSON.decode(request);
     member.replica().teach(lesson.pupil(), lesson.standing());
     return new byte[0];
   }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.MembersProto;
+import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.raft.Group;
 import io.stowage.catalog.raft.PeerCalls;
 import io.stowage.catalog.rejoin.Question;
@@ -27,6 +28,13 @@ final class Peers {
   /** A learner's request to its tutor. */
   record Lesson(int pupil, Standing.Learning standing) {}
 
+  static final ProtoCodec<Inquiry, MembersProto.Inquiry> INQUIRY =
+      new ProtoCodec<>(Inquiry.class, MembersProto.Inquiry.getDefaultInstance());
+  static final ProtoCodec<Report, MembersProto.Report> REPORT =
+      new ProtoCodec<>(Report.class, MembersProto.Report.getDefaultInstance());
+  static final ProtoCodec<Lesson, MembersProto.Lesson> LESSON =
+      new ProtoCodec<>(Lesson.class, MembersProto.Lesson.getDefaultInstance());
+
   private final Group group;
   private final Transport transport;
 
@@ -44,13 +52,15 @@ final class Peers {
                     call(
                         member,
                         PeerCalls.ASK,
-                        new Inquiry(new Group(group.cluster(), group.members(), member), question),
+                        INQUIRY.encode(
+                            new Inquiry(
+                                new Group(group.cluster(), group.members(), member), question)),
                         ANSWER_DEADLINE))
             .toList();
     List<Report> reports = new ArrayList<>();
     for (Future<byte[]> call : calls) {
       try {
-        reports.add(Codec.decode(call.get(), Report.class));
+        reports.add(REPORT.decode(call.get()));
       } catch (ExecutionException _) {
         // Silence, whatever its cause, is counted against the quorum.
       }
@@ -60,12 +70,15 @@ final class Peers {
 
   Future<?> requestLesson(Standing.Learning standing) {
     return call(
-        standing.tutor(), PeerCalls.TEACH, new Lesson(group.self(), standing), LESSON_DEADLINE);
+        standing.tutor(),
+        PeerCalls.TEACH,
+        LESSON.encode(new Lesson(group.self(), standing)),
+        LESSON_DEADLINE);
   }
 
   private Future<byte[]> call(
-      int member, Method<byte[], byte[]> method, Object question, Duration deadline) {
+      int member, Method<byte[], byte[]> method, byte[] question, Duration deadline) {
     return new Peer(transport, group.members().get(member), PeerCalls.SERVICE)
-        .start(method, Codec.encode(question), Optional.of(deadline), answer -> answer);
+        .start(method, question, Optional.of(deadline), answer -> answer);
   }
 }

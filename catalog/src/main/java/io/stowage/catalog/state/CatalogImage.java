@@ -1,21 +1,15 @@
 package io.stowage.catalog.state;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
 import io.stowage.catalog.access.Grant;
 import io.stowage.catalog.access.Rights;
 import io.stowage.catalog.access.User;
-import io.stowage.catalog.codec.Codec;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.node.Coordinator;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.table.Lineage;
-import io.stowage.catalog.table.LineageFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 
@@ -39,8 +33,6 @@ public final class CatalogImage {
           List.of(),
           List.of(),
           Map.of());
-
-  private static final int FORMAT = 3;
 
   /** A restored catalog counts on from its clock times this, which no catalog outruns. */
   private static final long NUMBERS_PER_MS = 1000;
@@ -103,42 +95,10 @@ public final class CatalogImage {
   }
 
   public void writeTo(OutputStream stream) throws IOException {
-    CodedOutputStream out = CodedOutputStream.newInstance(stream, 1 << 16);
-    out.writeUInt32NoTag(FORMAT);
-    out.writeByteArrayNoTag(Codec.encode(head));
-    writeAll(jobs, out);
-    writeAll(keys.stream().sorted(Comparator.comparingLong(use -> use.job().id())).toList(), out);
-    LineageFormat.write(lineages, out);
-    out.flush();
+    ImageFormat.write(this, stream);
   }
 
   public static CatalogImage readFrom(InputStream stream) throws IOException {
-    CodedInputStream in = CodedInputStream.newInstance(stream, 1 << 16);
-    int format = in.readUInt32();
-    if (format != FORMAT) {
-      throw new IOException(
-          "the image has format %d, and this version reads only %d".formatted(format, FORMAT));
-    }
-    return new CatalogImage(
-        Codec.decode(in.readByteArray(), Head.class),
-        readAll(Job.class, in),
-        readAll(JobBook.KeyUse.class, in),
-        LineageFormat.read(in));
-  }
-
-  private static void writeAll(List<?> records, CodedOutputStream out) throws IOException {
-    out.writeUInt32NoTag(records.size());
-    for (Object each : records) {
-      out.writeByteArrayNoTag(Codec.encode(each));
-    }
-  }
-
-  private static <T> List<T> readAll(Class<T> type, CodedInputStream in) throws IOException {
-    List<T> records = new ArrayList<>();
-    for (int left = in.readUInt32(); left > 0; left--) {
-      in.resetSizeCounter();
-      records.add(Codec.decode(in.readByteArray(), type));
-    }
-    return records;
+    return ImageFormat.read(stream);
   }
 }

@@ -1,14 +1,11 @@
 package io.stowage.catalog.table;
 
-import com.google.protobuf.CodedInputStream;
-import com.google.protobuf.CodedOutputStream;
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.codec.ImageProto;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.wire.LayoutWire;
-import io.stowage.protocol.wire.ModelProto;
 import io.stowage.protocol.wire.TableWire;
-import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -18,159 +15,125 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Tables in a snapshot. A scheme or a list of holders is written where it is first met, and by
- * number from then on.
+ * number from then on, so one encoder or decoder serves a whole snapshot, in order.
  */
 public final class LineageFormat {
   private LineageFormat() {}
 
-  public static void write(Map<String, Lineage> lineages, CodedOutputStream out)
-      throws IOException {
-    Writer writer = new Writer(out);
-    out.writeUInt32NoTag(lineages.size());
-    for (Lineage lineage : lineages.values()) {
-      writer.lineage(lineage);
-    }
-  }
-
-  public static Map<String, Lineage> read(CodedInputStream in) throws IOException {
-    Reader reader = new Reader(in);
-    Map<String, Lineage> lineages = new TreeMap<>();
-    for (int left = in.readUInt32(); left > 0; left--) {
-      in.resetSizeCounter();
-      Lineage lineage = reader.lineage();
-      lineages.put(lineage.versions().getFirst().table().name(), lineage);
-    }
-    return lineages;
-  }
-
-  private static final class Writer {
-    private final CodedOutputStream out;
+  /** Turns the lineages of one snapshot into messages. */
+  public static final class Encoder {
     private final IdentityHashMap<Scheme, Integer> schemes = new IdentityHashMap<>();
     private final IdentityHashMap<List<WorkerId>, Integer> holderLists = new IdentityHashMap<>();
 
-    Writer(CodedOutputStream out) {
-      this.out = out;
-    }
-
-    void lineage(Lineage lineage) throws IOException {
-      out.writeBoolNoTag(lineage.current().isPresent());
-      out.writeUInt32NoTag(lineage.versions().size());
-      for (Version version : lineage.versions()) {
-        out.writeMessageNoTag(TableWire.encode(version.table()));
-        out.writeUInt32NoTag(version.members().size());
-        for (var members : version.members().entrySet()) {
-          out.writeUInt64NoTag(members.getKey());
-          out.writeByteArrayNoTag(members.getValue().toByteArray());
-        }
-      }
-      out.writeUInt32NoTag(lineage.groups().size());
+    public ImageProto.Lineage encode(Lineage lineage) {
+      var message = ImageProto.Lineage.newBuilder();
+      lineage.current().map(Encoder::version).ifPresent(message::setCurrent);
+      lineage.versions().stream()
+          .skip(message.hasCurrent() ? 1 : 0)
+          .map(Encoder::version)
+          .forEach(message::addRetired);
       for (FileGroup group : new TreeMap<>(lineage.groups()).values()) {
-        group(group);
+        message.addGroups(group(group, message));
       }
+      return message.build();
     }
 
-    private void group(FileGroup group) throws IOException {
-      out.writeUInt64NoTag(group.attempt);
-      out.writeBoolNoTag(group.edges.isPresent());
-      if (group.edges.isPresent() && isNew(schemes, group.edges.get())) {
-        out.writeMessageNoTag(LayoutWire.encode(group.edges.get()));
-      }
-      out.writeUInt32NoTag(group.size());
+    private static ImageProto.Lineage.Version version(Version version) {
+      var message =
+          ImageProto.Lineage.Version.newBuilder().setTable(TableWire.encode(version.table()));
+      version
+          .members()
+          .forEach(
+              (attempt, bits) ->
+                  message.putMembers(attempt, ByteString.copyFrom(bits.toByteArray())));
+      return message.build();
+    }
+
+    private ImageProto.Lineage.FileGroup group(
+        FileGroup group, ImageProto.Lineage.Builder lineage) {
+      Consumer<Scheme> addScheme = scheme -> lineage.addNewSchemes(LayoutWire.encode(scheme));
+      Consumer<List<WorkerId>> addHolders =
+          holders ->
+              lineage
+                  .addNewHoldersBuilder()
+                  .addAllWorkers(holders.stream().map(WorkerId::name).toList());
+      var message = ImageProto.Lineage.FileGroup.newBuilder().setAttempt(group.attempt);
+      group.edges.ifPresent(edges -> message.setEdges(number(schemes, edges, addScheme)));
       FileGroup.Columns columns = group.columns;
       for (int i = 0; i < group.size(); i++) {
-        out.writeUInt64NoTag(columns.names()[i] - (i == 0 ? 0 : columns.names()[i - 1]));
-        out.writeUInt32NoTag(columns.first()[i]);
-        out.writeUInt32NoTag(columns.last()[i] - columns.first()[i]);
-        out.writeUInt64NoTag(columns.rows()[i]);
-        out.writeUInt64NoTag(columns.sizes()[i]);
-        out.writeFixed32NoTag(columns.checksums()[i]);
-        if (isNew(holderLists, group.holders(i))) {
-          out.writeUInt32NoTag(group.holders(i).size());
-          for (WorkerId holder : group.holders(i)) {
-            out.writeStringNoTag(holder.name());
-          }
-        }
+        message
+            .addNameSteps(columns.names()[i] - (i == 0 ? 0 : columns.names()[i - 1]))
+            .addFirstPartitions(columns.first()[i])
+            .addFurtherPartitions(columns.last()[i] - columns.first()[i])
+            .addRows(columns.rows()[i])
+            .addSizes(columns.sizes()[i])
+            .addChecksums(columns.checksums()[i])
+            .addHolders(number(holderLists, group.holders(i), addHolders));
       }
+      return message.build();
     }
 
-    /** Writes the value's number, and tells whether the value itself must follow. */
-    private <T> boolean isNew(IdentityHashMap<T, Integer> seen, T value) throws IOException {
+    private static <T> int number(IdentityHashMap<T, Integer> seen, T value, Consumer<T> ifNew) {
       int next = seen.size();
       int number = seen.computeIfAbsent(value, _ -> next);
-      out.writeUInt32NoTag(number);
-      return number == next;
+      if (number == next) {
+        ifNew.accept(value);
+      }
+      return number;
     }
   }
 
-  private static final class Reader {
-    private final CodedInputStream in;
+  /** Turns the messages of one snapshot into lineages. */
+  public static final class Decoder {
     private final List<Scheme> schemes = new ArrayList<>();
     private final List<List<WorkerId>> holderLists = new ArrayList<>();
 
-    Reader(CodedInputStream in) {
-      this.in = in;
-    }
-
-    Lineage lineage() throws IOException {
-      boolean exists = in.readBool();
-      List<Version> versions = new ArrayList<>();
-      for (int left = in.readUInt32(); left > 0; left--) {
-        Table table = TableWire.decode(ModelProto.Table.parseFrom(in.readByteArray()));
-        SortedMap<Long, BitSet> members = new TreeMap<>();
-        for (int attempts = in.readUInt32(); attempts > 0; attempts--) {
-          members.put(in.readUInt64(), BitSet.valueOf(in.readByteArray()));
-        }
-        versions.add(new Version(table, members));
+    public Lineage decode(ImageProto.Lineage message) {
+      for (var scheme : message.getNewSchemesList()) {
+        schemes.add(Shared.scheme(LayoutWire.decode(scheme)));
+      }
+      for (var holders : message.getNewHoldersList()) {
+        holderLists.add(
+            Shared.holders(holders.getWorkersList().stream().map(WorkerId::new).toList()));
       }
       Map<Long, FileGroup> groups = new HashMap<>();
-      for (int left = in.readUInt32(); left > 0; left--) {
-        FileGroup group = group();
-        groups.put(group.attempt, group);
-      }
-      Optional<Version> current = exists ? Optional.of(versions.removeFirst()) : Optional.empty();
-      return new Lineage(current, versions, groups);
+      message.getGroupsList().forEach(group -> groups.put(group.getAttempt(), group(group)));
+      return new Lineage(
+          message.hasCurrent() ? Optional.of(version(message.getCurrent())) : Optional.empty(),
+          message.getRetiredList().stream().map(Decoder::version).toList(),
+          groups);
     }
 
-    private FileGroup group() throws IOException {
-      long attempt = in.readUInt64();
-      Optional<Scheme> edges = in.readBool() ? Optional.of(scheme()) : Optional.empty();
-      int size = in.readUInt32();
+    private static Version version(ImageProto.Lineage.Version message) {
+      SortedMap<Long, BitSet> members = new TreeMap<>();
+      message
+          .getMembersMap()
+          .forEach((attempt, bits) -> members.put(attempt, BitSet.valueOf(bits.toByteArray())));
+      return new Version(TableWire.decode(message.getTable()), members);
+    }
+
+    private FileGroup group(ImageProto.Lineage.FileGroup message) {
+      int size = message.getNameStepsCount();
       FileGroup.Columns columns = new FileGroup.Columns(size);
       List<List<WorkerId>> holders = new ArrayList<>(size);
       for (int i = 0; i < size; i++) {
-        columns.names()[i] = in.readUInt64() + (i == 0 ? 0 : columns.names()[i - 1]);
-        columns.first()[i] = in.readUInt32();
-        columns.last()[i] = in.readUInt32() + columns.first()[i];
-        columns.rows()[i] = in.readUInt64();
-        columns.sizes()[i] = in.readUInt64();
-        columns.checksums()[i] = in.readFixed32();
-        holders.add(holders());
+        columns.names()[i] = message.getNameSteps(i) + (i == 0 ? 0 : columns.names()[i - 1]);
+        columns.first()[i] = message.getFirstPartitions(i);
+        columns.last()[i] = message.getFirstPartitions(i) + message.getFurtherPartitions(i);
+        columns.rows()[i] = message.getRows(i);
+        columns.sizes()[i] = message.getSizes(i);
+        columns.checksums()[i] = message.getChecksums(i);
+        holders.add(holderLists.get(message.getHolders(i)));
       }
-      return new FileGroup(attempt, edges, columns, holders);
-    }
-
-    private Scheme scheme() throws IOException {
-      int number = in.readUInt32();
-      if (number == schemes.size()) {
-        schemes.add(
-            Shared.scheme(LayoutWire.decode(ModelProto.Scheme.parseFrom(in.readByteArray()))));
-      }
-      return schemes.get(number);
-    }
-
-    private List<WorkerId> holders() throws IOException {
-      int number = in.readUInt32();
-      if (number == holderLists.size()) {
-        List<WorkerId> holders = new ArrayList<>();
-        for (int left = in.readUInt32(); left > 0; left--) {
-          holders.add(new WorkerId(in.readString()));
-        }
-        holderLists.add(Shared.holders(holders));
-      }
-      return holderLists.get(number);
+      return new FileGroup(
+          message.getAttempt(),
+          message.hasEdges() ? Optional.of(schemes.get(message.getEdges())) : Optional.empty(),
+          columns,
+          holders);
     }
   }
 }

@@ -3,7 +3,7 @@ package io.stowage.catalog.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.Query;
@@ -29,7 +29,7 @@ final class CheckedCatalog implements Catalog {
   @Override
   @SuppressWarnings("unchecked")
   public <R> R call(Request<R> original) {
-    Request<R> request = Codec.decode(Codec.encode(original), Request.class);
+    Request<R> request = (Request<R>) RequestCodec.decode(RequestCodec.encode(original));
     assertThat(request).isEqualTo(original);
     CatalogState replica = new CatalogState(reloaded(state.image()));
     R reply = run(state, request);
@@ -41,7 +41,8 @@ final class CheckedCatalog implements Catalog {
     if (!(request instanceof CopyCommand)) {
       assertThat(again).isEqualTo(reply);
     }
-    assertThat(Codec.decodeReply(request, Codec.encodeReply(request, reply))).isEqualTo(reply);
+    assertThat(RequestCodec.decodeReply(request, RequestCodec.encodeReply(request, reply)))
+        .isEqualTo(reply);
     return reply;
   }
 

@@ -2,7 +2,7 @@ package io.stowage.coordinator.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.model.access.Users;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -71,7 +71,7 @@ class UsersTest extends OnCluster {
     List<String> told = new CopyOnWriteArrayList<>();
     cluster.first().tap =
         (request, call) -> {
-          told.add(new String(Codec.encode(request), StandardCharsets.ISO_8859_1));
+          told.add(new String(RequestCodec.encode(request), StandardCharsets.ISO_8859_1));
           return call.get();
         };
     for (String form :

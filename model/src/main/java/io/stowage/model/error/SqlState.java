@@ -1,5 +1,9 @@
 package io.stowage.model.error;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
 /** The PostgreSQL error codes that Stowage raises. */
 public enum SqlState {
   CONNECTION_FAILURE("08006"),
@@ -72,10 +76,18 @@ public enum SqlState {
   INTERNAL_ERROR("XX000"),
   DATA_CORRUPTED("XX001");
 
+  private static final Map<String, SqlState> BY_CODE =
+      Stream.of(values()).collect(Collectors.toMap(SqlState::code, state -> state));
+
   private final String code;
 
   SqlState(String code) {
     this.code = code;
+  }
+
+  /** A code that only a later release raises reads as an internal error. */
+  public static SqlState ofCode(String code) {
+    return BY_CODE.getOrDefault(code, INTERNAL_ERROR);
   }
 
   /** The five characters that clients see. */

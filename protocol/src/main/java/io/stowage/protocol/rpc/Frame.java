@@ -39,11 +39,10 @@ record Frame(Kind kind, long call, String subject, byte[] body) {
 
   static Frame failure(long call, StowageException failure) {
     byte[] message = String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8);
-    return new Frame(Kind.FAILURE, call, failure.state().name(), message);
+    return new Frame(Kind.FAILURE, call, failure.state().code(), message);
   }
 
   StowageException asFailure() {
-    return new StowageException(
-        SqlState.valueOf(subject), new String(body, StandardCharsets.UTF_8));
+    return new StowageException(SqlState.ofCode(subject), new String(body, StandardCharsets.UTF_8));
   }
 }

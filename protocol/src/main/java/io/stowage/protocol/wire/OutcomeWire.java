@@ -42,9 +42,9 @@ public final class OutcomeWire {
       case Fault.BadCopy(FileId file, String reason) ->
           message.setBadCopy(TableWire.encode(file)).setReason(reason);
       case Fault.Declined(SqlState state, String reason) ->
-          message.setDeclined(state.name()).setReason(reason);
+          message.setDeclined(state.code()).setReason(reason);
       case Fault.JobError(SqlState state, String reason) ->
-          message.setJobError(state.name()).setReason(reason);
+          message.setJobError(state.code()).setReason(reason);
     }
     return message.build();
   }
@@ -54,8 +54,8 @@ public final class OutcomeWire {
     return switch (message.getKindCase()) {
       case WORKER_LOST -> new Fault.WorkerLost(new WorkerId(message.getWorkerLost()));
       case BAD_COPY -> new Fault.BadCopy(TableWire.decode(message.getBadCopy()), reason);
-      case DECLINED -> new Fault.Declined(SqlState.valueOf(message.getDeclined()), reason);
-      case JOB_ERROR -> new Fault.JobError(SqlState.valueOf(message.getJobError()), reason);
+      case DECLINED -> new Fault.Declined(SqlState.ofCode(message.getDeclined()), reason);
+      case JOB_ERROR -> new Fault.JobError(SqlState.ofCode(message.getJobError()), reason);
       case KIND_NOT_SET -> throw missing("fault");
     };
   }

@@ -4,7 +4,6 @@ import static io.stowage.protocol.wire.TermDecoder.given;
 import static io.stowage.protocol.wire.ValueWire.each;
 import static io.stowage.protocol.wire.ValueWire.missing;
 
-import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Expand;
@@ -12,7 +11,6 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
-import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.Movement;
@@ -24,7 +22,6 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Result;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Series;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
@@ -73,7 +70,7 @@ final class PlanDecoder {
       case HASH_JOIN ->
           new HashJoin(
               join(message.getHashJoin().getJoin()),
-              Side.valueOf(message.getHashJoin().getBuild()));
+              PlanEnums.SIDE.decode(message.getHashJoin().getBuildValue()));
       case MERGE_JOIN ->
           new MergeJoin(
               join(message.getMergeJoin().getJoin()),
@@ -141,7 +138,7 @@ final class PlanDecoder {
 
   private Join join(PlanProto.Join message) {
     return new Join(
-        JoinKind.valueOf(message.getKind()),
+        PlanEnums.JOIN_KIND.decode(message.getKindValue()),
         each(
             message.getKeysList(),
             key ->
@@ -172,7 +169,7 @@ final class PlanDecoder {
             .map(
                 rank ->
                     new Window.RankLimit(
-                        WindowCall.Ranking.Kind.valueOf(rank.getKind()), rank.getLimit())));
+                        PlanEnums.RANKING.decode(rank.getKindValue()), rank.getLimit())));
   }
 
   private Limit limit(PlanProto.Limit message) {

@@ -85,7 +85,9 @@ final class PlanEncoder {
       case Expand expand -> message.setExpand(expand(expand));
       case HashJoin(Join join, Side build) ->
           message.setHashJoin(
-              PlanProto.HashJoin.newBuilder().setJoin(join(join)).setBuild(build.name()));
+              PlanProto.HashJoin.newBuilder()
+                  .setJoin(join(join))
+                  .setBuildValue(PlanEnums.SIDE.encode(build)));
       case MergeJoin(Join join, List<Direction> directions) ->
           message.setMergeJoin(
               PlanProto.MergeJoin.newBuilder()
@@ -158,7 +160,7 @@ final class PlanEncoder {
   private PlanProto.Join.Builder join(Join join) {
     var message =
         PlanProto.Join.newBuilder()
-            .setKind(join.kind().name())
+            .setKindValue(PlanEnums.JOIN_KIND.encode(join.kind()))
             .setResidual(terms.expr(join.residual()))
             .addAllOutput(terms.columns(join.output()));
     for (Join.Key key : join.keys()) {
@@ -198,7 +200,10 @@ final class PlanEncoder {
         .rankLimit()
         .ifPresent(
             rank ->
-                message.getRankLimitBuilder().setKind(rank.kind().name()).setLimit(rank.limit()));
+                message
+                    .getRankLimitBuilder()
+                    .setKindValue(PlanEnums.RANKING.encode(rank.kind()))
+                    .setLimit(rank.limit()));
     return message;
   }
 

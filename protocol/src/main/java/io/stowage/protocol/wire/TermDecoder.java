@@ -4,14 +4,12 @@ import static io.stowage.protocol.wire.ValueWire.each;
 import static io.stowage.protocol.wire.ValueWire.missing;
 
 import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Frame;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.Operand;
-import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.layout.Layout;
@@ -59,7 +57,7 @@ final class TermDecoder {
             case LITERAL -> literal(step.getLiteral());
             case CALL ->
                 new Call(
-                    ScalarFunction.valueOf(step.getCall().getFunction()),
+                    PlanEnums.SCALAR_FUNCTION.decode(step.getCall().getFunctionValue()),
                     tree.pop(step.getCall().getArguments()),
                     ValueWire.decode(step.getCall().getType()));
             case KIND_NOT_SET -> throw missing("kind of expression");
@@ -93,7 +91,7 @@ final class TermDecoder {
   AggregateCall aggregateCall(PlanProto.AggregateCall message) {
     return new AggregateCall(
         column(message.getOutput()),
-        AggregateFunction.valueOf(message.getFunction()),
+        PlanEnums.AGGREGATE_FUNCTION.decode(message.getFunctionValue()),
         given(message.hasArgument(), message.getArgument()).map(this::column),
         given(message.hasFilter(), message.getFilter()).map(this::column));
   }
@@ -102,7 +100,7 @@ final class TermDecoder {
     Column output = column(message.getOutput());
     return switch (message.getKindCase()) {
       case RANKING ->
-          new WindowCall.Ranking(output, WindowCall.Ranking.Kind.valueOf(message.getRanking()));
+          new WindowCall.Ranking(output, PlanEnums.RANKING.decode(message.getRankingValue()));
       case TILES -> new WindowCall.Tile(output, message.getTiles());
       case SHIFT -> {
         var shift = message.getShift();
@@ -124,7 +122,7 @@ final class TermDecoder {
 
   private static Frame frame(PlanProto.Frame message) {
     return new Frame(
-        Frame.Unit.valueOf(message.getUnit()),
+        PlanEnums.FRAME_UNIT.decode(message.getUnitValue()),
         given(message.hasStart(), message.getStart()).map(TermDecoder::literal),
         given(message.hasEnd(), message.getEnd()).map(TermDecoder::literal));
   }

@@ -67,7 +67,7 @@ final class TermEncoder {
         arguments.forEach(argument -> addSteps(argument, steps));
         step.setCall(
             PlanProto.Expr.Call.newBuilder()
-                .setFunction(function.name())
+                .setFunctionValue(PlanEnums.SCALAR_FUNCTION.encode(function))
                 .setArguments(arguments.size())
                 .setType(ValueWire.encode(type)));
       }
@@ -100,7 +100,7 @@ final class TermEncoder {
     var message =
         PlanProto.AggregateCall.newBuilder()
             .setOutput(column(call.output()))
-            .setFunction(call.function().name());
+            .setFunctionValue(PlanEnums.AGGREGATE_FUNCTION.encode(call.function()));
     call.argument().map(this::column).ifPresent(message::setArgument);
     call.filter().map(this::column).ifPresent(message::setFilter);
     return message.build();
@@ -109,7 +109,8 @@ final class TermEncoder {
   PlanProto.WindowCall windowCall(WindowCall call) {
     var message = PlanProto.WindowCall.newBuilder().setOutput(column(call.output()));
     switch (call) {
-      case WindowCall.Ranking ranking -> message.setRanking(ranking.kind().name());
+      case WindowCall.Ranking ranking ->
+          message.setRankingValue(PlanEnums.RANKING.encode(ranking.kind()));
       case WindowCall.Tile tile -> message.setTiles(tile.tiles());
       case WindowCall.Shift shift ->
           message
@@ -133,7 +134,8 @@ final class TermEncoder {
   }
 
   private static PlanProto.Frame frame(Frame frame) {
-    var message = PlanProto.Frame.newBuilder().setUnit(frame.unit().name());
+    var message =
+        PlanProto.Frame.newBuilder().setUnitValue(PlanEnums.FRAME_UNIT.encode(frame.unit()));
     frame.start().map(TermEncoder::literal).ifPresent(message::setStart);
     frame.end().map(TermEncoder::literal).ifPresent(message::setEnd);
     return message.build();

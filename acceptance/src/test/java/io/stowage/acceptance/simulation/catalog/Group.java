@@ -3,7 +3,7 @@ package io.stowage.acceptance.simulation.catalog;
 import io.stowage.acceptance.simulation.machine.Network;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.request.Command;
 import io.stowage.catalog.request.JobCommand;
@@ -140,7 +140,7 @@ public final class Group {
     if (request instanceof JobCommand.TakeOver && reply instanceof List<?> jobs) {
       jobs.forEach(job -> ambush.takenOver(((Job) job).id()));
     }
-    return Codec.encodeReply(request, reply);
+    return RequestCodec.encodeReply(request, reply);
   }
 
   void reloadFromSnapshot() {

@@ -4,7 +4,7 @@ import com.google.protobuf.ByteString;
 import io.stowage.acceptance.simulation.machine.Node;
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.acceptance.simulation.twin.TransportTwins;
-import io.stowage.catalog.codec.Codec;
+import io.stowage.catalog.codec.RequestCodec;
 import io.stowage.catalog.rejoin.Epochs;
 import io.stowage.catalog.rejoin.Question;
 import io.stowage.catalog.rejoin.Rejoin;
@@ -80,7 +80,7 @@ final class Member {
   }
 
   private CompletableFuture<CatalogReply> call(CatalogCall call) {
-    Request<?> request = Codec.decode(call.getRequest().toByteArray(), Request.class);
+    Request<?> request = RequestCodec.decode(call.getRequest().toByteArray());
     CompletableFuture<CatalogReply> out = new CompletableFuture<>();
     group.ambush().pass(request, () -> node.after(Duration.ZERO, () -> serve(request, out)));
     return out;

@@ -1,0 +1,30 @@
+package io.stowage.catalog.codec;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+
+/** The first bytes of the catalog's own files. Builds that had no schemas did not write them. */
+public final class FileSignature {
+  private static final byte[] BYTES = "stowage\n".getBytes(StandardCharsets.US_ASCII);
+
+  private FileSignature() {}
+
+  public static void write(OutputStream out) throws IOException {
+    out.write(BYTES);
+  }
+
+  /** Call it only on a file whose checksum is right, so that damage is not taken for age. */
+  public static void require(InputStream in, String file) throws IOException {
+    if (!Arrays.equals(in.readNBytes(BYTES.length), BYTES)) {
+      throw new StowageException(
+          SqlState.PROTOCOL_VIOLATION,
+          "%s was written by a build from before the catalog's formats had versions, and this release cannot read it; export the tables with that build, and import them into a new cluster"
+              .formatted(file));
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.stowage.catalog.codec;
+
+import com.google.common.reflect.TypeToken;
+import com.google.protobuf.DiscardUnknownFieldsParser;
+import com.google.protobuf.InvalidProtocolBufferException;
+import com.google.protobuf.Message;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.Form;
+
+/**
+ * Converts a Java type to a protobuf message and back. The two are matched by name when the codec
+ * is made, which fails if either has something that the other lacks. Only field numbers are stored
+ * or sent, so a name can be changed in both places at any time.
+ *
+ * <pre>
+ * record Submit(Submission submission,      message Submit { Submission submission = 1;
+ *               Optional&lt;String&gt; jobKey)                    optional string job_key = 2; }
+ * sealed interface Arrival                  message Arrival { oneof kind {
+ *     permits Submit, Refuse                    Submit submit = 1; Refuse refuse = 2; } }
+ * </pre>
+ *
+ * <p>A list or a set is a repeated field, and a map is a map. Where one of these or an optional is
+ * nested in another, the inner one is a message with a single field. A field that was not written
+ * reads as zero, or as empty. {@link ValueBindings} lists the types that have forms of their own.
+ */
+public final class ProtoCodec<T, M extends Message> {
+  private final Class<T> type;
+  private final M prototype;
+  private final Binding binding;
+
+  public ProtoCodec(Class<T> type, M prototype) {
+    this.type = type;
+    this.prototype = prototype;
+    binding = MessageBindings.of(TypeToken.of(type), prototype);
+  }
+
+  public Class<T> type() {
+    return type;
+  }
+
+  @SuppressWarnings("unchecked") // The binding builds from the prototype.
+  public M toMessage(T value) {
+    return (M) binding.toProto().apply(value);
+  }
+
+  public T fromMessage(M message) {
+    return type.cast(binding.fromProto().apply(message));
+  }
+
+  public byte[] encode(T value) {
+    return toMessage(value).toByteArray();
+  }
+
+  /** Refuses bytes that hold anything which this release does not know. */
+  public T decode(byte[] bytes) {
+    return fromMessage(parseExactly(bytes, prototype));
+  }
+
+  public Form<T> form() {
+    return new Form<>(this::encode, this::decode);
+  }
+
+  /**
+   * Protobuf skips the fields that it does not know. A member that did so with a command would go
+   * on with another state than the others, so here they are an error, at any depth.
+   */
+  @SuppressWarnings("unchecked") // A message's parser makes messages of its own class.
+  public static <M extends Message> M parseExactly(byte[] bytes, M prototype) {
+    String name = prototype.getDescriptorForType().getName();
+    try {
+      M known = (M) DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(bytes);
+      if (known.getSerializedSize() != bytes.length) {
+        throw new StowageException(
+            SqlState.PROTOCOL_VIOLATION,
+            "a %s has fields that this release does not know".formatted(name));
+      }
+      return known;
+    } catch (InvalidProtocolBufferException e) {
+      throw new StowageException(
+          SqlState.PROTOCOL_VIOLATION, "a %s cannot be parsed".formatted(name), e);
+    }
+  }
+}

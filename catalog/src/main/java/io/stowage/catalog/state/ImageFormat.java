@@ -1,0 +1,83 @@
+package io.stowage.catalog.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.stowage.catalog.codec.FileSignature;
+import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.codec.ImageProto.Part;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.table.Lineage;
+import io.stowage.catalog.table.LineageFormat;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Writes an image as a stream of small messages, so that neither writing nor reading needs a second
+ * copy of the catalog in memory.
+ */
+final class ImageFormat {
+  static final ProtoCodec<CatalogImage.Head, ImageProto.Head> HEAD =
+      new ProtoCodec<>(CatalogImage.Head.class, ImageProto.Head.getDefaultInstance());
+  static final ProtoCodec<Job, RecordsProto.Job> JOB =
+      new ProtoCodec<>(Job.class, RecordsProto.Job.getDefaultInstance());
+  static final ProtoCodec<JobBook.KeyUse, ImageProto.KeyUse> KEY_USE =
+      new ProtoCodec<>(JobBook.KeyUse.class, ImageProto.KeyUse.getDefaultInstance());
+
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private ImageFormat() {}
+
+  static void write(CatalogImage image, OutputStream stream) throws IOException {
+    FileSignature.write(stream);
+    CodedOutputStream out = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
+    out.writeMessageNoTag(Part.newBuilder().setHead(HEAD.toMessage(image.head)).build());
+    for (Job job : image.jobs) {
+      out.writeMessageNoTag(Part.newBuilder().setJob(JOB.toMessage(job)).build());
+    }
+    for (JobBook.KeyUse use :
+        image.keys.stream().sorted(Comparator.comparingLong(each -> each.job().id())).toList()) {
+      out.writeMessageNoTag(Part.newBuilder().setKeyUse(KEY_USE.toMessage(use)).build());
+    }
+    var tables = new LineageFormat.Encoder();
+    for (Lineage lineage : image.lineages.values()) {
+      out.writeMessageNoTag(Part.newBuilder().setLineage(tables.encode(lineage)).build());
+    }
+    out.flush();
+  }
+
+  static CatalogImage read(InputStream stream) throws IOException {
+    FileSignature.require(stream, "this image of a catalog");
+    CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
+    CatalogImage.Head head = HEAD.fromMessage(nextPart(in).getHead());
+    List<Job> jobs = new ArrayList<>();
+    List<JobBook.KeyUse> keys = new ArrayList<>();
+    Map<String, Lineage> lineages = new TreeMap<>();
+    var tables = new LineageFormat.Decoder();
+    while (!in.isAtEnd()) {
+      Part part = nextPart(in);
+      switch (part.getKindCase()) {
+        case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
+        case KEY_USE -> keys.add(KEY_USE.fromMessage(part.getKeyUse()));
+        case LINEAGE -> {
+          Lineage lineage = tables.decode(part.getLineage());
+          lineages.put(lineage.versions().getFirst().table().name(), lineage);
+        }
+        case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
+      }
+    }
+    return new CatalogImage(head, jobs, keys, lineages);
+  }
+
+  private static Part nextPart(CodedInputStream in) throws IOException {
+    in.resetSizeCounter();
+    return ProtoCodec.parseExactly(in.readByteArray(), Part.getDefaultInstance());
+  }
+}

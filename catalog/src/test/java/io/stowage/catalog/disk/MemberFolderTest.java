@@ -1,0 +1,35 @@
+package io.stowage.catalog.disk;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
+import com.google.common.primitives.Ints;
+import io.stowage.catalog.codec.Samples;
+import io.stowage.protocol.rpc.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.UUID;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class MemberFolderTest {
+  @Test
+  void theCardSurvives() {
+    Samples.assertRoundTrips(MemberFolder.CARD);
+  }
+
+  @Test
+  void aFolderFromBeforeTheSchemasIsRefused(@TempDir Path folder) throws IOException {
+    byte[] card = {':', ')', '\n', 1, 0, 0, 0, 0, 0, 0};
+    Files.write(
+        folder.resolve("card"),
+        Bytes.concat(Ints.toByteArray(Hashing.crc32c().hashBytes(card).asInt()), card));
+    Address self = Address.loopback(1);
+    var owner = new MemberFolder.Owner(UUID.randomUUID(), List.of(self), self);
+    assertThatThrownBy(() -> MemberFolder.open(folder, owner))
+        .hasMessageContaining("from before the catalog's formats had versions");
+  }
+}

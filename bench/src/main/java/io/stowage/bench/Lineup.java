@@ -3,8 +3,16 @@ package io.stowage.bench;
 import com.google.common.io.Closer;
 import io.stowage.bench.contest.Contestant;
 import io.stowage.bench.contest.Entry;
+import io.stowage.bench.network.ExistingLinks;
+import io.stowage.bench.network.Links;
+import io.stowage.bench.network.RoutedCluster;
+import io.stowage.bench.network.SharedLink;
+import io.stowage.bench.network.WorkerLinks;
+import io.stowage.bench.night.AnswerCheck;
 import io.stowage.bench.night.Answers;
+import io.stowage.bench.night.ClusterMeter;
 import io.stowage.bench.night.Night;
+import io.stowage.bench.night.RecordedChecksums;
 import io.stowage.bench.reference.Scratch;
 import io.stowage.bench.spark.SparkOnLoopback;
 import io.stowage.bench.systems.DuckDbOnParquet;
@@ -16,49 +24,70 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Starts and loads the systems of a run, and stops them. Stowage's planners share one cluster. */
 final class Lineup implements AutoCloseable {
   private final Run run;
   private final Machines machines;
+  private final String name;
   private final Workload workload;
   private final Closer opened = Closer.create();
   private final Path scratch;
-  private final LocalCluster local;
-  private List<URI> coordinators = List.of();
+  private @Nullable Cluster cluster;
 
-  Lineup(Run run, Workload workload) {
+  /** The processes are those on this machine. */
+  private record Cluster(
+      List<URI> coordinators,
+      Links links,
+      List<ProcessHandle> nodes,
+      List<ProcessHandle> workers) {}
+
+  Lineup(Run run, String name, Workload workload) {
     this.run = run;
     this.machines = run.machines;
+    this.name = name;
     this.workload = workload;
     scratch = own(Scratch.in(run.scratchParent)).folder();
-    Path folder = Objects.requireNonNullElse(machines.dir, scratch.resolve("cluster"));
-    local = own(new LocalCluster(machines.launcher, folder));
   }
 
   List<Entry> enter(List<Contestant> contestants)
       throws SQLException, IOException, InterruptedException {
-    Answers answers = own(new Answers(workload.tables(), scratch));
+    AnswerCheck answers =
+        run.checksums == null
+            ? own(new Answers(workload.tables(), scratch))
+            : new RecordedChecksums(
+                run.checksums, "%s scale=%s seed=%d".formatted(name, run.scale, run.seed));
     List<Entry> entries = new ArrayList<>();
     for (Contestant contestant : contestants) {
-      boolean loaded = contestant.isStowage() && (machines.noLoad || !coordinators.isEmpty());
+      boolean loaded = contestant.isStowage() && (machines.noLoad || cluster != null);
       SystemUnderTest system = own(start(contestant));
-      Night night = new Night(system, answers, run.concurrency, progress(contestant));
+      Night night = new Night(system, answers, run.concurrency, progress(contestant), run.progress);
+      Optional<ClusterMeter> meter =
+          system instanceof StowageOverJdbc stowage
+              ? Optional.of(meter(stowage, night.progress()))
+              : Optional.empty();
       if (!loaded) {
         night.load(workload.tables());
       }
-      entries.add(new Entry(contestant, night, processes(contestant, system)));
+      if (meter.isPresent() && !meter.get().awaitCopies()) {
+        throw new IOException("the tables still lack copies; see --copies-wait");
+      }
+      entries.add(new Entry(contestant, night, processes(system), meter));
     }
     return entries;
   }
 
   private SystemUnderTest start(Contestant contestant) throws SQLException, IOException {
     return switch (contestant) {
-      case AWARE, BLIND, NAIVE -> new StowageOverJdbc(coordinators(), contestant.planner());
+      case AWARE, BLIND, NAIVE ->
+          new StowageOverJdbc(cluster().coordinators(), contestant.planner());
       case SPARK -> new SparkOnLoopback(machines.spark(run.scale, run.concurrency), scratch);
       case DUCKDB ->
           new DuckDbOnParquet(
@@ -66,28 +95,63 @@ final class Lineup implements AutoCloseable {
     };
   }
 
-  private List<URI> coordinators() throws IOException {
-    if (coordinators.isEmpty()) {
-      if (!machines.namesRunningCluster()) {
-        local.start(machines.clusterOptions());
-      }
-      coordinators = isRemote() ? Objects.requireNonNull(machines.urls) : local.urls();
-    }
-    return coordinators;
-  }
-
-  private List<ProcessHandle> processes(Contestant contestant, SystemUnderTest system)
+  private ClusterMeter meter(StowageOverJdbc stowage, Consumer<String> progress)
       throws IOException {
-    if (contestant.isStowage()) {
-      return isRemote() ? List.of() : local.processes();
-    }
-    return system instanceof SparkOnLoopback spark
-        ? spark.processes()
-        : List.of(ProcessHandle.current());
+    return new ClusterMeter(
+        stowage,
+        cluster().links(),
+        cluster().workers(),
+        Duration.ofSeconds(machines.copiesWait),
+        progress);
   }
 
-  private boolean isRemote() {
-    return machines.dir == null && machines.urls != null;
+  private Cluster cluster() throws IOException {
+    if (cluster == null) {
+      cluster = machines.namesRunningCluster() ? runningCluster() : temporaryCluster();
+    }
+    return cluster;
+  }
+
+  private Cluster runningCluster() throws IOException {
+    Links links = new ExistingLinks(Optional.ofNullable(machines.linkMbit), machines.dir != null);
+    return machines.dir == null
+        ? new Cluster(Objects.requireNonNull(machines.urls), links, List.of(), List.of())
+        : describe(new LocalCluster(machines.launcher, machines.dir), links);
+  }
+
+  private Cluster temporaryCluster() throws IOException {
+    Path folder = scratch.resolve("cluster");
+    if (machines.linkMbit != null && !machines.sharedLink) {
+      WorkerLinks links = new WorkerLinks(machines.workers, machines.linkMbit);
+      RoutedCluster routed = own(new RoutedCluster(machines.launcher, folder));
+      String memory = Objects.requireNonNullElse(machines.workerMemory, Machines.ROUTED_MEMORY);
+      URI url = routed.start(links, machines.cores(), memory);
+      return new Cluster(List.of(url), links, routed.processes(), routed.workerProcesses());
+    }
+    Links links =
+        machines.linkMbit == null
+            ? new ExistingLinks(Optional.empty(), true)
+            : new SharedLink(machines.linkMbit);
+    LocalCluster local = own(new LocalCluster(machines.launcher, folder));
+    local.start(machines.clusterOptions());
+    return describe(local, links);
+  }
+
+  private static Cluster describe(LocalCluster local, Links links) throws IOException {
+    LocalCluster.Status status = local.status();
+    return new Cluster(
+        status.urls(),
+        links,
+        status.processes(_ -> true),
+        status.processes(node -> node.role().equals("worker")));
+  }
+
+  private List<ProcessHandle> processes(SystemUnderTest system) throws IOException {
+    return switch (system) {
+      case StowageOverJdbc _ -> cluster().nodes();
+      case SparkOnLoopback spark -> spark.processes();
+      default -> List.of(ProcessHandle.current());
+    };
   }
 
   private Consumer<String> progress(Contestant contestant) {

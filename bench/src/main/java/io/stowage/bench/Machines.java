@@ -17,6 +17,7 @@ import picocli.CommandLine.Option;
 /** The options that say what the systems run on. */
 final class Machines {
   private static final String SPARK_MEMORY = "6g";
+  static final String ROUTED_MEMORY = "1g";
 
   @Option(
       names = "--url",
@@ -40,6 +41,30 @@ final class Machines {
   boolean noLoad;
 
   @Option(
+      names = "--load-only",
+      description =
+          "Loads the tables into the running cluster, waits for all their copies, and ends.")
+  boolean loadOnly;
+
+  @Option(
+      names = "--link-mbit",
+      paramLabel = "N",
+      description =
+          "The speed of each worker's link. For a running cluster this only states it. The temporary cluster's links are capped at it, in both directions, during the timed jobs and their copies; that needs root on Linux.")
+  @Nullable Double linkMbit;
+
+  @Option(
+      names = "--shared-link",
+      description = "All nodes of the temporary cluster share one link of --link-mbit.")
+  boolean sharedLink;
+
+  @Option(
+      names = "--copies-wait",
+      paramLabel = "SECONDS",
+      description = "How long to wait for third copies, before and after each round.")
+  int copiesWait = 4000;
+
+  @Option(
       names = "--workers",
       paramLabel = "N",
       description = "Workers of the local cluster, and of Spark's.")
@@ -55,7 +80,12 @@ final class Machines {
   @Option(
       names = "--worker-memory",
       paramLabel = "SIZE",
-      description = "Memory of each, as 2g. Spark's default: " + SPARK_MEMORY + ".")
+      description =
+          "Memory of each, as 2g. Spark's default: "
+              + SPARK_MEMORY
+              + ". With a link for each: "
+              + ROUTED_MEMORY
+              + ".")
   @Nullable String workerMemory;
 
   @Option(
@@ -94,6 +124,10 @@ final class Machines {
 
   boolean namesRunningCluster() {
     return urls != null || dir != null;
+  }
+
+  boolean capsLinks() {
+    return linkMbit != null && !namesRunningCluster();
   }
 
   /** Threads and processes that start later inherit the pinning. */

@@ -6,6 +6,8 @@ import io.stowage.bench.contest.Contest;
 import io.stowage.bench.contest.Contestant;
 import io.stowage.bench.contest.Entry;
 import io.stowage.bench.contest.Standings;
+import io.stowage.bench.faults.inject.Sandbox;
+import io.stowage.bench.night.AnswerCheck;
 import io.stowage.bench.night.Night;
 import io.stowage.bench.night.Report;
 import io.stowage.bench.workload.Job;
@@ -14,10 +16,10 @@ import io.stowage.bench.workload.Workload;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Mixin;
@@ -114,6 +116,16 @@ final class Run {
       description = "Also write the report, with every job, as JSON.")
   @Nullable Path json;
 
+  @Option(
+      names = "--checksums",
+      paramLabel = "FILE",
+      description =
+          "For sizes beyond DuckDB's reach. Instead of checking against it, compares each output's checksum with that of the job's first run, by any planner, which this file keeps.")
+  @Nullable Path checksums;
+
+  @Option(names = "--progress", description = "Prints a line as each table and each job is done.")
+  boolean progress;
+
   @Mixin Machines machines;
 
   /** Prints the report, and returns the exit code. */
@@ -126,32 +138,51 @@ final class Run {
   int measure(String name, Workload workload, int jobs, Function<Report, List<String>> remarks)
       throws SQLException, IOException, InterruptedException {
     validate(workload, jobs);
+    if (machines.capsLinks() && !Sandbox.inside()) {
+      if (!Sandbox.isPossible()) {
+        throw new IOException("capping links needs root, unshare, iproute2 and nftables");
+      }
+      return Sandbox.rerun(
+          Bench.class, command.root().commandLine().getParseResult().originalArgs());
+    }
     machines.pin();
     Program program = new Program(name, workload, jobs, this);
-    List<Contestant> names = contestants == null ? List.of(soleContestant()) : contestants;
-    try (Lineup lineup = new Lineup(this, workload)) {
-      List<Entry> entries = lineup.enter(names);
+    try (Lineup lineup = new Lineup(this, name, workload)) {
+      List<Entry> entries = lineup.enter(names());
+      if (machines.loadOnly) {
+        return CommandLine.ExitCode.OK;
+      }
+      AnswerCheck answers = entries.getFirst().night().answers();
       for (Entry entry : entries) {
         entry.night().warmUp(program.warmUp(entry.contestant()));
       }
       if (contestants != null) {
         Standings standings = new Contest(entries, program).run(rounds, seed);
-        return print(standings.lines(), standings, standings.problems() == 0);
+        return print(standings.lines(answers.conclusion()), standings, standings.problems() == 0);
       }
       Report report =
-          Report.of(
-              program.setup(soleContestant(), seed),
-              entries.getFirst().night().run(program.slate("night", seed), Night.Timekeeper.NONE));
-      return print(
-          Stream.concat(report.lines().stream(), remarks.apply(report).stream()).toList(),
-          report,
-          report.total().right() == jobs);
+          entries
+              .getFirst()
+              .run(
+                  program.setup(soleContestant(), seed),
+                  program.slate("night", seed),
+                  Night.Timekeeper.NONE);
+      List<String> lines = new ArrayList<>(report.lines());
+      lines.addAll(remarks.apply(report));
+      if (checksums != null) {
+        lines.add(answers.conclusion());
+      }
+      return print(lines, report, report.total().right() == jobs);
     }
   }
 
   boolean wants(Job job) {
     return (reuse == null || job.group().equals("reuses " + reuse))
         && (templates == null || templates.contains(job.template()));
+  }
+
+  private List<Contestant> names() {
+    return contestants == null ? List.of(soleContestant()) : contestants;
   }
 
   private Contestant soleContestant() {
@@ -182,6 +213,17 @@ final class Run {
     require(
         !machines.noLoad || (machines.namesRunningCluster() && system == Target.STOWAGE),
         "--no-load needs a running Stowage cluster: name it with --url or --dir.");
+    require(
+        !machines.loadOnly || (machines.namesRunningCluster() && !machines.noLoad),
+        "--load-only needs a running cluster, named with --url or --dir, and excludes --no-load.");
+    require(
+        (checksums == null && machines.linkMbit == null)
+            || names().stream().allMatch(Contestant::isStowage),
+        "--checksums and --link-mbit work only with Stowage's planners.");
+    require(machines.linkMbit == null || machines.linkMbit > 0, "--link-mbit must be positive.");
+    require(
+        !machines.sharedLink || machines.capsLinks(),
+        "--shared-link needs --link-mbit, and works only with the temporary cluster.");
     require(
         machines.cpus == null || !machines.namesRunningCluster(),
         "--cpus cannot pin a running cluster: start it, and the benchmark, under taskset.");

@@ -1,6 +1,7 @@
 package io.stowage.bench.arrivals;
 
 import io.stowage.bench.night.Outcome.Verdict;
+import io.stowage.bench.reference.Checksum;
 import io.stowage.bench.systems.StowageOverJdbc;
 import io.stowage.bench.workload.Job;
 import java.sql.SQLException;

@@ -2,6 +2,7 @@ package io.stowage.bench.arrivals;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.bench.freight.Freight;
+import io.stowage.bench.reference.Checksum;
 import io.stowage.bench.reference.DuckDb;
 import io.stowage.bench.workload.Job;
 import io.stowage.bench.workload.Table;

@@ -1,6 +1,5 @@
 package io.stowage.bench.contest;
 
-import io.stowage.bench.night.Outcome;
 import io.stowage.bench.night.Report;
 import io.stowage.bench.workload.Slate;
 import java.io.IOException;
@@ -41,8 +40,10 @@ public record Contest(List<Entry> entries, Program program) {
     Map<Contestant, Round.Turn> turns = new EnumMap<>(Contestant.class);
     for (Entry entry : order) {
       ProcessorTime time = new ProcessorTime(entry, entries);
-      List<Outcome> outcomes = entry.night().run(slate, time);
-      Report report = Report.of(program.setup(entry.contestant(), seed), outcomes);
+      Report report = entry.run(program.setup(entry.contestant(), seed), slate, time);
+      if (report.cluster() != null) {
+        entry.night().progress().accept("Round " + number + ": " + report.cluster().summary());
+      }
       entry.night().progress().accept("Round " + number + ": " + report.summary());
       turns.put(
           entry.contestant(), new Round.Turn(time.ownSeconds(), time.othersSeconds(), report));

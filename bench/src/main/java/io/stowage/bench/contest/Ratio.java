@@ -24,12 +24,17 @@ public record Ratio(
     Pairing pairing = new Pairing(first, rival, rounds);
     Optional<Ratio> speed =
         pairing.ratio("jobs_per_hour", report -> Optional.of((double) report.jobsPerHour()), true);
+    Optional<Ratio> allBytes =
+        pairing.ratio(
+            "total_bytes",
+            report -> Optional.ofNullable(report.cluster()).map(use -> (double) use.totalBytes()),
+            false);
     Stream<Optional<Ratio>> costs =
         COSTS.stream()
             .map(
                 cost ->
                     pairing.ratio(cost.column(), report -> report.total().costs().of(cost), false));
-    return Stream.concat(Stream.of(speed), costs).flatMap(Optional::stream).toList();
+    return Stream.concat(Stream.of(speed, allBytes), costs).flatMap(Optional::stream).toList();
   }
 
   private record Pairing(Contestant first, Contestant rival, List<Round> rounds) {

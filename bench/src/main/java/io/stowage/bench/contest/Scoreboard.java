@@ -3,6 +3,7 @@ package io.stowage.bench.contest;
 import static java.util.stream.Collectors.joining;
 
 import com.google.errorprone.annotations.FormatMethod;
+import io.stowage.bench.night.ClusterUse;
 import io.stowage.bench.night.Figures;
 import io.stowage.bench.night.Report;
 import io.stowage.bench.systems.Cost;
@@ -26,14 +27,15 @@ final class Scoreboard {
     this.standings = standings;
   }
 
-  List<String> lines() {
+  List<String> lines(String ifAllRight) {
     setbacks("aware ran slower than blind", "ms", standings.ranSlower());
     setbacks("aware moved more than blind", "bytes", standings.movedMore());
     headings("template", standings.templates());
     headings("group", standings.groups());
     problems();
     rounds();
-    ratios();
+    network();
+    ratios(ifAllRight);
     return lines;
   }
 
@@ -135,7 +137,19 @@ final class Scoreboard {
     }
   }
 
-  private void ratios() {
+  private void network() {
+    lines.add("");
+    for (Round round : standings.rounds()) {
+      for (Contestant contestant : standings.contestants()) {
+        ClusterUse use = round.report(contestant).cluster();
+        if (use != null) {
+          lines.add(text("%-5s %-7s %s", round.number(), contestant, use.summary()));
+        }
+      }
+    }
+  }
+
+  private void ratios(String ifAllRight) {
     lines.add("");
     lines.add(text("%-32s %8s %8s   %s", "ratio", "median", "worst", "by round"));
     for (Ratio ratio : standings.ratios()) {
@@ -150,7 +164,7 @@ final class Scoreboard {
     }
     lines.add(
         standings.problems() == 0
-            ? "Every answer was right."
+            ? ifAllRight
             : standings.problems() + " jobs failed or were wrong: these ratios do not count.");
   }
 

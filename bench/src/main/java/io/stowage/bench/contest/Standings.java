@@ -44,8 +44,9 @@ public record Standings(
         .sum();
   }
 
-  public List<String> lines() {
-    return new Scoreboard(this).lines();
+  /** They end with {@code ifAllRight}, unless a job failed or was wrong. */
+  public List<String> lines(String ifAllRight) {
+    return new Scoreboard(this).lines(ifAllRight);
   }
 
   private static Map<Contestant, Map<String, Figures>> figuresBy(

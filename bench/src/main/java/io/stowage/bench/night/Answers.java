@@ -22,7 +22,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * nothing that a system under test produced can find its way into the right answers. It makes its
  * tables once, when first asked, and a slate's answers once for all the systems that run it.
  */
-public final class Answers implements AutoCloseable {
+public final class Answers implements AnswerCheck, AutoCloseable {
   private static final int CHECKS_AT_ONCE = 8;
 
   private final List<Table> tables;
@@ -39,8 +39,18 @@ public final class Answers implements AutoCloseable {
     reference.execute("SET GLOBAL memory_limit = '30%'");
   }
 
-  /** What is wrong, by job name. An answer that could not be checked counts as wrong. */
-  Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
+  @Override
+  public String reference() {
+    return "DuckDB";
+  }
+
+  @Override
+  public String conclusion() {
+    return "Every answer was right.";
+  }
+
+  @Override
+  public Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
       throws SQLException, IOException, InterruptedException {
     turnTo(slate);
     Map<String, String> wrong = new ConcurrentHashMap<>();

@@ -1,6 +1,9 @@
 package io.stowage.bench.night;
 
+import com.google.common.base.Stopwatch;
+import com.google.common.collect.Maps;
 import io.stowage.bench.night.Outcome.Verdict;
+import io.stowage.bench.systems.Cost;
 import io.stowage.bench.systems.Costs;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.Job;
@@ -10,6 +13,7 @@ import java.io.IOException;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -18,21 +22,37 @@ import org.jspecify.annotations.Nullable;
  *
  * @param concurrency how many jobs are submitted at a time
  * @param progress is told of each step, a line at a time
+ * @param verbose whether {@code progress} is also told as each table and each timed job is done
  */
 public record Night(
-    SystemUnderTest system, Answers answers, int concurrency, Consumer<String> progress) {
+    SystemUnderTest system,
+    AnswerCheck answers,
+    int concurrency,
+    Consumer<String> progress,
+    boolean verbose) {
+  public Night(
+      SystemUnderTest system, AnswerCheck answers, int concurrency, Consumer<String> progress) {
+    this(system, answers, concurrency, progress, false);
+  }
+
   /** Is told when the timed part of a night starts and ends. */
   public interface Timekeeper {
     Timekeeper NONE = new Timekeeper() {};
 
-    default void starting() throws InterruptedException {}
+    default void starting() throws SQLException, IOException, InterruptedException {}
 
-    default void ended() {}
+    default void ended() throws SQLException, IOException, InterruptedException {}
   }
 
   public void load(List<Table> tables) throws IOException, InterruptedException {
     progress.accept("Loading the tables");
-    Loading.loadAll(tables, system::load);
+    Stopwatch clock = Stopwatch.createStarted();
+    Loading.loadAll(
+        tables,
+        table -> {
+          system.load(table);
+          detail(clock, "loaded " + table.name());
+        });
   }
 
   /** Runs jobs that are neither timed nor checked. */
@@ -50,18 +70,45 @@ public record Night(
     prepare(slate);
     progress.accept("Running " + slate.timed().size() + " jobs, " + concurrency + " at a time");
     timekeeper.starting();
-    List<Schedule.Turn> turns = Schedule.run(slate.timed(), concurrency, system::run);
+    List<Schedule.Turn> turns = runTimed(slate.timed());
     timekeeper.ended();
     Map<String, Costs> costs = system.costs();
 
     List<Job> published =
         turns.stream().filter(turn -> turn.failure() == null).map(Schedule.Turn::job).toList();
-    progress.accept("Checking " + published.size() + " answers against DuckDB");
+    progress.accept("Checking " + published.size() + " answers against " + answers.reference());
     Map<String, String> wrong = answers.check(system, slate, published);
     drop(published.stream().filter(job -> !wrong.containsKey(job.name())).toList());
     drop(slate.preparation().stream().filter(job -> !slate.times(job)).toList());
 
     return turns.stream().map(turn -> outcome(turn, wrong.get(turn.job().name()), costs)).toList();
+  }
+
+  private List<Schedule.Turn> runTimed(List<Job> jobs) throws InterruptedException {
+    Stopwatch clock = Stopwatch.createStarted();
+    AtomicInteger published = new AtomicInteger();
+    return Schedule.run(
+        jobs,
+        concurrency,
+        job -> {
+          Stopwatch own = Stopwatch.createStarted();
+          try {
+            system.run(job);
+          } catch (SQLException e) {
+            detail(clock, "%s FAILED after %s: %s".formatted(job.name(), own, e.getMessage()));
+            throw e;
+          }
+          detail(
+              clock,
+              "%d of %d published: %s in %s"
+                  .formatted(published.incrementAndGet(), jobs.size(), job.name(), own));
+        });
+  }
+
+  private void detail(Stopwatch clock, String line) {
+    if (verbose) {
+      progress.accept("%5d s  %s".formatted(clock.elapsed().toSeconds(), line));
+    }
   }
 
   private void prepare(Slate slate) throws SQLException, IOException, InterruptedException {
@@ -82,6 +129,7 @@ public record Night(
   private static Outcome outcome(
       Schedule.Turn turn, @Nullable String difference, Map<String, Costs> costs) {
     Job job = turn.job();
+    Costs own = costs.getOrDefault(job.name(), Costs.NONE);
     boolean failed = turn.failure() != null;
     Verdict checked = difference == null ? Verdict.RIGHT : Verdict.WRONG;
     return new Outcome(
@@ -92,7 +140,13 @@ public record Night(
         turn.endMs() - turn.startMs(),
         failed ? Verdict.FAILED : checked,
         failed ? turn.failure() : difference,
-        failed ? Costs.NONE : costs.getOrDefault(job.name(), Costs.NONE));
+        failed ? wasted(own) : own);
+  }
+
+  /** A failed job moved no useful bytes, but the work that it repeated still counts. */
+  private static Costs wasted(Costs costs) {
+    return new Costs(
+        Maps.filterKeys(costs.amounts(), cost -> cost == Cost.RETRY_BYTES || cost == Cost.RETRIES));
   }
 
   private void drop(List<Job> jobs) throws SQLException, IOException {

@@ -5,18 +5,21 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A night's results.
  *
  * @param wallMs from the first submission until the last job ended
  * @param jobsPerHour counts only the jobs whose answers were right
+ * @param cluster null unless the system is Stowage
  */
 public record Report(
     Setup setup,
     double wallMs,
     long jobsPerHour,
     Figures total,
+    @Nullable ClusterUse cluster,
     Map<String, Figures> groups,
     Map<String, Figures> templates,
     List<Outcome> jobs) {
@@ -37,9 +40,14 @@ public record Report(
         wallMs,
         jobsPerHour,
         total,
+        null,
         Figures.by(Outcome::group, jobs),
         Figures.by(Outcome::template, jobs),
         jobs);
+  }
+
+  public Report with(ClusterUse use) {
+    return new Report(setup, wallMs, jobsPerHour, total, use, groups, templates, jobs);
   }
 
   /** The problems, a table, and last the {@link #summary}. */
@@ -62,6 +70,9 @@ public record Report(
     groups.forEach((name, figures) -> lines.add(row(name, figures)));
     lines.add(row("total", total));
     lines.add("");
+    if (cluster != null) {
+      lines.add(cluster.summary());
+    }
     lines.add(summary());
     return lines;
   }

@@ -21,6 +21,11 @@ public final class Commands {
     return run(List.of(command));
   }
 
+  /** Runs the lines of a shell script, up to the first that fails. */
+  public static String shell(String script) throws IOException {
+    return run("sh", "-ec", script);
+  }
+
   /** Returns what the command printed, or throws unless it succeeded. */
   public static String run(List<String> command) throws IOException {
     // A file and not a pipe, which the command's children could inherit and hold open.

@@ -8,9 +8,13 @@ public enum Cost {
   SHUFFLED_BYTES,
   NAIVE_BYTES,
   WIRE_BYTES,
+  /** The part of the wire bytes that workers delivered to themselves. */
+  LOCAL_WIRE_BYTES,
   /** The part of Spark's wire bytes that was broadcast. Stowage does not tell the two apart. */
   BROADCAST_BYTES,
   REPLICA_BYTES,
+  RETRY_BYTES,
+  RETRIES,
   EXCHANGES,
   SORTS,
   SORTED_ROWS,

@@ -7,6 +7,7 @@ import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 
 /** A cluster on this machine, run through the {@code stowage} command as a user would run it. */
 public final class LocalCluster implements AutoCloseable {
@@ -38,34 +39,41 @@ public final class LocalCluster implements AutoCloseable {
   /** A node as {@code stowage status} lists it. */
   public record Node(String name, String role, String address, long pid, Path dir, String state) {}
 
+  /** What {@code stowage status} says. There is one URL for each coordinator. */
+  public record Status(List<URI> urls, List<Node> nodes) {
+    /** Of the chosen nodes that are running. */
+    public List<ProcessHandle> processes(Predicate<Node> chosen) {
+      return nodes.stream()
+          .filter(node -> node.pid() > 0 && chosen.test(node))
+          .flatMap(node -> ProcessHandle.of(node.pid()).stream())
+          .toList();
+    }
+  }
+
+  public Status status() throws IOException {
+    JsonNode status = new ObjectMapper().readTree(stowage("status", List.of("--json")));
+    return new Status(
+        status.path("urls").valueStream().map(url -> URI.create(url.asText())).toList(),
+        status.path("nodes").valueStream().map(LocalCluster::node).toList());
+  }
+
   public List<Node> nodes() throws IOException {
-    return status()
-        .path("nodes")
-        .valueStream()
-        .map(
-            node ->
-                new Node(
-                    node.path("name").asText(),
-                    node.path("role").asText(),
-                    node.path("address").asText(),
-                    node.path("pid").asLong(),
-                    Path.of(node.path("dir").asText()),
-                    node.path("state").asText()))
-        .toList();
+    return status().nodes();
   }
 
   /** One for each coordinator. */
   public List<URI> urls() throws IOException {
-    return status().path("urls").valueStream().map(url -> URI.create(url.asText())).toList();
+    return status().urls();
   }
 
-  /** The nodes that are running. */
-  public List<ProcessHandle> processes() throws IOException {
-    return nodes().stream()
-        .map(Node::pid)
-        .filter(pid -> pid > 0)
-        .flatMap(pid -> ProcessHandle.of(pid).stream())
-        .toList();
+  private static Node node(JsonNode node) {
+    return new Node(
+        node.path("name").asText(),
+        node.path("role").asText(),
+        node.path("address").asText(),
+        node.path("pid").asLong(),
+        Path.of(node.path("dir").asText()),
+        node.path("state").asText());
   }
 
   @Override
@@ -81,10 +89,6 @@ public final class LocalCluster implements AutoCloseable {
     } catch (IOException e) {
       System.err.println("The cluster in " + folder + " may still be running: " + e.getMessage());
     }
-  }
-
-  private JsonNode status() throws IOException {
-    return new ObjectMapper().readTree(stowage("status", List.of("--json")));
   }
 
   private String stowage(String verb, List<String> options) throws IOException {

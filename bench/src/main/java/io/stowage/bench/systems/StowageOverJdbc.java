@@ -2,6 +2,7 @@ package io.stowage.bench.systems;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Sets;
 import io.stowage.bench.reference.Rows;
 import io.stowage.bench.workload.Job;
 import io.stowage.bench.workload.Table;
@@ -15,32 +16,40 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.JDBCType;
+import java.sql.PreparedStatement;
 import java.sql.ResultSet;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.sql.Types;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.PGCopyOutputStream;
 
 /** A running Stowage cluster, reached as any client reaches it. */
 public final class StowageOverJdbc implements SystemUnderTest {
-  private static final Set<Cost> REPORTED = EnumSet.complementOf(EnumSet.of(Cost.BROADCAST_BYTES));
-
-  /** In order of id, so that the latest job to write a table is the one that counts. */
-  private static final String COSTS =
-      "SELECT target, %s FROM system.jobs WHERE state = 'done' AND target IS NOT NULL ORDER BY id"
-          .formatted(REPORTED.stream().map(Cost::column).collect(Collectors.joining(", ")));
+  /** Quotients have at least this many decimal places, and the workloads' other decimals fewer. */
+  private static final int QUOTIENT_SCALE = 10;
 
   private final Connections connections;
+  private final String planner;
+  private long lastCostedJob;
 
   public StowageOverJdbc(List<URI> coordinators, String planner) throws SQLException {
     connections = new Connections(coordinators, "SET planner = '" + planner + "'");
+    this.planner = planner;
+  }
+
+  public String planner() {
+    return planner;
   }
 
   @Override
@@ -62,8 +71,8 @@ public final class StowageOverJdbc implements SystemUnderTest {
   }
 
   @Override
-  public Map<String, Costs> costs() throws SQLException {
-    return connections.repeatable(StowageOverJdbc::readCosts);
+  public synchronized Map<String, Costs> costs() throws SQLException {
+    return connections.repeatable(this::readCosts);
   }
 
   @Override
@@ -98,6 +107,51 @@ public final class StowageOverJdbc implements SystemUnderTest {
         });
   }
 
+  /**
+   * As {@link #query}, for one that reads a large table. It may take any time, and runs under the
+   * default planner, since the naive one would gather the whole table for an aggregate.
+   */
+  public Rows longQuery(String sql) throws SQLException {
+    return connections.repeatable(
+        connection -> {
+          int silenceMillis = connection.getNetworkTimeout();
+          connection.setNetworkTimeout(Runnable::run, 0);
+          try (Statement statement = connection.createStatement()) {
+            statement.execute("SET planner = 'aware'");
+            Rows rows = Rows.read(statement.executeQuery(sql));
+            statement.execute("SET planner = '" + planner + "'");
+            connection.setNetworkTimeout(Runnable::run, silenceMillis);
+            return rows;
+          }
+        });
+  }
+
+  /** A table's columns, with DuckDB's names for their types, in which a quotient is a DOUBLE. */
+  public List<Table.Column> columns(String table) throws SQLException {
+    return connections.repeatable(
+        connection -> {
+          try (PreparedStatement statement =
+              connection.prepareStatement("SELECT * FROM " + table)) {
+            ResultSetMetaData described = statement.getMetaData();
+            List<Table.Column> columns = new ArrayList<>();
+            for (int i = 1; i <= described.getColumnCount(); i++) {
+              columns.add(
+                  new Table.Column('"' + described.getColumnName(i) + '"', type(described, i)));
+            }
+            return columns;
+          }
+        });
+  }
+
+  private static String type(ResultSetMetaData described, int column) throws SQLException {
+    int scale = described.getScale(column);
+    return switch (described.getColumnType(column)) {
+      case Types.NUMERIC -> scale < QUOTIENT_SCALE ? "DECIMAL(38, " + scale + ")" : "DOUBLE";
+      case Types.BIT -> "BOOLEAN";
+      default -> JDBCType.valueOf(described.getColumnType(column)).getName();
+    };
+  }
+
   @Override
   public void close() throws SQLException {
     connections.close();
@@ -128,18 +182,35 @@ public final class StowageOverJdbc implements SystemUnderTest {
     return rows;
   }
 
-  private static Map<String, Costs> readCosts(Connection connection) throws SQLException {
+  /** An older release lacks some columns. */
+  private static Set<Cost> costsAmong(ResultSetMetaData described) throws SQLException {
+    Set<String> columns = new HashSet<>();
+    for (int column = 1; column <= described.getColumnCount(); column++) {
+      columns.add(described.getColumnName(column));
+    }
+    return Sets.filter(EnumSet.allOf(Cost.class), cost -> columns.contains(cost.column()));
+  }
+
+  private Map<String, Costs> readCosts(Connection connection) throws SQLException {
     Map<String, Costs> costs = new HashMap<>();
+    long last = lastCostedJob;
+    // In order of id, so that the latest job to write a table is the one that counts.
+    String query =
+        "SELECT * FROM system.jobs WHERE id > %d AND target IS NOT NULL ORDER BY id"
+            .formatted(last);
     try (Statement statement = connection.createStatement();
-        ResultSet jobs = statement.executeQuery(COSTS)) {
+        ResultSet jobs = statement.executeQuery(query)) {
+      Set<Cost> reported = costsAmong(jobs.getMetaData());
       while (jobs.next()) {
         Map<Cost, Double> amounts = new EnumMap<>(Cost.class);
-        for (Cost cost : REPORTED) {
+        for (Cost cost : reported) {
           amounts.put(cost, jobs.getDouble(cost.column()));
         }
         costs.put(jobs.getString("target"), new Costs(amounts));
+        last = jobs.getLong("id");
       }
     }
+    lastCostedJob = last;
     return costs;
   }
 }

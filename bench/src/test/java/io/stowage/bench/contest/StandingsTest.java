@@ -15,6 +15,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 final class StandingsTest {
+  private static final String ALL_RIGHT = "Every answer was right.";
   private static final List<Contestant> CONTESTANTS = List.of(AWARE, BLIND, DUCKDB);
 
   private final Standings standings =
@@ -38,9 +39,9 @@ final class StandingsTest {
   void listsTheJobsThatLayoutsMadeWorse() {
     assertThat(standings.movedMore()).containsExactly(new Setback("c", "t", 80, 40));
     assertThat(standings.ranSlower()).containsExactly(new Setback("b", "t", 200, 100));
-    assertThat(standings.lines())
+    assertThat(standings.lines(ALL_RIGHT))
         .contains("Jobs in which aware moved more than blind: 1")
-        .endsWith("Every answer was right.");
+        .endsWith(ALL_RIGHT);
   }
 
   @Test
@@ -50,8 +51,8 @@ final class StandingsTest {
     Standings spoilt = Standings.of(CONTESTANTS, List.of(round(1, right("a", 1, 1), wrong)));
 
     assertThat(spoilt.problems()).isOne();
-    assertThat(spoilt.lines()).contains("blind: WRONG a: a row is missing");
-    assertThat(spoilt.lines().getLast()).contains("do not count");
+    assertThat(spoilt.lines(ALL_RIGHT)).contains("blind: WRONG a: a row is missing");
+    assertThat(spoilt.lines(ALL_RIGHT).getLast()).contains("do not count");
   }
 
   private static Round round(int number, Outcome aware, Outcome blind) {

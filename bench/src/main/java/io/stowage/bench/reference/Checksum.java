@@ -1,6 +1,5 @@
-package io.stowage.bench.arrivals;
+package io.stowage.bench.reference;
 
-import io.stowage.bench.reference.Rows;
 import io.stowage.bench.workload.Table;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -17,12 +16,13 @@ import java.util.stream.IntStream;
  * What a table holds, in few enough numbers to be computed beforehand for thousands of jobs. One
  * text of SQL computes it on the reference and on the cluster. The order of rows does not count.
  *
- * @param columns with the reference's types
+ * @param columns with DuckDB's names for their types, in which a quotient is a DOUBLE
  * @param hashes the sum, over rows, of a hash of all their exact values
  * @param sums for each approximate column: its values weighted by their rows' hashes, and then
  *     their magnitudes
  */
-record Checksum(List<Table.Column> columns, long rows, BigInteger hashes, List<Double> sums) {
+public record Checksum(
+    List<Table.Column> columns, long rows, BigInteger hashes, List<Double> sums) {
   private static final long PRIME = Integer.MAX_VALUE;
   private static final int MOST_WEIGHT = 8;
   private static final int MD5_DIGITS = 4;
@@ -34,11 +34,12 @@ record Checksum(List<Table.Column> columns, long rows, BigInteger hashes, List<D
   private static final Pattern DECIMAL = Pattern.compile("DECIMAL\\(\\d+, ?(\\d+)\\)");
 
   /** Runs a query. */
-  interface Source {
+  public interface Source {
     Rows query(String sql) throws SQLException;
   }
 
-  static Checksum of(String table, List<Table.Column> columns, Source source) throws SQLException {
+  public static Checksum of(String table, List<Table.Column> columns, Source source)
+      throws SQLException {
     List<Number> row =
         source.query(query(table, columns)).values().getFirst().stream()
             .map(value -> value == null ? 0 : (Number) value)
@@ -50,7 +51,10 @@ record Checksum(List<Table.Column> columns, long rows, BigInteger hashes, List<D
         row.stream().skip(2).map(Number::doubleValue).toList());
   }
 
-  boolean admits(Checksum actual) {
+  public boolean admits(Checksum actual) {
+    if (sums.size() != actual.sums.size()) {
+      return false;
+    }
     for (int i = 0; i < sums.size(); i += 2) {
       double slack = MOST_WEIGHT * (RELATIVE_ERROR * sums.get(i + 1) + ERROR_PER_ROW * rows);
       if (!(Math.abs(sums.get(i) - actual.sums.get(i)) <= slack)) {

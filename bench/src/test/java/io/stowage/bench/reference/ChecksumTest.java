@@ -1,8 +1,7 @@
-package io.stowage.bench.arrivals;
+package io.stowage.bench.reference;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.bench.reference.DuckDb;
 import io.stowage.bench.workload.Table;
 import java.nio.file.Path;
 import java.sql.SQLException;

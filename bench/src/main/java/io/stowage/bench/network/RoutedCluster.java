@@ -1,0 +1,154 @@
+package io.stowage.bench.network;
+
+import io.stowage.bench.systems.Commands;
+import io.stowage.protocol.rpc.Secrets;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * A cluster on this machine whose workers sit behind {@link WorkerLinks}. Since {@code stowage up}
+ * knows only loopback, each node is started with {@code stowage node}, as on real machines.
+ */
+public final class RoutedCluster implements AutoCloseable {
+  private static final int CATALOGS = 3;
+  private static final int FIRST_PORT = 7000;
+  private static final int HEALTH_PORT_OFFSET = 1000;
+  private static final List<String> CONTROL_NODE_SIZE = List.of("--cores=4", "--memory=2g");
+  private static final Duration TO_START = Duration.ofMinutes(5);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(200);
+  private static final String SEEDS =
+      IntStream.range(0, CATALOGS)
+          .mapToObj(member -> WorkerLinks.HUB_HOST + ":" + (FIRST_PORT + member))
+          .collect(Collectors.joining(","));
+
+  private record Node(Process process, URI health, Path log) {}
+
+  private final Path launcher;
+  private final Path folder;
+  private final List<Node> controlNodes = new ArrayList<>();
+  private final List<Node> workers = new ArrayList<>();
+
+  public RoutedCluster(Path launcher, Path folder) {
+    this.launcher = launcher.toAbsolutePath();
+    this.folder = folder;
+  }
+
+  /** Returns the coordinator's URL once every node is up. */
+  public URI start(WorkerLinks links, int workerCores, String workerMemory) throws IOException {
+    Files.createDirectories(folder.resolve("logs"));
+    Commands.run(launcher.toString(), "init", "--secrets", secrets().toString());
+    for (int member = 0; member < CATALOGS; member++) {
+      startControlNode("catalog", member, FIRST_PORT + member);
+    }
+    startControlNode("coordinator", 0, FIRST_PORT + CATALOGS);
+    List<String> size = List.of("--cores=" + workerCores, "--memory=" + workerMemory);
+    for (int worker = 0; worker < links.workers(); worker++) {
+      workers.add(
+          launch(
+              WorkerLinks.enter(worker),
+              "worker",
+              worker,
+              WorkerLinks.host(worker),
+              FIRST_PORT,
+              size));
+    }
+    Instant deadline = Instant.now().plus(TO_START);
+    for (Node node : nodes()) {
+      awaitUp(node, deadline);
+    }
+    return URI.create(
+        "postgresql://admin:%s@%s:5432/stowage"
+            .formatted(Secrets.read(secrets()).adminPassword(), WorkerLinks.HUB_HOST));
+  }
+
+  public List<ProcessHandle> processes() {
+    return nodes().stream().map(node -> node.process().toHandle()).toList();
+  }
+
+  public List<ProcessHandle> workerProcesses() {
+    return workers.stream().map(node -> node.process().toHandle()).toList();
+  }
+
+  @Override
+  public void close() {
+    nodes().forEach(node -> node.process().destroyForcibly());
+    nodes().forEach(node -> node.process().onExit().join());
+  }
+
+  private void startControlNode(String role, int index, int port) throws IOException {
+    controlNodes.add(launch(List.of(), role, index, WorkerLinks.HUB_HOST, port, CONTROL_NODE_SIZE));
+  }
+
+  private Node launch(
+      List<String> prefix, String role, int index, String host, int port, List<String> size)
+      throws IOException {
+    String name = role + "-" + index;
+    String health = host + ":" + (port + HEALTH_PORT_OFFSET);
+    List<String> command = new ArrayList<>(prefix);
+    command.addAll(
+        List.of(
+            launcher.toString(),
+            "node",
+            "--role=" + role,
+            "--name=" + name,
+            "--machine=" + name,
+            "--listen=" + host + ":" + port,
+            "--http=" + health,
+            "--seeds=" + SEEDS,
+            "--data=" + folder.resolve(name),
+            "--secrets=" + secrets()));
+    command.addAll(size);
+    Path log = folder.resolve("logs").resolve(name + ".log");
+    Process process =
+        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    return new Node(process, URI.create("http://" + health + "/health"), log);
+  }
+
+  private static void awaitUp(Node node, Instant deadline) throws IOException {
+    while (!isUp(node)) {
+      if (!node.process().isAlive() || Instant.now().isAfter(deadline)) {
+        throw new IOException(
+            "a node did not come up. %s says: %s"
+                .formatted(node.log(), Files.readString(node.log())));
+      }
+      try {
+        Thread.sleep(POLL_INTERVAL);
+      } catch (InterruptedException _) {
+        Thread.currentThread().interrupt();
+        throw new InterruptedIOException("interrupted while the nodes were starting");
+      }
+    }
+  }
+
+  private static boolean isUp(Node node) {
+    try {
+      HttpURLConnection request =
+          (HttpURLConnection) node.health().toURL().openConnection(Proxy.NO_PROXY);
+      request.setReadTimeout(Math.toIntExact(TO_START.toMillis()));
+      return request.getResponseCode() == HttpURLConnection.HTTP_OK;
+    } catch (IOException _) {
+      return false;
+    }
+  }
+
+  private List<Node> nodes() {
+    List<Node> nodes = new ArrayList<>(controlNodes);
+    nodes.addAll(workers);
+    return nodes;
+  }
+
+  private Path secrets() {
+    return folder.resolve("secrets");
+  }
+}

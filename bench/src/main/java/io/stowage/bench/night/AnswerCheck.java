@@ -1,0 +1,22 @@
+package io.stowage.bench.night;
+
+import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Slate;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+
+/** A way to check the tables that jobs published. It is never timed. */
+public interface AnswerCheck {
+  /** What is wrong, by job name. An answer that could not be checked counts as wrong. */
+  Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
+      throws SQLException, IOException, InterruptedException;
+
+  /** What the answers are compared with. */
+  String reference();
+
+  /** What may be said of all the answers so far, if none was wrong. */
+  String conclusion();
+}

@@ -1,0 +1,105 @@
+package io.stowage.bench.night;
+
+import com.fasterxml.jackson.core.type.TypeReference;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.bench.reference.Checksum;
+import io.stowage.bench.systems.StowageOverJdbc;
+import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.Job;
+import io.stowage.bench.workload.Slate;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Collectors;
+
+/**
+ * Checks outputs that are too large for DuckDB. The cluster computes a checksum of each. The first
+ * run of a job records its checksum in a file, and every later run must agree with it, whether it
+ * has another planner, another build or another cluster. This finds what depends on the plan or on
+ * faults. It cannot find a mistake that all runs share, and it ignores the order of rows.
+ */
+public final class RecordedChecksums implements AnswerCheck {
+  private static final int CHECKS_AT_ONCE = 8;
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  record Recorded(String planner, Checksum checksum) {}
+
+  private final Path file;
+  private final String data;
+  private final Map<String, Recorded> recorded = new TreeMap<>();
+
+  /** How many outputs of one planner agreed with another's, by the words for that pair. */
+  private final Map<String, Integer> agreements = new TreeMap<>();
+
+  private int firstRuns;
+
+  /** {@code data} names the input tables' contents, so that one file can serve several sizes. */
+  public RecordedChecksums(Path file, String data) throws IOException {
+    this.file = file;
+    this.data = data;
+    if (Files.exists(file)) {
+      recorded.putAll(JSON.readValue(file.toFile(), new TypeReference<Map<String, Recorded>>() {}));
+    }
+  }
+
+  @Override
+  public Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
+      throws IOException, InterruptedException {
+    StowageOverJdbc cluster = (StowageOverJdbc) system;
+    Map<String, String> wrong = new ConcurrentHashMap<>();
+    Schedule.Work check =
+        job ->
+            compare(job, new Recorded(cluster.planner(), checksum(cluster, job)))
+                .ifPresent(difference -> wrong.put(job.name(), difference));
+    for (Schedule.Turn turn : Schedule.run(published, CHECKS_AT_ONCE, check)) {
+      if (turn.failure() != null) {
+        wrong.put(turn.job().name(), "could not be checked: " + turn.failure());
+      }
+    }
+    JSON.writeValue(file.toFile(), recorded);
+    return wrong;
+  }
+
+  @Override
+  public String reference() {
+    return "the checksums in " + file;
+  }
+
+  @Override
+  public String conclusion() {
+    return "No answer was checked against DuckDB. Checksums that agreed: %s. First runs, recorded in %s with nothing to compare: %d."
+        .formatted(
+            agreements.isEmpty()
+                ? "none"
+                : agreements.entrySet().stream()
+                    .map(pair -> pair.getValue() + " of " + pair.getKey())
+                    .collect(Collectors.joining(", ")),
+            file,
+            firstRuns);
+  }
+
+  private static Checksum checksum(StowageOverJdbc cluster, Job job) throws SQLException {
+    return Checksum.of(job.name(), cluster.columns(job.name()), cluster::longQuery);
+  }
+
+  private synchronized Optional<String> compare(Job job, Recorded actual) {
+    String key = "%s %s %08x".formatted(data, job.name(), job.query().hashCode());
+    Recorded first = recorded.putIfAbsent(key, actual);
+    if (first == null) {
+      firstRuns++;
+    } else if (first.checksum().admits(actual.checksum())) {
+      agreements.merge(actual.planner() + " with " + first.planner(), 1, Integer::sum);
+    } else {
+      return Optional.of(
+          "its checksum (%d rows) differs from the one that %s recorded (%d rows)"
+              .formatted(actual.checksum().rows(), first.planner(), first.checksum().rows()));
+    }
+    return Optional.empty();
+  }
+}

@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
@@ -59,7 +60,7 @@ public final class Dispatcher {
 
   private Unavailable lastRefusal = Unavailable.noWorker();
   private int nextRelayId = FIRST_RELAY_ID;
-  private long relayedBytes;
+  private Counters relayed = Counters.ZERO;
   private final Set<WorkerId> employed = new HashSet<>();
   private long repeatedBytes;
   private int retries;
@@ -83,11 +84,11 @@ public final class Dispatcher {
     List<StageRun> relays =
         stages.stream().flatMap(stage -> relaysFor(stage, fan).stream()).toList();
     run(relays);
-    relayedBytes +=
+    relayed =
         relays.stream()
             .flatMap(stage -> stage.reports().stream())
-            .mapToLong(report -> report.counters().wireBytes())
-            .sum();
+            .map(TaskReport::counters)
+            .reduce(relayed, Counters::plus);
     run(stages);
   }
 
@@ -139,9 +140,9 @@ public final class Dispatcher {
         .forEach(this::release);
   }
 
-  /** The wire bytes that went to relays, and so crossed twice. */
-  public long relayedBytes() {
-    return relayedBytes;
+  /** What the relays received. Those bytes are sent twice. */
+  public Counters relayed() {
+    return relayed;
   }
 
   /** The shuffled bytes of tasks whose work had been done before. */

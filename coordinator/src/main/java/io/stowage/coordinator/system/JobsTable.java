@@ -61,6 +61,7 @@ final class JobsTable {
               figure("replans", Figures::replans),
               figure("retries", Figures::retries),
               figure("workers", Figures::workers),
+              counter("local_wire_bytes", Counters::localWireBytes),
               nullableText(
                   "error_code", job -> job.failure().map(failure -> failure.state().code())),
               text("coordinator", job -> job.owner().name()),

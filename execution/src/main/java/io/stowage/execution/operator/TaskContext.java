@@ -81,7 +81,7 @@ public final class TaskContext implements Resource {
    * The work done so far. Deliveries and copies of output files are counted by whoever makes them.
    */
   public Counters counters() {
-    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0);
+    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0, 0);
   }
 
   @Override

@@ -23,7 +23,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
     return new TaskReport(
         report.task(),
         report.nodes(),
-        report.counters().plus(new Counters(0, 0, 0, 0, 0, replicaBytes)),
+        report.counters().plus(new Counters(0, 0, 0, 0, 0, 0, replicaBytes)),
         report.fingerprint(),
         report.sample(),
         held,

@@ -8,6 +8,7 @@ import io.stowage.model.type.Measure;
  * @param shuffledBytes received through exchanges, in the fixed {@link Measure}. A broadcast counts
  *     in one task on each worker.
  * @param wireBytes the same deliveries as encoded and compressed
+ * @param localWireBytes the part of those that a worker delivered to itself, which crossed no link
  */
 public record Counters(
     long scannedRows,
@@ -15,8 +16,9 @@ public record Counters(
     long spilledBytes,
     long shuffledBytes,
     long wireBytes,
+    long localWireBytes,
     long replicaBytes) {
-  public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0);
+  public static final Counters ZERO = new Counters(0, 0, 0, 0, 0, 0, 0);
 
   public Counters plus(Counters other) {
     return new Counters(
@@ -25,6 +27,7 @@ public record Counters(
         spilledBytes + other.spilledBytes,
         shuffledBytes + other.shuffledBytes,
         wireBytes + other.wireBytes,
+        localWireBytes + other.localWireBytes,
         replicaBytes + other.replicaBytes);
   }
 }

@@ -111,6 +111,7 @@ public final class OutcomeWire {
         .setSpilledBytes(counters.spilledBytes())
         .setShuffledBytes(counters.shuffledBytes())
         .setWireBytes(counters.wireBytes())
+        .setLocalWireBytes(counters.localWireBytes())
         .setReplicaBytes(counters.replicaBytes())
         .build();
   }
@@ -122,6 +123,7 @@ public final class OutcomeWire {
         message.getSpilledBytes(),
         message.getShuffledBytes(),
         message.getWireBytes(),
+        message.getLocalWireBytes(),
         message.getReplicaBytes());
   }
 }

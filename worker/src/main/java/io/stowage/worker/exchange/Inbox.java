@@ -208,7 +208,12 @@ final class Inbox implements Resource {
     }
     long shuffled = own.stream().mapToLong(each -> each.portion().measure().bytes()).sum();
     long wire = own.stream().mapToLong(each -> each.portion().encodedBytes()).sum();
-    return new Counters(0, 0, 0, site.onlyRelays(task) ? 0 : shuffled, wire, 0);
+    long local =
+        own.stream()
+            .filter(each -> each.holder().equals(around.self()))
+            .mapToLong(each -> each.portion().encodedBytes())
+            .sum();
+    return new Counters(0, 0, 0, site.onlyRelays(task) ? 0 : shuffled, wire, local, 0);
   }
 
   @Override

@@ -107,6 +107,9 @@ public abstract class EngineContract {
       Ran routed = stages.repartition(input, cuts, N);
       assertThat(routed.counters().shuffledBytes()).isEqualTo(input.bytes());
       assertThat(routed.counters().wireBytes()).isGreaterThanOrEqualTo(16L * count);
+      assertThat(routed.counters().localWireBytes())
+          .as("each worker keeps some of its rows")
+          .isBetween(count / 10L, routed.counters().wireBytes() * 9 / 10);
       for (int p = 0; p < cuts.partitions(); p++) {
         assertThat(stages.numbersOf(routed.pieces().get(p))).isEqualTo(routedTo(cuts, p, count));
       }

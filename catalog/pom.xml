@@ -56,9 +56,6 @@
           <importPaths>
             <importPath>${project.basedir}/../protocol/src/main/protobuf</importPath>
           </importPaths>
-          <dependencyScopes>
-            <dependencyScope>provided</dependencyScope>
-          </dependencyScopes>
         </configuration>
       </plugin>
     </plugins>

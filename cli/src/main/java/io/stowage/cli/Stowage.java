@@ -14,6 +14,7 @@ import io.stowage.cli.command.Run;
 import io.stowage.cli.command.Sql;
 import io.stowage.cli.command.Status;
 import io.stowage.cli.command.Up;
+import io.stowage.cli.command.Upgrade;
 import io.stowage.cli.node.Size;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
@@ -43,6 +44,7 @@ import picocli.CommandLine.ScopeType;
       Init.class,
       Node.class,
       Drain.class,
+      Upgrade.class,
       Catalog.class
     },
     footer = {

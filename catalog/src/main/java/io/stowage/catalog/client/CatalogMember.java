@@ -1,9 +1,12 @@
 package io.stowage.catalog.client;
 
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
+import java.util.Optional;
 
 /** A member of the catalog, as a client finds it. One never heard from goes by its address. */
-public record CatalogMember(String name, String machine, Address address, State state) {
+public record CatalogMember(
+    String name, String machine, Address address, State state, Optional<Release> release) {
   public enum State {
     UP,
     /** It answers, but has not caught up or knows no leader. */

@@ -14,12 +14,14 @@ import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.DeadlineException;
 import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.version.Release;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.MembershipWire;
 import io.stowage.protocol.wire.PlanProto.Nothing;
+import io.stowage.protocol.wire.VersionWire;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -134,14 +136,16 @@ public final class RemoteCatalog implements Catalog {
   }
 
   private CatalogMember member(Address address) {
+    Optional<MemberStatus> answer = describe(address);
+    Optional<Release> release = answer.map(status -> VersionWire.decode(status.getRelease()));
     CatalogMember.State state =
-        describe(address)
+        answer
             .map(status -> status.getUp() ? CatalogMember.State.UP : CatalogMember.State.JOINING)
             .orElse(CatalogMember.State.DOWN);
     MemberStatus heard = lastHeard.get(address);
     return heard == null
-        ? new CatalogMember(address.toString(), address.host(), address, state)
-        : new CatalogMember(heard.getName(), heard.getMachine(), address, state);
+        ? new CatalogMember(address.toString(), address.host(), address, state, release)
+        : new CatalogMember(heard.getName(), heard.getMachine(), address, state, release);
   }
 
   private CatalogReply download(Address member, Path file) {

@@ -43,8 +43,16 @@ record FieldBinding(BiConsumer<Object, Message.Builder> writer, Function<Message
     }
     Binding value = element(type, owner, field);
     return new FieldBinding(
-        (java, to) -> to.setField(field, value.toProto().apply(java)),
+        (java, to) -> setUnlessEmpty(to, field, value.toProto().apply(java)),
         from -> value.fromProto().apply(from.getField(field)));
+  }
+
+  /** A component that has been added but not used must leave no trace for older releases. */
+  private static void setUnlessEmpty(Message.Builder to, FieldDescriptor field, Object value) {
+    boolean empty = value instanceof Message message && message.getSerializedSize() == 0;
+    if (!empty || field.getContainingOneof() != null) {
+      to.setField(field, value);
+    }
   }
 
   /** Whether the type stands for no value or for many. */

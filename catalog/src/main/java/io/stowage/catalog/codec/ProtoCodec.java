@@ -1,12 +1,10 @@
 package io.stowage.catalog.codec;
 
 import com.google.common.reflect.TypeToken;
-import com.google.protobuf.DiscardUnknownFieldsParser;
-import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
+import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.protocol.rpc.Form;
+import io.stowage.protocol.wire.VersionWire;
 
 /**
  * Converts a Java type to a protobuf message and back. The two are matched by name when the codec
@@ -54,31 +52,10 @@ public final class ProtoCodec<T, M extends Message> {
 
   /** Refuses bytes that hold anything which this release does not know. */
   public T decode(byte[] bytes) {
-    return fromMessage(parseExactly(bytes, prototype));
+    return fromMessage(VersionWire.parseExactly(UnsafeByteOperations.unsafeWrap(bytes), prototype));
   }
 
   public Form<T> form() {
     return new Form<>(this::encode, this::decode);
-  }
-
-  /**
-   * Protobuf skips the fields that it does not know. A member that did so with a command would go
-   * on with another state than the others, so here they are an error, at any depth.
-   */
-  @SuppressWarnings("unchecked") // A message's parser makes messages of its own class.
-  public static <M extends Message> M parseExactly(byte[] bytes, M prototype) {
-    String name = prototype.getDescriptorForType().getName();
-    try {
-      M known = (M) DiscardUnknownFieldsParser.wrap(prototype.getParserForType()).parseFrom(bytes);
-      if (known.getSerializedSize() != bytes.length) {
-        throw new StowageException(
-            SqlState.PROTOCOL_VIOLATION,
-            "a %s has fields that this release does not know".formatted(name));
-      }
-      return known;
-    } catch (InvalidProtocolBufferException e) {
-      throw new StowageException(
-          SqlState.PROTOCOL_VIOLATION, "a %s cannot be parsed".formatted(name), e);
-    }
   }
 }

@@ -41,6 +41,8 @@ public final class MemberFolder implements AutoCloseable {
   static final ProtoCodec<Card, MembersProto.Card> CARD =
       new ProtoCodec<>(Card.class, MembersProto.Card.getDefaultInstance());
 
+  private static final int PROBE_BYTES = 4 << 20;
+
   private final Path root;
   private final FileChannel lock;
   private Card card;
@@ -117,6 +119,16 @@ public final class MemberFolder implements AutoCloseable {
       MoreFiles.deleteRecursively(aside);
     }
     Durably.move(raft(), aside);
+  }
+
+  /** Throws unless the disk takes as much, just now, as a new segment of the log needs. */
+  public void requireWritable() throws IOException {
+    Path probe = Files.createDirectories(root).resolve("probe");
+    try {
+      Durably.sync(Files.write(probe, new byte[PROBE_BYTES]));
+    } finally {
+      Files.deleteIfExists(probe);
+    }
   }
 
   @Override

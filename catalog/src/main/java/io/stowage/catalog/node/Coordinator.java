@@ -1,6 +1,7 @@
 package io.stowage.catalog.node;
 
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 
 /**
  * A coordinator in its latest incarnation.
@@ -9,8 +10,13 @@ import io.stowage.protocol.rpc.Address;
  * @param token that of the registration, to know it again
  */
 public record Coordinator(
-    CoordinatorId id, Address address, String machine, String token, boolean alive) {
+    CoordinatorId id,
+    Address address,
+    String machine,
+    String token,
+    boolean alive,
+    Release release) {
   public Coordinator dead() {
-    return new Coordinator(id, address, machine, token, false);
+    return new Coordinator(id, address, machine, token, false, release);
   }
 }

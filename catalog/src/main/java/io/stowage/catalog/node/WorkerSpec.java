@@ -2,6 +2,7 @@ package io.stowage.catalog.node;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 
 /**
  * What a worker says of itself.
@@ -11,4 +12,16 @@ import io.stowage.protocol.rpc.Address;
  * @param memory the bytes that its operators may use
  */
 public record WorkerSpec(
-    WorkerId id, Address address, String machine, String rack, int cores, long memory) {}
+    WorkerId id,
+    Address address,
+    String machine,
+    String rack,
+    int cores,
+    long memory,
+    Release release) {
+  /** A worker of this process's own release. */
+  public WorkerSpec(
+      WorkerId id, Address address, String machine, String rack, int cores, long memory) {
+    this(id, address, machine, rack, cores, memory, Release.CURRENT);
+  }
+}

@@ -23,12 +23,14 @@ import java.util.TreeSet;
  *
  * @param version rises with every change to the rest
  * @param placement until a first table is written, what it would be if one were written now
+ * @param clusterVersion says which formats and messages all nodes understand
  */
 public record Topology(
     long version,
     SortedMap<WorkerId, Worker> workers,
     List<Coordinator> coordinators,
-    Placement placement) {
+    Placement placement,
+    int clusterVersion) {
   public Topology {
     workers = Collections.unmodifiableSortedMap(new TreeMap<>(workers));
     coordinators = List.copyOf(coordinators);

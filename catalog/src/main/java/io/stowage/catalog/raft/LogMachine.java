@@ -7,8 +7,10 @@ import io.stowage.catalog.request.Command;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.version.Release;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
@@ -51,10 +53,30 @@ final class LogMachine extends BaseStateMachine {
 
   private final Snapshots snapshots;
   private volatile CatalogState state = new CatalogState();
+  private volatile Optional<Throwable> failure = Optional.empty();
   private long bytesSinceSnapshot;
 
   LogMachine(Snapshots snapshots) {
     this.snapshots = snapshots;
+  }
+
+  /** The first thing that made this run of Ratis unfit to go on. */
+  Optional<Throwable> failure() {
+    return failure;
+  }
+
+  void fail(Throwable cause) {
+    if (failure.isEmpty()) {
+      failure = Optional.of(cause);
+    }
+  }
+
+  /**
+   * After one failed write Ratis fails all later ones, and yet goes on running, and even leading.
+   */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
   }
 
   CatalogState state() {
@@ -85,7 +107,13 @@ final class LogMachine extends BaseStateMachine {
   public synchronized void reinitialize() throws IOException {
     // Lets go of the old state first: two may not fit the heap.
     state = new CatalogState();
-    state = new CatalogState(snapshots.load());
+    try {
+      state = new CatalogState(snapshots.load());
+      requireSupportedVersion();
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+      throw e;
+    }
     SnapshotInfo snapshot = snapshots.getLatestSnapshot();
     if (snapshot != null) {
       setLastAppliedTermIndex(snapshot.getTermIndex());
@@ -99,10 +127,24 @@ final class LogMachine extends BaseStateMachine {
   public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
     LogEntryProto logged = transaction.getLogEntry();
     byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
-    Applied applied = apply(ENTRY.decode(bytes));
+    Applied applied;
+    try {
+      applied = apply(ENTRY.decode(bytes));
+      requireSupportedVersion();
+    } catch (RuntimeException unknown) {
+      // Skipping the entry would leave this member with another state than the others.
+      fail(unknown);
+      throw unknown;
+    }
     bytesSinceSnapshot += bytes.length;
     updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
     return CompletableFuture.completedFuture(applied);
+  }
+
+  private void requireSupportedVersion() {
+    state
+        .clusterVersion()
+        .ifPresent(version -> Release.CURRENT.requireSupportFor(version, "this member"));
   }
 
   private Applied apply(Entry entry) {
@@ -127,7 +169,7 @@ final class LogMachine extends BaseStateMachine {
 
   @Override
   public synchronized long takeSnapshot() throws IOException {
-    if (getLifeCycleState() != LifeCycle.State.RUNNING) {
+    if (getLifeCycleState() != LifeCycle.State.RUNNING || failure.isPresent()) {
       return RaftLog.INVALID_LOG_INDEX;
     }
     if (!snapshots.isDrafting()

@@ -1,6 +1,7 @@
 package io.stowage.catalog.raft;
 
 import com.google.common.base.Throwables;
+import io.stowage.catalog.codec.RequestsProto;
 import io.stowage.catalog.disk.Durably;
 import io.stowage.catalog.rejoin.Position;
 import io.stowage.catalog.rejoin.Standing;
@@ -13,6 +14,8 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.version.Release;
+import io.stowage.protocol.wire.VersionWire;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -28,6 +31,7 @@ import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.apache.ratis.io.CorruptedFileException;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
@@ -152,9 +156,14 @@ public final class Replica implements AutoCloseable {
     return group.address(division.getInfo().getLeaderId());
   }
 
-  /** False once Ratis has stopped itself, as it does when it cannot write. */
+  /** False once Ratis has stopped itself, or has met a {@link #failure()}. */
   public boolean isAlive() {
-    return division.getInfo().isAlive();
+    return failure().isEmpty() && division.getInfo().isAlive();
+  }
+
+  /** A write that failed, or something in the log that this release does not know. */
+  public Optional<Throwable> failure() {
+    return machine.failure();
   }
 
   public Position logEnd() {
@@ -179,9 +188,12 @@ public final class Replica implements AutoCloseable {
       if (term() < fence) {
         server.appendEntries(Tutor.under(fence, group, group.self()).build());
       }
-      if (term() < fence) {
+      if (term() < fence || !isAlive()) {
         throw new IOException("Ratis did not move to term " + fence);
       }
+    } catch (IOException | RuntimeException e) {
+      noteIfFromDisk(e);
+      throw e;
     } finally {
       fencing.writeLock().unlock();
     }
@@ -230,7 +242,12 @@ public final class Replica implements AutoCloseable {
    */
   @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
   public <R> Optional<R> apply(Command<R> command, CatalogTime now) {
-    byte[] entry = LogMachine.ENTRY.encode(new LogMachine.Entry(now, command));
+    if (!leads()) {
+      return Optional.empty();
+    }
+    var message = LogMachine.ENTRY.toMessage(new LogMachine.Entry(now, command));
+    requireFinalized(message);
+    byte[] entry = message.toByteArray();
 
     if (entry.length > MAX_COMMAND_BYTES) {
       throw new StowageException(
@@ -272,13 +289,21 @@ public final class Replica implements AutoCloseable {
   }
 
   private boolean leads() {
-    return standing.get().votes() && division.getInfo().isLeaderReady();
+    return isAlive() && standing.get().votes() && division.getInfo().isLeaderReady();
+  }
+
+  /** Keeps out of the log whatever a member of the previous release could not apply. */
+  private void requireFinalized(RequestsProto.LogEntry entry) {
+    int inForce = machine.state().clusterVersion().orElse(Release.CURRENT.newestVersion());
+    if (inForce < Release.CURRENT.newestVersion() && VersionWire.versionOf(entry) > inForce) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this needs cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(VersionWire.versionOf(entry), inForce));
+    }
   }
 
   private Optional<RaftClientReply> submit(Message message) {
-    if (!leads()) {
-      return Optional.empty();
-    }
     var request =
         RaftClientRequest.newBuilder()
             .setClientId(client)
@@ -309,12 +334,27 @@ public final class Replica implements AutoCloseable {
     fencing.readLock().lock();
     try {
       if (!header.getReplyId().equals(server.getId().toByteString())
+          || !isAlive()
           || !allowed.test(standing.get())) {
         throw new IOException("this member is rejoining, or is not the one addressed");
       }
       return delivery.toRatis().toByteArray();
+    } catch (IOException | RuntimeException e) {
+      noteIfFromDisk(e);
+      throw e;
     } finally {
       fencing.readLock().unlock();
+    }
+  }
+
+  /** Ratis changes its term, vote and snapshot in memory even if it cannot write them. */
+  private void noteIfFromDisk(Exception failure) {
+    Throwable root = Throwables.getRootCause(failure);
+    if (root instanceof IOException
+        && Arrays.stream(root.getStackTrace())
+            .limit(1)
+            .anyMatch(frame -> "java.base".equals(frame.getModuleName()))) {
+      machine.fail(root);
     }
   }
 
@@ -346,13 +386,17 @@ public final class Replica implements AutoCloseable {
 
   private static StowageException explain(Exception failure, Path folder) {
     Throwable root = Throwables.getRootCause(failure);
-    boolean damaged =
-        root instanceof StowageException ours
-            ? ours.state() == SqlState.DATA_CORRUPTED
-            : SIGNS_OF_DAMAGE.contains(root.getClass()) || isComplaintOfAParser(root);
+    boolean damaged = SIGNS_OF_DAMAGE.contains(root.getClass()) || isComplaintOfAParser(root);
+    SqlState state =
+        Throwables.getCausalChain(failure).stream()
+            .flatMap(
+                cause ->
+                    cause instanceof StowageException ours
+                        ? Stream.of(ours.state())
+                        : Stream.empty())
+            .findFirst()
+            .orElse(damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR);
     return new StowageException(
-        damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR,
-        "cannot load the catalog in %s: %s".formatted(folder, root),
-        failure);
+        state, "cannot load the catalog in %s: %s".formatted(folder, root), failure);
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import java.util.List;
 
 /**
@@ -58,9 +59,21 @@ public sealed interface NodeCommand<R> extends Command<R> {
    *
    * @param token unique to this registration
    */
-  record RegisterCoordinator(String name, Address address, String machine, String token)
-      implements NodeCommand<CoordinatorId> {}
+  record RegisterCoordinator(
+      String name, Address address, String machine, String token, Release release)
+      implements NodeCommand<CoordinatorId> {
+    /** For a coordinator of this process's own release. */
+    public RegisterCoordinator(String name, Address address, String machine, String token) {
+      this(name, address, machine, token, Release.CURRENT);
+    }
+  }
 
   /** Lets one incarnation's jobs be taken over. Answers with the topology's version. */
   record DeclareCoordinatorDead(CoordinatorId coordinator) implements NodeCommand<Long> {}
+
+  /**
+   * Lets the formats of a later cluster version be used, for good. Rejected unless every live
+   * worker and coordinator supports it. Answers with the version then in force, which never falls.
+   */
+  record RaiseClusterVersion(int version) implements NodeCommand<Integer> {}
 }

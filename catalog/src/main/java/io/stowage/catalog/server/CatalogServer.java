@@ -1,5 +1,6 @@
 package io.stowage.catalog.server;
 
+import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.disk.ImageFile;
 import io.stowage.catalog.disk.MemberFolder;
@@ -13,16 +14,19 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A running member of the catalog. If Ratis stops, as on a full disk, the member starts it again as
- * a new life.
+ * A running member of the catalog. After a failed write it stops Ratis, waits until the disk takes
+ * writes again, and rejoins as after a restart. If its log holds something that this release does
+ * not know, it stops for good.
  */
 public final class CatalogServer implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CatalogServer.class.getName());
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(200);
-  private static final Duration RESTART_DELAY = Duration.ofSeconds(2);
+  private static final Duration RESTART_DELAY = Duration.ofSeconds(1);
+  private static final String LOADING = "loading its log";
 
   private final CatalogConfig config;
   private final MemberFolder folder;
@@ -32,7 +36,9 @@ public final class CatalogServer implements AutoCloseable {
   private final Thread lives =
       Thread.ofPlatform().name("catalog-member").unstarted(this::liveUntilClosed);
   private volatile @Nullable Member member;
+  private volatile String whyStopped = LOADING;
   private volatile boolean closed;
+  private final CompletableFuture<StowageException> fatalError = new CompletableFuture<>();
 
   /** Ends with the first vote: a folder that is emptied under a running member founds nothing. */
   private boolean founding;
@@ -43,7 +49,7 @@ public final class CatalogServer implements AutoCloseable {
     founding = config.founding();
     transport = new Transport(config.secrets());
     clock = new QuorumClock(config.group(), transport);
-    clients = new ClientService(config, clock, this::living);
+    clients = new ClientService(config, clock, this::living, () -> whyStopped);
   }
 
   /**
@@ -87,6 +93,11 @@ public final class CatalogServer implements AutoCloseable {
     return clients.isUp();
   }
 
+  /** Completes if the member has stopped for good, with what its operator must know. */
+  public CompletableFuture<StowageException> fatalError() {
+    return fatalError.copy();
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -112,19 +123,16 @@ public final class CatalogServer implements AutoCloseable {
   }
 
   private Optional<Member> living() {
-    return Optional.ofNullable(member);
+    return Optional.ofNullable(member).filter(life -> life.replica().isAlive());
   }
 
   private void liveUntilClosed() {
     try {
-      while (!closed) {
+      while (!closed && !fatalError.isDone()) {
         try {
           live();
         } catch (IOException | RuntimeException e) {
-          LOGGER.log(
-              closed ? System.Logger.Level.DEBUG : System.Logger.Level.ERROR,
-              "this catalog member failed, and will start again",
-              e);
+          noteFailure(e);
         }
         if (!closed) {
           Thread.sleep(RESTART_DELAY);
@@ -135,7 +143,26 @@ public final class CatalogServer implements AutoCloseable {
     }
   }
 
+  private void noteFailure(Throwable failure) {
+    if (failure instanceof StowageException unknown
+        && unknown.state() == SqlState.PROTOCOL_VIOLATION) {
+      whyStopped =
+          "this catalog member has stopped, and has left its folder as it is: "
+              + unknown.getMessage();
+      fatalError.complete(new StowageException(unknown.state(), whyStopped, unknown));
+      return;
+    }
+    String why = "stopped, and trying to start again: " + Throwables.getRootCause(failure);
+    if (!closed && !why.equals(whyStopped)) {
+      LOGGER.log(System.Logger.Level.ERROR, "this catalog member has " + why, failure);
+    }
+    whyStopped = why;
+  }
+
   private void live() throws IOException, InterruptedException {
+    // Rejoining costs the others an election, so it is not tried on a disk that will fail again.
+    folder.requireWritable();
+    whyStopped = LOADING;
     try (Member life = load()) {
       member = life;
       life.rejoin();
@@ -144,6 +171,7 @@ public final class CatalogServer implements AutoCloseable {
         clock.refresh();
         Thread.sleep(WATCH_INTERVAL);
       }
+      life.replica().failure().ifPresent(this::noteFailure);
     } finally {
       member = null;
     }

@@ -15,12 +15,14 @@ import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.remote.CatalogCalls;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Service;
+import io.stowage.protocol.version.Release;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
 import io.stowage.protocol.wire.MembershipWire;
+import io.stowage.protocol.wire.VersionWire;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -30,9 +32,16 @@ final class ClientService {
   private final CatalogConfig config;
   private final QuorumClock clock;
   private final Supplier<Optional<Member>> living;
+  private final Supplier<String> whileStopped;
   private final Backups backups;
 
-  ClientService(CatalogConfig config, QuorumClock clock, Supplier<Optional<Member>> living) {
+  /** When no member is {@code living}, the last argument says why. */
+  ClientService(
+      CatalogConfig config,
+      QuorumClock clock,
+      Supplier<Optional<Member>> living,
+      Supplier<String> whileStopped) {
+    this.whileStopped = whileStopped;
     this.clock = clock;
     this.config = config;
     this.living = living;
@@ -52,7 +61,8 @@ final class ClientService {
         MemberStatus.newBuilder()
             .setName(config.name())
             .setMachine(config.machine())
-            .setDetail("loading its log");
+            .setRelease(VersionWire.encode(Release.CURRENT))
+            .setDetail(whileStopped.get());
     living
         .get()
         .ifPresent(

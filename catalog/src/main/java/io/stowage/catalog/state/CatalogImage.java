@@ -75,7 +75,8 @@ public final class CatalogImage {
             skipped,
             roster.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
             roster.coordinators().stream().map(Coordinator::dead).toList(),
-            roster.placement());
+            roster.placement(),
+            roster.clusterVersion());
     // A copy that was given up may since have become one of the last.
     var copies = new CopyRules.Image(true, List.of(), Map.of());
     return new CatalogImage(

@@ -33,6 +33,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BiPredicate;
@@ -124,6 +125,12 @@ public final class CatalogState {
     return (R) prepare(query).get();
   }
 
+  /** Empty until a node has registered. It never falls, and reading it takes no lock. */
+  public OptionalInt clusterVersion() {
+    int version = roster.clusterVersion();
+    return version == Roster.UNFOUNDED ? OptionalInt.empty() : OptionalInt.of(version);
+  }
+
   /** Whether this is the catalog of that origin. Once true it stays so, on a follower too. */
   public boolean stemsFrom(Origin origin) {
     return charter.origin().equals(Optional.of(origin));
@@ -145,6 +152,7 @@ public final class CatalogState {
         yield roster.register(register);
       }
       case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> roster.declareDead(id);
+      case NodeCommand.RaiseClusterVersion(int version) -> roster.raiseClusterVersion(version);
     };
   }
 

@@ -10,6 +10,7 @@ import io.stowage.catalog.codec.RecordsProto;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.table.Lineage;
 import io.stowage.catalog.table.LineageFormat;
+import io.stowage.protocol.wire.VersionWire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -78,6 +79,6 @@ final class ImageFormat {
 
   private static Part nextPart(CodedInputStream in) throws IOException {
     in.resetSizeCounter();
-    return ProtoCodec.parseExactly(in.readByteArray(), Part.getDefaultInstance());
+    return VersionWire.parseExactly(in.readBytes(), Part.getDefaultInstance());
   }
 }

@@ -12,6 +12,7 @@ import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.Release;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,17 +21,22 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The nodes, and the placement over them. */
 final class Roster {
+  /** The cluster version until the first node registers, and sets it to its own newest. */
+  static final int UNFOUNDED = 0;
+
   /** The roster in a snapshot. */
   record Image(
       long version,
       List<Worker> workers,
       List<Coordinator> coordinators,
-      Optional<Placement> placement) {
-    static final Image EMPTY = new Image(1, List.of(), List.of(), Optional.empty());
+      Optional<Placement> placement,
+      int clusterVersion) {
+    static final Image EMPTY = new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED);
   }
 
   private final Counter counter;
@@ -38,6 +44,7 @@ final class Roster {
   private final Map<String, Coordinator> coordinators = new TreeMap<>();
   private Optional<Placement> placement;
   private long version;
+  private volatile int clusterVersion;
   private @Nullable Topology topology;
 
   Roster(Image image, Counter counter) {
@@ -48,15 +55,54 @@ final class Roster {
         .forEach(coordinator -> coordinators.put(coordinator.id().name(), coordinator));
     placement = image.placement();
     version = image.version();
+    clusterVersion = image.clusterVersion();
   }
 
   Image image() {
     return new Image(
-        version, List.copyOf(inOrder().values()), List.copyOf(coordinators.values()), placement);
+        version,
+        List.copyOf(inOrder().values()),
+        List.copyOf(coordinators.values()),
+        placement,
+        clusterVersion);
   }
 
   long version() {
     return version;
+  }
+
+  int clusterVersion() {
+    return clusterVersion;
+  }
+
+  int raiseClusterVersion(int to) {
+    if (to > clusterVersion) {
+      List<String> behind =
+          Stream.concat(
+                  coordinators.values().stream()
+                      .filter(node -> node.alive() && !node.release().supports(to))
+                      .map(node -> node.id().name()),
+                  specs(node -> node.state() != WorkerState.DEAD).stream()
+                      .filter(node -> !node.release().supports(to))
+                      .map(node -> node.id().name()))
+              .toList();
+      if (!behind.isEmpty()) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "version %d is not supported by %s; upgrade them first"
+                .formatted(to, String.join(", ", behind)));
+      }
+      clusterVersion = to;
+      version = counter.next();
+    }
+    return clusterVersion;
+  }
+
+  private void requireCompatible(Release release, String node) {
+    if (clusterVersion == UNFOUNDED) {
+      clusterVersion = release.newestVersion();
+    }
+    release.requireSupportFor(clusterVersion, node);
   }
 
   Topology topology() {
@@ -67,7 +113,8 @@ final class Roster {
               inOrder(),
               List.copyOf(coordinators.values()),
               placement.orElseGet(
-                  () -> Placement.over(specs(worker -> worker.state() == WorkerState.UP))));
+                  () -> Placement.over(specs(worker -> worker.state() == WorkerState.UP))),
+              clusterVersion);
     }
     return topology;
   }
@@ -95,6 +142,7 @@ final class Roster {
     if (known.isPresent() && known.get().token().equals(command.token())) {
       return known.get();
     }
+    requireCompatible(command.spec().release(), command.spec().id().name());
     return store(
         new Worker(
             command.spec(),
@@ -180,10 +228,12 @@ final class Roster {
     if (known != null && known.token().equals(command.token())) {
       return known.id();
     }
+    requireCompatible(command.release(), command.name());
     CoordinatorId id = new CoordinatorId(command.name(), counter.next());
     coordinators.put(
         id.name(),
-        new Coordinator(id, command.address(), command.machine(), command.token(), true));
+        new Coordinator(
+            id, command.address(), command.machine(), command.token(), true, command.release()));
     version = counter.next();
     return id;
   }

@@ -19,6 +19,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.version.Release;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -63,11 +64,17 @@ class CatalogServerTest {
       Address address = group.seeds.getFirst();
       assertThat(group.catalog.members())
           .containsExactly(
-              new CatalogMember("member0", "machine0", address, CatalogMember.State.UP));
+              new CatalogMember(
+                  "member0",
+                  "machine0",
+                  address,
+                  CatalogMember.State.UP,
+                  Optional.of(Release.CURRENT)));
       group.stop(0);
       assertThat(group.catalog.members())
           .containsExactly(
-              new CatalogMember("member0", "machine0", address, CatalogMember.State.DOWN));
+              new CatalogMember(
+                  "member0", "machine0", address, CatalogMember.State.DOWN, Optional.empty()));
     }
   }
 

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
@@ -19,6 +20,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -91,6 +93,13 @@ final class LocalGroup implements AutoCloseable {
                     .equals(seeds.get(member).toString()))
         .findAny()
         .orElseThrow();
+  }
+
+  StowageException awaitFatalError(int member) {
+    return Objects.requireNonNull(running.get(member))
+        .fatalError()
+        .orTimeout(60, TimeUnit.SECONDS)
+        .join();
   }
 
   void awaitUp() {

@@ -2,10 +2,12 @@ package io.stowage.cli.node;
 
 import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
+import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Secrets;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
 /** A member of the catalog, which founds the cluster if its secrets still allow that. */
@@ -42,6 +44,11 @@ final class CatalogRole implements Service {
   @Override
   public boolean isUp() {
     return !founding && server.isUp();
+  }
+
+  @Override
+  public CompletableFuture<StowageException> fatalError() {
+    return server.fatalError();
   }
 
   @Override

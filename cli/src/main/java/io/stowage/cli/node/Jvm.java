@@ -31,6 +31,7 @@ public record Jvm(Path java, Path build) {
     command.add("MALLOC_ARENA_MAX=" + (budget.isSmall() ? 1 : 2 * node.cores()));
     command.add(java.toString());
     command.add("@" + build.resolve("jvm.options"));
+    command.add("-Dstowage.release=" + build.getFileName());
     command.addAll(cacheFlags(node));
     command.addAll(new Tuning(node.role(), node.cores(), budget).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.version.Release;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -27,15 +28,16 @@ public final class NodeMain {
       Service service = start(node, Secrets.read(node.secrets()));
       node.http().ifPresent(address -> Health.serve(address, service));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
+      System.getLogger(NodeMain.class.getName())
+          .log(
+              System.Logger.Level.INFO,
+              "%s %s, %s, listens on %s"
+                  .formatted(node.role(), node.name(), Release.CURRENT, node.listen()));
+      throw service.fatalError().join();
     } catch (StowageException e) {
       System.err.println("stowage node: " + e.getMessage());
       System.exit(1);
     }
-    System.getLogger(NodeMain.class.getName())
-        .log(
-            System.Logger.Level.INFO,
-            "%s %s listens on %s".formatted(node.role(), node.name(), node.listen()));
-    Thread.currentThread().join();
   }
 
   private static Service start(NodeSpec node, Secrets secrets)

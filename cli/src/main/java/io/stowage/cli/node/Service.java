@@ -1,8 +1,16 @@
 package io.stowage.cli.node;
 
+import io.stowage.model.error.StowageException;
+import java.util.concurrent.CompletableFuture;
+
 /** A started node, of any role. */
 interface Service extends AutoCloseable {
   boolean isUp();
+
+  /** Completes if the node cannot go on, whatever is tried. */
+  default CompletableFuture<StowageException> fatalError() {
+    return new CompletableFuture<>();
+  }
 
   @Override
   void close();

@@ -93,7 +93,8 @@ public final class Registrar implements CoordinatorLink {
             said.machine(),
             said.rack(),
             said.cores(),
-            said.memory());
+            said.memory(),
+            said.release());
     return new Member(
         said.worker(),
         catalog.call(new NodeCommand.RegisterWorker(spec, said.token())).incarnation(),

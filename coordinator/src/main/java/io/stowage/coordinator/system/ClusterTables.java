@@ -1,6 +1,7 @@
 package io.stowage.coordinator.system;
 
 import static io.stowage.coordinator.system.SystemTable.bigint;
+import static io.stowage.coordinator.system.SystemTable.nullableText;
 import static io.stowage.coordinator.system.SystemTable.text;
 
 import io.stowage.catalog.client.Catalog;
@@ -15,9 +16,11 @@ import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.Query;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import io.stowage.sql.bind.LayoutText;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /** {@code system.tables}, {@code system.partitions} and {@code system.nodes}. */
@@ -33,7 +36,9 @@ final class ClusterTables {
       String state,
       long incarnation,
       long cores,
-      long memory) {}
+      long memory,
+      Optional<Release> release,
+      int clusterVersion) {}
 
   static final SystemTable<TableSummary> TABLES =
       new SystemTable<>(
@@ -76,7 +81,13 @@ final class ClusterTables {
               text("state", Node::state),
               bigint("incarnation", Node::incarnation),
               bigint("cores", Node::cores),
-              bigint("memory_bytes", Node::memory)),
+              bigint("memory_bytes", Node::memory),
+              nullableText("build", node -> node.release().map(Release::build)),
+              bigint(
+                  "oldest_version", node -> node.release().map(Release::oldestVersion).orElse(0)),
+              bigint(
+                  "newest_version", node -> node.release().map(Release::newestVersion).orElse(0)),
+              bigint("cluster_version", Node::clusterVersion)),
           (catalog, _) -> nodes(catalog));
 
   private ClusterTables() {}
@@ -114,20 +125,31 @@ final class ClusterTables {
 
   private static Stream<Node> nodes(Catalog catalog) {
     Topology topology = catalog.topology();
+    int version = topology.clusterVersion();
     return Stream.of(
-            catalog.members().stream().map(ClusterTables::node),
-            topology.coordinators().stream().map(ClusterTables::node),
-            topology.workers().values().stream().map(ClusterTables::node))
+            catalog.members().stream().map(each -> node(each, version)),
+            topology.coordinators().stream().map(each -> node(each, version)),
+            topology.workers().values().stream().map(each -> node(each, version)))
         .flatMap(nodes -> nodes);
   }
 
-  private static Node node(CatalogMember member) {
+  private static Node node(CatalogMember member, int clusterVersion) {
     String state = member.state().name().toLowerCase(Locale.ROOT);
     return new Node(
-        member.name(), "catalog", member.machine(), "", member.address(), state, 0, 0, 0);
+        member.name(),
+        "catalog",
+        member.machine(),
+        "",
+        member.address(),
+        state,
+        0,
+        0,
+        0,
+        member.release(),
+        clusterVersion);
   }
 
-  private static Node node(Coordinator node) {
+  private static Node node(Coordinator node, int clusterVersion) {
     return new Node(
         node.id().name(),
         "coordinator",
@@ -137,10 +159,12 @@ final class ClusterTables {
         node.alive() ? "up" : "down",
         node.id().incarnation(),
         0,
-        0);
+        0,
+        Optional.of(node.release()),
+        clusterVersion);
   }
 
-  private static Node node(Worker worker) {
+  private static Node node(Worker worker, int clusterVersion) {
     WorkerSpec spec = worker.spec();
     String state =
         worker.state() == WorkerState.DEAD
@@ -155,6 +179,8 @@ final class ClusterTables {
         state,
         worker.incarnation(),
         spec.cores(),
-        spec.memory());
+        spec.memory(),
+        Optional.of(spec.release()),
+        clusterVersion);
   }
 }

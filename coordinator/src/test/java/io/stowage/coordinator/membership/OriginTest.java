@@ -11,6 +11,7 @@ import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -74,6 +75,7 @@ final class OriginTest {
 
   private Member register(Optional<Origin> remembered) {
     return registrar.register(
-        new Registration(WORKER, Address.loopback(2), "m", "", 1, 1, "w", remembered));
+        new Registration(
+            WORKER, Address.loopback(2), "m", "", 1, 1, "w", Release.CURRENT, remembered));
   }
 }

@@ -11,6 +11,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -66,6 +67,7 @@ class RegistrarTest {
                 1,
                 1,
                 UUID.randomUUID().toString(),
+                Release.CURRENT,
                 Optional.empty()));
     assertThat(a.reportInventory(member, List.of()).current()).isTrue();
     return member;

@@ -90,7 +90,7 @@ final class Rig implements AutoCloseable {
             .toList();
     SortedMap<WorkerId, Worker> up = new TreeMap<>();
     specs.forEach(spec -> up.put(spec.id(), new Worker(spec, 0, "", WorkerState.UP, false, 0)));
-    topology = new Topology(1, up, List.of(), Placement.over(specs));
+    topology = new Topology(1, up, List.of(), Placement.over(specs), 1);
   }
 
   Ran run(String sql) throws InterruptedException {

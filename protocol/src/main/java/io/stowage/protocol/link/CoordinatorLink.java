@@ -5,6 +5,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +34,7 @@ public interface CoordinatorLink {
       int cores,
       long memory,
       String token,
+      Release release,
       Optional<Origin> origin) {}
 
   /** One incarnation of a worker, as numbered by the catalog of this origin. */

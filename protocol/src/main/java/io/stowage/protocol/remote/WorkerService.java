@@ -2,9 +2,6 @@ package io.stowage.protocol.remote;
 
 import static io.stowage.protocol.wire.ValueWire.each;
 
-import com.google.protobuf.InvalidProtocolBufferException;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
@@ -19,6 +16,7 @@ import io.stowage.protocol.wire.StageProto;
 import io.stowage.protocol.wire.StageWire;
 import io.stowage.protocol.wire.TableWire;
 import io.stowage.protocol.wire.TextWire;
+import io.stowage.protocol.wire.VersionWire;
 import io.stowage.protocol.wire.WorkerProto;
 import java.util.List;
 import java.util.Optional;
@@ -74,12 +72,7 @@ public final class WorkerService {
   }
 
   private CompletableFuture<List<TaskOutcome>> run(WorkerProto.Work work) {
-    StageProto.Stage stage;
-    try {
-      stage = StageProto.Stage.parseFrom(work.getStage());
-    } catch (InvalidProtocolBufferException e) {
-      throw new StowageException(SqlState.PROTOCOL_VIOLATION, "a stage cannot be parsed", e);
-    }
+    var stage = VersionWire.parseExactly(work.getStage(), StageProto.Stage.getDefaultInstance());
     stage.getPeersList().forEach(peers::learn);
     work.getTasks().getPeersList().forEach(peers::learn);
     return worker.run(StageWire.decode(stage), StageWire.decode(work.getTasks()));

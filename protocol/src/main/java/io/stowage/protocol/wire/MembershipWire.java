@@ -28,7 +28,8 @@ public final class MembershipWire {
             .setRack(registration.rack())
             .setCores(registration.cores())
             .setMemory(registration.memory())
-            .setToken(registration.token());
+            .setToken(registration.token())
+            .setRelease(VersionWire.encode(registration.release()));
     registration.origin().map(MembershipWire::encode).ifPresent(message::setOrigin);
     return message.build();
   }
@@ -42,6 +43,7 @@ public final class MembershipWire {
         message.getCores(),
         message.getMemory(),
         message.getToken(),
+        VersionWire.decode(message.getRelease()),
         message.hasOrigin() ? Optional.of(decode(message.getOrigin())) : Optional.empty());
   }
 

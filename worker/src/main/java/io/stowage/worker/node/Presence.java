@@ -9,6 +9,7 @@ import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.version.Release;
 import io.stowage.worker.member.Coordinators;
 import io.stowage.worker.member.Shelf;
 import io.stowage.worker.member.Steward;
@@ -75,6 +76,7 @@ public final class Presence implements AutoCloseable {
         config.cores(),
         config.memory(),
         UUID.randomUUID().toString(),
+        Release.CURRENT,
         joined.origin());
   }
 

@@ -14,6 +14,7 @@ import io.stowage.protocol.link.CoordinatorLink.Verdict;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
 import io.stowage.storage.store.FileStore;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -74,6 +75,7 @@ class StewardTest {
                 1,
                 1,
                 "t" + count.incrementAndGet(),
+                Release.CURRENT,
                 Optional.empty()));
   }
 

@@ -68,7 +68,7 @@ public final class Testbed implements AutoCloseable {
   }
 
   Topology topology() {
-    return new Topology(counter, workers, List.of(), placement);
+    return new Topology(counter, workers, List.of(), placement, 1);
   }
 
   /** As when a cluster gains cores: tables written from now on are cut finer than older ones. */

@@ -1,0 +1,83 @@
+package io.stowage.catalog.state;
+
+import static io.stowage.catalog.client.Scenario.w;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.catalog.client.ClusterUpgrade;
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.Release;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+class ClusterVersionTest {
+  private static final Release OLD = new Release("old", 4, 5);
+  private static final Release NEW = new Release("new", 5, 6);
+
+  private final CheckedCatalog catalog = new CheckedCatalog();
+
+  @BeforeEach
+  void foundWithTheOldRelease() {
+    startCoordinator(OLD);
+    startWorker(0, OLD);
+    startWorker(1, OLD);
+  }
+
+  @Test
+  void theVersionStaysWhileNodesAreUpgradedAndRolledBack() {
+    startCoordinator(NEW);
+    startWorker(0, NEW);
+    startWorker(1, NEW);
+    startWorker(0, OLD);
+    assertThat(catalog.topology().clusterVersion()).isEqualTo(5);
+  }
+
+  @Test
+  void itIsRaisedOnlyWhenEveryLiveNodeSupportsTheNextAndThenNeverFalls() {
+    startWorker(0, NEW);
+    assertThatThrownBy(() -> catalog.call(new NodeCommand.RaiseClusterVersion(6)))
+        .hasMessageContaining("not supported by c0, w1");
+    startCoordinator(NEW);
+    startWorker(1, NEW);
+
+    assertThat(ClusterUpgrade.read(catalog).finalizeAt(catalog, false)).isEqualTo(6);
+    assertThat(catalog.call(new NodeCommand.RaiseClusterVersion(5))).isEqualTo(6);
+    assertThatThrownBy(() -> startWorker(1, OLD)).hasMessageContaining("a newer release");
+    assertThatThrownBy(() -> startCoordinator(OLD)).hasMessageContaining("a newer release");
+  }
+
+  @Test
+  void aNodeThatIsDownHoldsTheUpgradeUpUnlessTheOperatorGivesItUp() {
+    startCoordinator(NEW);
+    startWorker(0, NEW);
+    catalog.call(new NodeCommand.DeclareWorkerDead(w(1), startWorker(1, OLD).incarnation()));
+    ClusterUpgrade upgrade = ClusterUpgrade.read(catalog);
+
+    assertThatThrownBy(() -> upgrade.finalizeAt(catalog, false)).hasMessageContaining("by w1");
+    assertThat(upgrade.finalizeAt(catalog, true)).isEqualTo(6);
+  }
+
+  @Test
+  void aReleaseCannotBeSkipped() {
+    assertThatThrownBy(() -> startWorker(0, new Release("later", 6, 7)))
+        .hasMessageContaining("the releases in between");
+  }
+
+  private void startCoordinator(Release release) {
+    catalog.call(
+        new NodeCommand.RegisterCoordinator("c0", Address.loopback(1), "m", token(), release));
+  }
+
+  private Worker startWorker(int number, Release release) {
+    var spec = new WorkerSpec(w(number), Address.loopback(2), "m" + number, "", 1, 1, release);
+    return catalog.call(new NodeCommand.RegisterWorker(spec, token()));
+  }
+
+  private static String token() {
+    return UUID.randomUUID().toString();
+  }
+}

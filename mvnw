@@ -25,4 +25,13 @@ fetch_maven() (
 )
 
 [ -d "$maven" ] || JAVA_HOME=${JAVA_HOME:-$jdk} fetch_maven
-JAVA_HOME=$jdk exec "$maven/bin/mvn" "$@"
+
+# Modules and test classes run side by side, in one lane for every 4 cores and 12 GB. The JVM is asked
+# for those, because it knows a container's limits. `-T1 -Dtest.lanes=1` runs one thing at a time.
+lanes=$("$jdk/bin/java" -XX:+UseG1GC -Xlog:gc+init -version 2>&1 | awk '
+  $2 == "CPUs:" { cores = $(NF - 1) }
+  $2 == "Memory:" { gigabytes = $3 / ($3 ~ /G/ ? 1 : 1024) }
+  END { lanes = int(cores / 4 < gigabytes / 12 ? cores / 4 : gigabytes / 12); print (lanes < 1 ? 1 : lanes) }')
+
+# Maven takes the first number of threads that it is given, and the last value of a property.
+JAVA_HOME=$jdk exec "$maven/bin/mvn" -Dtest.lanes="$lanes" "$@" --threads "$lanes"

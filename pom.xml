@@ -52,6 +52,9 @@
 
     <!-- Flags that a module adds to the JVM of its tests. -->
     <test.jvm.flags/>
+
+    <!-- How many JVMs share a module's test classes. ./mvnw sets it from the machine's size. -->
+    <test.lanes>1</test.lanes>
   </properties>
 
   <dependencyManagement>
@@ -358,11 +361,12 @@
           <version>3.6.0</version>
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.flags}</argLine>
+            <forkCount>${test.lanes}</forkCount>
             <!-- Lets -Dtest=X pass through the modules that -am brings along. -->
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>
-                jqwik.database = target/jqwik-database
+                jqwik.database =
                 jqwik.reporting.onlyfailures = true
               </configurationParameters>
             </properties>

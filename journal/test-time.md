@@ -1,0 +1,24 @@
+# How long the test command takes
+
+**The problem.** `./mvnw verify` took 35 minutes on 32 cores, because it ran one module and one test class at a time. Most of that
+time is spent waiting, for processes to start or for a fault to last its length. The aim is 12 minutes, with no test made weaker.
+
+**The decision.** Modules, and the test classes within a module, run side by side in *lanes*: one for every 4 cores and 12 GB. Each
+lane is a JVM of its own, so tests share no static state. A machine with 2 cores gets one lane, and runs the tests as before.
+No test's limits, workload or seed changed.
+
+Times are from one run each, on 24 cores (six lanes) of a machine that other builds kept at a load of 20 to 70.
+
+| | Until the acceptance tests start | Acceptance tests | In all |
+|---|---|---|---|
+| One thing at a time (an earlier measurement, on 32 cores) | | | 35 min |
+| Six lanes | 4:00 | 6:11 | 10:11 |
+
+**Options that were not taken** (reasoned, not measured).
+- JUnit's threads instead of JVMs. Some tests measure the heap or own a scheduler, and every new test would have to know its neighbours.
+- Maven's own `-T1C` and `forkCount=1C`. They follow the cores but not the memory, and each real cluster takes 2 to 5 GB.
+- One cluster for all the acceptance tests. Most of them kill, wipe or drain nodes, and would then depend on their order.
+
+**What had to change first.** `stowage up` drew ports at random, and took one as free if nothing listened on it. A node that is down or
+not yet started does not listen, and with several clusters at a time we estimated a clash in one run of three. All of a user's clusters
+now take ports in turn from one counter. The catalog's tests keep their ports apart within one JVM, so that module has one lane.

@@ -13,6 +13,7 @@ import io.stowage.cli.command.Node;
 import io.stowage.cli.command.Run;
 import io.stowage.cli.command.Sql;
 import io.stowage.cli.command.Status;
+import io.stowage.cli.command.Tls;
 import io.stowage.cli.command.Up;
 import io.stowage.cli.command.Upgrade;
 import io.stowage.cli.node.Size;
@@ -45,7 +46,8 @@ import picocli.CommandLine.ScopeType;
       Node.class,
       Drain.class,
       Upgrade.class,
-      Catalog.class
+      Catalog.class,
+      Tls.class
     },
     footer = {
       "  demo     Runs a night of jobs on a temporary cluster, and shows what was saved.",

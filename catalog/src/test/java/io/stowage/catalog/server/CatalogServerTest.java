@@ -16,10 +16,13 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.protocol.remote.CatalogCalls;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Peer;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.protocol.rpc.Transport;
 import io.stowage.protocol.version.Release;
+import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -51,7 +54,13 @@ class CatalogServerTest {
           .isInstanceOfSatisfying(
               StowageException.class,
               e -> assertThat(e.state()).isEqualTo(SqlState.UNDEFINED_OBJECT));
-      assertThatThrownBy(() -> new RemoteCatalog(stranger, group.seeds).topology())
+      assertThatThrownBy(
+              () ->
+                  new Peer(stranger, group.seeds.getFirst(), CatalogCalls.SERVICE)
+                      .call(
+                          CatalogCalls.BACKUP,
+                          BackupPosition.getDefaultInstance(),
+                          RemoteCatalog.DEFAULT_PATIENCE))
           .hasMessageContaining("credential");
       assertThatThrownBy(() -> group.start(0))
           .hasMessageContaining("another catalog node is using");

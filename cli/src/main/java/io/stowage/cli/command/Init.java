@@ -10,7 +10,7 @@ import picocli.CommandLine.Option;
 /** {@code stowage init}. */
 @Command(
     name = "init",
-    description = "Makes a new cluster's identity and credentials, for real machines.")
+    description = "Makes a new cluster's identity, password and certificates, for real machines.")
 public final class Init extends Subcommand {
   @Option(
       names = "--secrets",

@@ -72,6 +72,15 @@ public final class Up extends Subcommand {
   int port;
 
   @Option(
+      names = "--tls",
+      negatable = true,
+      fallbackValue = "true",
+      defaultValue = "${env:STOWAGE_TLS}",
+      description =
+          "Use TLS between nodes and for clients, although all are on loopback. Default: STOWAGE_TLS, or false.")
+  Optional<Boolean> tls = Optional.empty();
+
+  @Option(
       names = "--only",
       split = ",",
       paramLabel = "NAME",
@@ -104,7 +113,7 @@ public final class Up extends Subcommand {
             maxQueued,
             port);
     ClusterFolder cluster = ClusterFolder.create(folder.path());
-    int started = Startup.run(cluster, wishes);
+    int started = Startup.run(cluster, wishes, tls);
     out().printf("Started %d nodes. The cluster in %s takes jobs at%n", started, folder.path());
     cluster.urls().forEach(url -> out().println("  " + url));
     return OK;

@@ -130,7 +130,7 @@ public final class ClusterFolder {
     return root.resolve("logs").resolve(node.name() + ".log");
   }
 
-  private Path secrets() {
+  Path secrets() {
     return root.resolve("secrets");
   }
 

@@ -6,6 +6,7 @@ import io.stowage.cli.node.State;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Secrets;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
@@ -47,8 +48,8 @@ public final class Startup {
             .collect(Collectors.toCollection(ArrayDeque::new));
   }
 
-  /** Returns how many nodes it started. */
-  public static int run(ClusterFolder folder, Wishes wishes)
+  /** Returns how many nodes it started. A change of {@code tls} also reaches those that run. */
+  public static int run(ClusterFolder folder, Wishes wishes, Optional<Boolean> tls)
       throws IOException, InterruptedException {
     try (FileChannel _ = folder.lock()) {
       Blueprint before = folder.blueprint();
@@ -61,6 +62,9 @@ public final class Startup {
         requireFreePorts(node);
       }
       folder.save(blueprint);
+      if (tls.isPresent()) {
+        Secrets.update(folder.secrets(), keyring -> keyring.encryptingLoopback(tls.get()));
+      }
       startup.bringUp();
       return missing;
     }

@@ -25,7 +25,7 @@ public final class NodeMain {
     LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
     NodeSpec node = NodeSpec.fromArguments(List.of(args));
     try {
-      Service service = start(node, Secrets.read(node.secrets()));
+      Service service = start(node, Secrets.watch(node.secrets()));
       node.http().ifPresent(address -> Health.serve(address, service));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())

@@ -20,9 +20,6 @@ public final class Failures {
           SqlState.DATA_CORRUPTED,
           SqlState.QUERY_CANCELED);
 
-  private static final Set<SqlState> SILENT =
-      EnumSet.of(SqlState.CONNECTION_FAILURE, SqlState.INVALID_PASSWORD);
-
   private Failures() {}
 
   /** What the job runner should make of a failure of work on this worker. */
@@ -32,7 +29,7 @@ public final class Failures {
     if (known instanceof FaultException classified) {
       return classified.fault();
     }
-    if (SILENT.contains(known.state())) {
+    if (known.state() == SqlState.CONNECTION_FAILURE) {
       return new Fault.WorkerLost(worker);
     }
     return PASSING.contains(known.state())

@@ -31,18 +31,18 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
   private long calls;
   private int silences;
   private boolean pinged;
+  private boolean retired;
 
-  Caller(Channel channel, byte[] credential) {
+  Caller(Channel channel) {
     this.channel = channel;
     writer = new FrameWriter(channel);
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
-            new FrameReader(() -> true),
+            new FrameReader(),
             writer,
             this);
-    writer.send(new Frame(Frame.Kind.HELLO, 0, "", credential));
     var _ = channel.closeFuture().addListener(_ -> giveUp("the connection has closed"));
   }
 
@@ -78,9 +78,22 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
             });
   }
 
+  /** Closes the connection once the calls on it have ended. It must be given no new ones. */
+  void retire() {
+    retired = true;
+    closeIfFinished();
+  }
+
+  private void closeIfFinished() {
+    if (retired && unanswered.isEmpty()) {
+      var _ = channel.close();
+    }
+  }
+
   private void withdraw(long call) {
     if (unanswered.remove(call) != null) {
       writer.send(Frame.of(Frame.Kind.CANCEL, call));
+      closeIfFinished();
     }
   }
 
@@ -92,15 +105,10 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
         StowageException failure = frame.asFailure();
         take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
       }
-      case REFUSAL ->
-          close(
-              new StowageException(
-                  SqlState.INVALID_PASSWORD,
-                  "%s refused this node's credential; give all nodes the same secrets file"
-                      .formatted(channel.remoteAddress())));
       case PING -> {}
-      case HELLO, QUESTION, CANCEL -> giveUp("it does not keep to the protocol");
+      case QUESTION, CANCEL -> giveUp("it does not keep to the protocol");
     }
+    closeIfFinished();
   }
 
   private Optional<CompletableFuture<byte[]>> take(Frame frame) {
@@ -129,10 +137,7 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
 
   /** Fails every call, and closes the connection. */
   void giveUp(String reason) {
-    close(new StowageException(SqlState.CONNECTION_FAILURE, reason));
-  }
-
-  private void close(StowageException failure) {
+    StowageException failure = new StowageException(SqlState.CONNECTION_FAILURE, reason);
     List<CompletableFuture<byte[]>> waiting = List.copyOf(unanswered.values());
     unanswered.clear();
     var _ = channel.close();

@@ -17,10 +17,6 @@ record Frame(Kind kind, long call, String subject, byte[] body) {
 
   /** A kind travels as its position in {@link #ALL}. */
   enum Kind {
-    /** The caller's first frame, with the cluster's credential. */
-    HELLO,
-    /** The credential was wrong. */
-    REFUSAL,
     QUESTION,
     ANSWER,
     /** Instead of an answer. The body is the message. */

@@ -6,20 +6,15 @@ import io.netty.handler.codec.CorruptedFrameException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Puts together what a {@link FrameWriter} has cut up. Anything else ends the connection. */
 final class FrameReader extends LengthFieldBasedFrameDecoder {
-
-  private final BooleanSupplier trusted;
   private @Nullable Frame unfinished;
   private int filled;
 
-  /** Only a peer that is {@code trusted} gets memory for bytes that it has not sent yet. */
-  FrameReader(BooleanSupplier trusted) {
+  FrameReader() {
     super(2 * FrameWriter.PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
-    this.trusted = trusted;
   }
 
   @Override
@@ -44,7 +39,7 @@ final class FrameReader extends LengthFieldBasedFrameDecoder {
       piece.readBytes(frame.body());
       return frame;
     }
-    if (!trusted.getAsBoolean() || unfinished != null || length > Transport.MAX_MESSAGE_BYTES) {
+    if (unfinished != null || length > Transport.MAX_MESSAGE_BYTES) {
       throw new CorruptedFrameException("a frame of " + length + " bytes is out of place");
     }
     unfinished = new Frame(kind, call, subject, new byte[length]);

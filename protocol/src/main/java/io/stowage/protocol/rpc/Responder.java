@@ -7,7 +7,7 @@ import io.netty.handler.timeout.IdleStateEvent;
 import io.netty.handler.timeout.IdleStateHandler;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.security.MessageDigest;
+import io.stowage.protocol.security.NodeAuthenticator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,27 +21,19 @@ import org.jspecify.annotations.Nullable;
  */
 final class Responder extends SimpleChannelInboundHandler<Frame> {
   private static final int MAX_OPEN_CALLS = 16_384;
-  private static final long HELLO_SECONDS = 20;
 
   /** Longer than a caller keeps an idle connection, so that only one that is gone is cut off. */
   private static final long SILENCE_SECONDS = 300;
 
   private final Channel channel;
-  private final byte[] credential;
+  private final NodeAuthenticator authenticator;
   private final Switchboard services;
   private final FrameWriter writer;
   private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
-  private Trust trust = Trust.UNKNOWN;
 
-  private enum Trust {
-    UNKNOWN,
-    ADMITTED,
-    REFUSED
-  }
-
-  Responder(Channel channel, byte[] credential, Switchboard services) {
+  Responder(Channel channel, NodeAuthenticator authenticator, Switchboard services) {
     this.channel = channel;
-    this.credential = credential;
+    this.authenticator = authenticator;
     this.services = services;
     writer = new FrameWriter(channel);
   }
@@ -51,51 +43,30 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
         .pipeline()
         .addLast(
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
-            new FrameReader(() -> trust == Trust.ADMITTED),
+            new FrameReader(),
             writer,
             this);
-    var _ = channel.eventLoop().schedule(this::dismissStranger, HELLO_SECONDS, TimeUnit.SECONDS);
-  }
-
-  private void dismissStranger() {
-    if (trust != Trust.ADMITTED) {
-      var _ = channel.close();
-    }
+    authenticator.guardIncoming(channel);
   }
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-    switch (trust) {
-      case UNKNOWN -> greet(frame);
-      case ADMITTED -> obey(frame);
-      // Closing now would reset the connection, and with it the refusal.
-      case REFUSED -> {}
-    }
-  }
-
-  private void greet(Frame hello) {
-    // isEqual takes a time that depends on the length of its first argument alone.
-    if (hello.kind() == Frame.Kind.HELLO && MessageDigest.isEqual(credential, hello.body())) {
-      trust = Trust.ADMITTED;
-    } else {
-      trust = Trust.REFUSED;
-      writer.send(Frame.of(Frame.Kind.REFUSAL, 0));
-    }
-  }
-
-  private void obey(Frame frame) {
     switch (frame.kind()) {
       case QUESTION -> start(frame);
       case CANCEL ->
           Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
       case PING -> writer.send(frame);
-      case HELLO, REFUSAL, ANSWER, FAILURE -> {
+      case ANSWER, FAILURE -> {
         var _ = channel.close();
       }
     }
   }
 
   private void start(Frame question) {
+    if (!authenticator.isStillTrusted(channel)) {
+      var _ = channel.close();
+      return;
+    }
     long call = question.call();
     CompletableFuture<byte[]> answer =
         open.size() < MAX_OPEN_CALLS

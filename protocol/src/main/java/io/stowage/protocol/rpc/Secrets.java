@@ -2,37 +2,47 @@ package io.stowage.protocol.rpc;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.Keyring;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.HexFormat;
 import java.util.Objects;
 import java.util.Properties;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /**
  * A cluster's identity and credentials, kept in a file that only its owner may read.
  *
- * @param nodeCredential what nodes show each other
  * @param adminPassword what the user {@code admin} logs in with
+ * @param keyring the certificates as they are now, the same object for as long as they do not
+ *     change
  */
-public record Secrets(UUID clusterId, String nodeCredential, String adminPassword) {
+public record Secrets(UUID clusterId, String adminPassword, Supplier<Keyring> keyring) {
   private static final Set<PosixFilePermission> OWNER_ONLY =
       PosixFilePermissions.fromString("rw-------");
   private static final SecureRandom RANDOM = new SecureRandom();
+  private static final Duration WATCH_INTERVAL = Duration.ofSeconds(1);
 
   /** The secrets of a new cluster. */
   public static Secrets generate() {
-    return new Secrets(UUID.randomUUID(), randomHex(32), randomHex(16));
+    Keyring keyring = Keyring.generate(false);
+    return new Secrets(UUID.randomUUID(), randomHex(16), () -> keyring);
   }
 
   public static Secrets read(Path file) {
@@ -44,10 +54,11 @@ public record Secrets(UUID clusterId, String nodeCredential, String adminPasswor
       }
       Properties values = new Properties();
       values.load(reader);
+      Keyring keyring = Keyring.decode(values);
       return new Secrets(
           UUID.fromString(required(values, "cluster_id")),
-          required(values, "node_credential"),
-          required(values, "admin_password"));
+          required(values, "admin_password"),
+          () -> keyring);
     } catch (IOException | IllegalArgumentException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -57,22 +68,63 @@ public record Secrets(UUID clusterId, String nodeCredential, String adminPasswor
     }
   }
 
+  /** Secrets whose keyring follows the file for as long as this process lives. */
+  public static Secrets watch(Path file) {
+    Secrets first = read(file);
+    AtomicReference<Keyring> keyring = new AtomicReference<>(first.keyring.get());
+    Thread.ofVirtual().name("secrets-watcher").start(() -> first.follow(file, keyring));
+    return new Secrets(first.clusterId, first.adminPassword, keyring::get);
+  }
+
+  private void follow(Path file, AtomicReference<Keyring> keyring) {
+    System.Logger logger = System.getLogger(Secrets.class.getName());
+    boolean warned = false;
+    while (true) {
+      LockSupport.parkNanos(WATCH_INTERVAL.toNanos());
+      try {
+        Secrets now = read(file);
+        if (!now.clusterId.equals(clusterId)) {
+          throw new StowageException(
+              SqlState.INVALID_PARAMETER_VALUE, file + " now belongs to another cluster");
+        }
+        if (!now.keyring.get().equals(keyring.get())) {
+          keyring.set(now.keyring.get());
+          logger.log(System.Logger.Level.INFO, "now using the changed certificates in " + file);
+        }
+        warned = false;
+      } catch (StowageException e) {
+        if (!warned) {
+          logger.log(System.Logger.Level.WARNING, "keeping the certificates: " + e.getMessage());
+        }
+        warned = true;
+      }
+    }
+  }
+
+  /** Changes the keyring in a file in one step, and keeps its other lines. */
+  public static Keyring update(Path file, UnaryOperator<Keyring> change) throws IOException {
+    Keyring changed = change.apply(read(file).keyring.get());
+    String others =
+        Files.readAllLines(file).stream()
+            .filter(line -> !line.startsWith(Keyring.PREFIX))
+            .collect(Collectors.joining("\n", "", "\n"));
+    Path draft = file.resolveSibling(file.getFileName() + ".part");
+    Files.deleteIfExists(draft);
+    create(draft, others + changed.encode());
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    syncFolderOf(file);
+    return changed;
+  }
+
   /**
    * Writes a new file and syncs it. An existing one is never replaced: it may be a cluster's only
    * key.
    */
   public void write(Path file) {
-    String text =
-        "cluster_id=%s\nnode_credential=%s\nadmin_password=%s\n"
-            .formatted(clusterId, nodeCredential, adminPassword);
-    var options =
-        Set.of(StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    try (FileChannel out =
-            FileChannel.open(file, options, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
-        FileChannel folder =
-            FileChannel.open(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
-      out.write(StandardCharsets.UTF_8.encode(text));
-      folder.force(true);
+    String identity = "cluster_id=%s\nadmin_password=%s\n".formatted(clusterId, adminPassword);
+    try {
+      create(file, identity + keyring.get().encode());
+      syncFolderOf(file);
     } catch (FileAlreadyExistsException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -88,6 +140,18 @@ public record Secrets(UUID clusterId, String nodeCredential, String adminPasswor
   @Override
   public String toString() {
     return "secrets of cluster " + clusterId;
+  }
+
+  private static void create(Path file, String text) throws IOException {
+    Files.createFile(file, PosixFilePermissions.asFileAttribute(OWNER_ONLY));
+    Files.writeString(file, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+  }
+
+  private static void syncFolderOf(Path file) throws IOException {
+    try (FileChannel folder =
+        FileChannel.open(Objects.requireNonNull(file.toAbsolutePath().getParent()))) {
+      folder.force(true);
+    }
   }
 
   private static String required(Properties values, String name) {

@@ -16,8 +16,8 @@ import io.netty.util.ResourceLeakDetector;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.NodeAuthenticator;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,20 +27,22 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * A node's one way to the others: its ports, and one connection to each peer that it calls, made on
  * first use and closed when idle. They share a few I/O threads. Call through a {@link Peer}.
  *
- * <p>Connections are authenticated but not encrypted. TLS would be one more handler at the head of
- * the pipelines of {@link Caller} and {@link Responder}, and nothing elsewhere.
+ * <p>No frame travels before a {@link NodeAuthenticator} has found the other end to be a node of
+ * this cluster.
  */
 public final class Transport implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
 
   private static final int CONNECT_MILLIS = 3000;
 
-  private final byte[] credential;
+  private final NodeAuthenticator authenticator;
+  private final Service keyringService;
   private final EventLoopGroup ioThreads;
   private final List<EventLoop> loops = new ArrayList<>();
 
@@ -51,7 +53,8 @@ public final class Transport implements AutoCloseable {
   public Transport(Secrets secrets) {
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
-    credential = secrets.nodeCredential().getBytes(StandardCharsets.UTF_8);
+    authenticator = new NodeAuthenticator(secrets.keyring());
+    keyringService = KeyringCalls.service(secrets.keyring());
     ioThreads =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
@@ -63,7 +66,9 @@ public final class Transport implements AutoCloseable {
    * tells the port chosen for port 0.
    */
   public Address serve(Address listen, Service... services) {
-    Switchboard switchboard = new Switchboard(services);
+    Switchboard switchboard =
+        new Switchboard(
+            Stream.concat(Stream.of(services), Stream.of(keyringService)).toArray(Service[]::new));
     ChannelFuture bound =
         new ServerBootstrap()
             .group(ioThreads)
@@ -73,7 +78,7 @@ public final class Transport implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Responder(channel, credential, switchboard).install();
+                    new Responder(channel, authenticator, switchboard).install();
                   }
                 })
             .bind(listen.resolve())
@@ -110,14 +115,21 @@ public final class Transport implements AutoCloseable {
       throw new RejectedExecutionException("this node is stopping");
     }
     Caller known = callers.get(peer);
-    return known != null && known.channel().isOpen() ? known : connect(peer, loop);
+    if (known != null && known.channel().isOpen()) {
+      if (authenticator.isCurrent(known.channel())) {
+        return known;
+      }
+      known.retire();
+    }
+    return connect(peer, loop);
   }
 
   private Caller connect(Address peer, EventLoop loop) {
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     var _ = loop.register(channel);
-    Caller caller = new Caller(channel, credential);
+    Caller caller = new Caller(channel);
+    authenticator.guardOutgoing(channel);
     callers.put(peer, caller);
     var _ = channel.closeFuture().addListener(_ -> callers.remove(peer, caller));
     ChannelPromise connected = channel.newPromise();

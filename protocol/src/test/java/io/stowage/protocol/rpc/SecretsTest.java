@@ -3,9 +3,12 @@ package io.stowage.protocol.rpc;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.protocol.security.Authority;
+import io.stowage.protocol.security.Keyring;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -17,11 +20,31 @@ class SecretsTest {
     Secrets secrets = Secrets.generate();
     secrets.write(file);
 
-    assertThat(Secrets.read(file)).isEqualTo(secrets);
-    assertThat(secrets.toString())
-        .doesNotContain(secrets.nodeCredential(), secrets.adminPassword());
+    Secrets read = Secrets.read(file);
+    assertThat(read.clusterId()).isEqualTo(secrets.clusterId());
+    assertThat(read.adminPassword()).isEqualTo(secrets.adminPassword());
+    assertThat(read.keyring().get()).isEqualTo(secrets.keyring().get());
+    Authority authority = read.keyring().get().current();
+    assertThat(secrets + " " + read.keyring().get())
+        .doesNotContain(
+            authority.root().encodedKey(), authority.node().encodedKey(), secrets.adminPassword());
     assertThatThrownBy(() -> Secrets.generate().write(file)).hasMessageContaining("already exists");
     Files.setPosixFilePermissions(file, PosixFilePermissions.fromString("rw-r--r--"));
     assertThatThrownBy(() -> Secrets.read(file)).hasMessageContaining("chmod 600");
+  }
+
+  @Test
+  void aHalfCopiedFileIsNeverTakenForAKeyring(@TempDir Path folder) throws IOException {
+    Path file = folder.resolve("secrets");
+    Secrets.generate().write(file);
+    Files.writeString(file, "note=kept\n", StandardOpenOption.APPEND);
+    Secrets.update(file, Keyring::advanced);
+    String whole = Files.readString(file).strip();
+
+    assertThat(whole).contains("note=kept");
+    for (int length = whole.length() - 1; length >= 0; length -= 7) {
+      Files.writeString(file, whole.substring(0, length));
+      assertThatThrownBy(() -> Secrets.read(file)).hasMessageContaining("cannot read secrets");
+    }
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.Keyring;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -12,13 +13,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
+@ParameterizedClass(name = "with TLS: {0}")
+@ValueSource(booleans = {false, true})
 class TransportTest {
   private static final Form<String> TEXT =
       new Form<>(
@@ -40,11 +46,20 @@ class TransportTest {
                 return work;
               },
               text -> text);
-  private final Secrets secrets = Secrets.generate();
-  private final Transport server = new Transport(secrets);
-  private final Transport client = new Transport(secrets);
-  private final Address address = server.serve(Address.loopback(0), service);
-  private final Peer peer = new Peer(client, address, "the echo");
+  private final Secrets secrets;
+  private final Transport server;
+  private final Transport client;
+  private final Address address;
+  private final Peer peer;
+
+  TransportTest(boolean tls) {
+    Keyring keyring = Keyring.generate(tls);
+    secrets = new Secrets(UUID.randomUUID(), "password", () -> keyring);
+    server = new Transport(secrets);
+    client = new Transport(secrets);
+    address = server.serve(Address.loopback(0), service);
+    peer = new Peer(client, address, "the echo");
+  }
 
   @AfterEach
   void close() {
@@ -89,7 +104,8 @@ class TransportTest {
   void refusesAnotherClustersNode() {
     try (Transport stranger = new Transport(Secrets.generate())) {
       assertThat(echo(new Peer(stranger, address, "the echo"), "hello"))
-          .startsWith("INVALID_PASSWORD");
+          .startsWith("CONNECTION_FAILURE")
+          .contains("has not shown this cluster's credentials");
     }
   }
 

@@ -31,7 +31,13 @@ import java.util.stream.Stream;
  * Three or five catalog members, two or three coordinators, and workers on four or five machines.
  */
 final class Cluster {
-  private static final Secrets SECRETS = new Secrets(new UUID(0, 0), "nodes", "admin");
+  private static final Secrets SECRETS =
+      new Secrets(
+          new UUID(0, 0),
+          "admin",
+          () -> {
+            throw new AssertionError("the simulated network uses no certificates");
+          });
   private static final long WORKER_MEMORY = 256 << 20;
   private static final int MAX_QUEUED = 100;
 

@@ -1,0 +1,5 @@
+/** A cluster's certificates, and how two nodes prove to each other that they belong to it. */
+@NullMarked
+package io.stowage.protocol.security;
+
+import org.jspecify.annotations.NullMarked;

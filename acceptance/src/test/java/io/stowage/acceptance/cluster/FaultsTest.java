@@ -30,7 +30,7 @@ final class FaultsTest {
             "faults",
             SMALL,
             "--jobs=200",
-            "--faults=13",
+            "--faults=14",
             "--workers=4",
             "--worker-memory=384m",
             "--scratch=" + folder);

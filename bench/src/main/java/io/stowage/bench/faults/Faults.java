@@ -3,6 +3,7 @@ package io.stowage.bench.faults;
 import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.faults.history.History;
 import io.stowage.bench.faults.inject.Episodes;
+import io.stowage.bench.faults.inject.FakeClock;
 import io.stowage.bench.faults.inject.Kind;
 import io.stowage.bench.faults.inject.Nemesis;
 import io.stowage.bench.faults.inject.Role;
@@ -76,12 +77,12 @@ public final class Faults implements Callable<Integer> {
         return Sandbox.rerun(
             root.userObject().getClass(), root.commandLine().getParseResult().originalArgs());
       }
-      String need = "Partitions and full disks need root, unshare, iproute2 and nftables.";
+
       chosen.removeIf(Kind::needsSandbox);
-      if (Boolean.parseBoolean(System.getenv("CI")) || chosen.isEmpty()) {
-        throw new IOException(need);
-      }
-      command.commandLine().getErr().println(need + " They are skipped.");
+      skip("Partitions and full disks need root, unshare, iproute2 and nftables.", chosen);
+    }
+    if (!FakeClock.isPossible() && chosen.remove(Kind.SKEWED_CLOCK)) {
+      skip("Skewed clocks need libfaketime.", chosen);
     }
     Map<Role, Integer> victims = new EnumMap<>(shape.nodes());
     if (roles != null) {
@@ -96,6 +97,13 @@ public final class Faults implements Callable<Integer> {
             Event.Leeway.DURING_FAULTS,
             trial -> play(trial, episodes));
     return Check.report(history, setting.scratch, command);
+  }
+
+  private void skip(String need, Set<Kind> left) throws IOException {
+    if (Boolean.parseBoolean(System.getenv("CI")) || left.isEmpty()) {
+      throw new IOException(need);
+    }
+    command.commandLine().getErr().println(need + " They are skipped.");
   }
 
   /** Faults go on until there have been enough of them, and of jobs. */

@@ -1,7 +1,10 @@
 package io.stowage.bench.faults.client;
 
+import io.stowage.bench.faults.history.Effect;
 import io.stowage.bench.faults.history.Event;
 import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -9,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What the system tables say of the cluster as a whole. */
 public final class Audit implements AutoCloseable {
   private static final int COPIES = 3;
+  private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
 
   private final Client client;
 
@@ -31,6 +35,30 @@ public final class Audit implements AutoCloseable {
         """
       SELECT sum(bytes * CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END) FROM system.tables"""
             .formatted(workers, COPIES));
+  }
+
+  /** Sends a small job, which leaves a key and a time in the catalog. */
+  public Event.Write sendProbe() throws IOException, InterruptedException {
+    return client.submit("probe", new Effect.Unread(), "CREATE OR REPLACE TABLE probe (k INTEGER)");
+  }
+
+  /**
+   * Sends an earlier job again, for the checker to see if it runs twice, and requires that the
+   * catalog's time is right.
+   */
+  public void checkTimeSince(Event.Write earlier) throws IOException, InterruptedException {
+    client.repeat(earlier);
+    long from = Instant.now().minus(CLOCK_TOLERANCE).getEpochSecond();
+    long stamped =
+        single(
+            "SELECT max(CAST(extract(epoch FROM submitted_at) AS BIGINT)) FROM system.jobs WHERE job_key = '%s'"
+                .formatted(sendProbe().key()));
+    if (stamped < from || stamped > Instant.now().plus(CLOCK_TOLERANCE).getEpochSecond()) {
+      client
+          .clients()
+          .recorder()
+          .mishap("the catalog's time is still " + Instant.ofEpochSecond(stamped));
+    }
   }
 
   public void recordJobs() throws IOException, InterruptedException {

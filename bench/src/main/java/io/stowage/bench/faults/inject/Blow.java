@@ -12,12 +12,15 @@ import java.time.Duration;
 public record Blow(Kind kind, Role role, int index, Duration delay, Duration length, long seed) {
   /**
    * Whether the system promises to survive the two together. It keeps a job's output on two
-   * machines, so of each role only one disk may be lost before repair has had its turn.
+   * machines, so of each role only one disk may be lost before repair has had its turn. And a
+   * majority of the catalog's clocks must be right.
    */
   boolean mayOverlap(Blow other) {
     boolean clash =
         role == other.role
-            && (index == other.index || (kind.destroysData() && other.kind.destroysData()));
+            && (index == other.index
+                || (kind.destroysData() && other.kind.destroysData())
+                || (role == Role.CATALOG && kind == Kind.SKEWED_CLOCK && other.kind == kind));
     return !clash && !kind.strikesAll() && !other.kind.strikesAll();
   }
 }

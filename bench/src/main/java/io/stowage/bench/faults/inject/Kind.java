@@ -24,6 +24,8 @@ public enum Kind {
   UNREACHABLE,
   /** It and half of the others cannot reach one another, while all else can. */
   HALF_CUT,
+  /** Its wall clock is an hour or more ahead or behind, and then right again. */
+  SKEWED_CLOCK,
   EMPTY_DISK,
   /** It comes back with the disk that it had some seconds before it was killed. */
   OLD_DISK,
@@ -36,7 +38,7 @@ public enum Kind {
 
   List<Role> victims() {
     return switch (this) {
-      case KILL, RESTART, PAUSE, CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT ->
+      case KILL, RESTART, PAUSE, CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT, SKEWED_CLOCK ->
           List.of(CATALOG, COORDINATOR, WORKER);
       case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
           List.of(CATALOG, WORKER);

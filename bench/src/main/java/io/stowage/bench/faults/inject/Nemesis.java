@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
@@ -35,6 +36,10 @@ public final class Nemesis {
   public List<Event.Fault> play(List<Blow> episode) throws IOException, InterruptedException {
     List<Struck> struck = new ArrayList<>();
     List<Event.Fault> faults = new ArrayList<>();
+    Optional<Event.Write> beforeSkew =
+        episode.stream().anyMatch(blow -> blow.kind() == Kind.SKEWED_CLOCK)
+            ? Optional.of(audit.sendProbe())
+            : Optional.empty();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Future<Struck> strike :
           threads.invokeAll(
@@ -43,6 +48,9 @@ public final class Nemesis {
       }
       rig.awaitAllUp();
       rig.awaitRepair(audit);
+      if (beforeSkew.isPresent()) {
+        audit.checkTimeSince(beforeSkew.get());
+      }
     } catch (ExecutionException e) {
       throw new IOException("a fault of " + episode + " went wrong: " + e.getCause(), e);
     } finally {

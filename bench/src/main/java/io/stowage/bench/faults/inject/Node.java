@@ -81,6 +81,15 @@ public final class Node {
     process = launch.start().toHandle();
   }
 
+  /** Takes effect at its next start. */
+  void use(FakeClock clock) {
+    launch.environment().putAll(clock.environment());
+  }
+
+  boolean hasFakeClock() throws IOException {
+    return runs() && Files.readString(proc("maps")).contains("libfaketime");
+  }
+
   void pause() throws IOException {
     Commands.run("sh", "-c", "kill -STOP " + process.pid());
   }

@@ -88,6 +88,10 @@ public final class Rig implements AutoCloseable {
     return new Disk(spareFolder.resolve(node.name()));
   }
 
+  FakeClock clock(Node node) {
+    return new FakeClock(spareFolder.resolve(node.name() + ".clock"));
+  }
+
   private List<String> notUp() throws IOException {
     for (Node node : nodes) {
       if (!node.runs()) {

@@ -24,7 +24,11 @@ import java.util.stream.Collectors;
  * nothing if it saw none.
  */
 final class Strikes {
+  private static final Duration TO_START = Duration.ofSeconds(3);
   private static final Duration TO_NOTICE = Duration.ofSeconds(90);
+
+  /** Most are ahead by more than the 24 hours for which a job key is kept. */
+  private static final List<Integer> SKEW_HOURS = List.of(25, 25, 24 * 400, 1, -25);
 
   private final Rig rig;
   private final Recorder recorder;
@@ -61,6 +65,7 @@ final class Strikes {
       case UNHEARD -> silence(victim, new Calls(it, others), length);
       case UNREACHABLE -> cut(victim, length, new Calls(others, it));
       case HALF_CUT -> cutFromHalf(victim, others, length);
+      case SKEWED_CLOCK -> skew(victim, length, random);
       case EMPTY_DISK -> startAfter(length, it, both(victim.kill(), empty(victim)));
       case OLD_DISK -> rollBack(victim, length);
       case FLIPPED_BYTES ->
@@ -92,6 +97,27 @@ final class Strikes {
     victim.resume();
     recorder.add(new Event.Pause(stopped, victim.name()));
     return paused ? "the kernel had it stopped" : "";
+  }
+
+  /**
+   * A node's first skew restarts it on a clock of its own, which is wrong from the start. Later
+   * ones make that clock jump under the running process.
+   */
+  private String skew(Node victim, Duration length, Random random)
+      throws IOException, InterruptedException {
+    Duration offset = Duration.ofHours(SKEW_HOURS.get(random.nextInt(SKEW_HOURS.size())));
+    FakeClock clock = rig.clock(victim);
+    clock.set(offset);
+    String how = victim.hasFakeClock() ? "jumped by" : "started off by";
+    if (!victim.hasFakeClock()) {
+      victim.kill();
+      victim.use(clock);
+      victim.start();
+    }
+    Thread.sleep(length.plus(TO_START));
+    boolean skewed = victim.hasFakeClock() && clock.measure().minus(offset).abs().toMinutes() == 0;
+    clock.set(Duration.ZERO);
+    return skewed ? "its clock %s %d hours".formatted(how, offset.toHours()) : "";
   }
 
   private String cut(Node victim, Duration length, Network.Loss... lost)

@@ -17,6 +17,10 @@
 
   <dependencies>
     <dependency>
+      <groupId>com.github.luben</groupId>
+      <artifactId>zstd-jni</artifactId>
+    </dependency>
+    <dependency>
       <groupId>io.stowage</groupId>
       <artifactId>stowage-model</artifactId>
     </dependency>

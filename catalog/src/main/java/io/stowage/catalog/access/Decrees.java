@@ -37,7 +37,7 @@ public final class Decrees {
 
   /** Acts for the user who sent {@code job}, or throws. */
   public void enact(Decree decree, Job job) {
-    User actor = rights.acting(job.submission().user());
+    User actor = rights.acting(job.submission().principal());
     switch (decree) {
       case Decree.CreateUser create ->
           create(actor, new User(create.name(), create.password(), create.superuser(), job.id()));
@@ -200,7 +200,7 @@ public final class Decrees {
     if (!rights.exists(table)) {
       throw error(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(table));
     }
-    rights.require(actor.name(), List.of(new Need(table, Need.Right.OWNERSHIP)));
+    rights.require(actor.principal(), List.of(new Need(table, Need.Right.OWNERSHIP)));
   }
 
   private static void requireSuperuser(User actor, String deed) {

@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.Change;
+import io.stowage.model.access.Principal;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.Users;
 import io.stowage.model.error.SqlState;
@@ -58,8 +59,8 @@ public final class Rights {
   }
 
   /** Throws unless the user has all that is needed. */
-  public void require(String name, List<Need> needs) {
-    User user = acting(name);
+  public void require(Principal principal, List<Need> needs) {
+    User user = acting(principal);
     for (Need need : needs) {
       if (!meets(user, need)) {
         throw denial(need);
@@ -67,12 +68,12 @@ public final class Rights {
     }
   }
 
-  public boolean mayRead(String name, String table) {
-    return allows(name, new Need(table, Need.Right.SELECT));
+  public boolean mayRead(Principal user, String table) {
+    return allows(user, new Need(table, Need.Right.SELECT));
   }
 
-  public boolean mayMake(String name, String table, Change change) {
-    return allows(name, Need.of(table, change));
+  public boolean mayMake(Principal user, String table, Change change) {
+    return allows(user, Need.of(table, change));
   }
 
   /** Notes a change that is about to be published. A table that is replaced keeps its rights. */
@@ -85,8 +86,9 @@ public final class Rights {
     }
   }
 
-  public Sight sight(String name) {
-    User user = acting(name);
+  public Sight sight(Principal principal) {
+    User user = acting(principal);
+    String name = user.name();
     Set<String> tables = new TreeSet<>();
     grants.stream()
         .filter(grant -> grant.grantee().equals(name) || grant.grantee().equals(Users.PUBLIC))
@@ -101,14 +103,14 @@ public final class Rights {
         all ? Optional.empty() : Optional.of(tables));
   }
 
-  /** A session outlives its user, but can do no more. */
-  User acting(String name) {
-    return find(name)
+  /** A session outlives its user, but can do no more, even if another user gets the name. */
+  public User acting(Principal principal) {
+    return find(principal)
         .orElseThrow(
             () ->
                 new StowageException(
                     SqlState.INVALID_AUTHORIZATION,
-                    "user \"%s\" has been dropped; log in as another".formatted(name)));
+                    "user \"%s\" has been dropped; log in as another".formatted(principal.name())));
   }
 
   boolean exists(String table) {
@@ -127,9 +129,12 @@ public final class Rights {
         || isGranted(user, privilege, table);
   }
 
-  private boolean allows(String name, Need need) {
-    User user = users.get(name);
-    return user != null && meets(user, need);
+  private boolean allows(Principal principal, Need need) {
+    return find(principal).filter(user -> meets(user, need)).isPresent();
+  }
+
+  private Optional<User> find(Principal principal) {
+    return find(principal.name()).filter(user -> user.since() == principal.since());
   }
 
   private boolean meets(User user, Need need) {

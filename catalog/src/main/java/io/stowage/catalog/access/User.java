@@ -1,6 +1,7 @@
 package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.Job;
+import io.stowage.model.access.Principal;
 import io.stowage.model.access.Users;
 import io.stowage.model.access.Verifier;
 import java.util.Optional;
@@ -14,7 +15,11 @@ import java.util.Optional;
 public record User(String name, Optional<Verifier> password, boolean superuser, long since) {
   static final User ADMIN = new User(Users.ADMIN, Optional.empty(), true, 0);
 
+  public Principal principal() {
+    return new Principal(name, since);
+  }
+
   boolean sent(Job job) {
-    return job.id() > since && job.submission().user().equals(name);
+    return job.submission().principal().equals(principal());
   }
 }

@@ -2,11 +2,12 @@ package io.stowage.catalog.client;
 
 import io.stowage.catalog.access.Need;
 import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.Query;
 import io.stowage.catalog.request.Request;
-import io.stowage.model.access.Users;
+import io.stowage.model.access.Principal;
 import io.stowage.model.table.Tables;
 import java.util.Collection;
 import java.util.List;
@@ -34,7 +35,7 @@ public interface Catalog {
   /** The tables of these names that exist, from one state of the catalog. */
   default Tables tables(Collection<String> names) {
     List<Need> needs = names.stream().map(name -> new Need(name, Need.Right.NONE)).toList();
-    return Tables.of(call(new Query.ReadTables(Users.ADMIN, needs)).tables());
+    return Tables.of(call(new Query.ReadTables(Principal.ADMIN, needs)).tables());
   }
 
   default Topology topology() {
@@ -52,13 +53,16 @@ public interface Catalog {
 
   /** Every job in the history, read a page at a time as the stream is consumed. */
   default Stream<Job> allJobs() {
-    return jobsAfter(0);
+    return jobs(new Query.ListJobs(JobFilter.ALL, false, true, Query.MAX_PAGE));
   }
 
-  /** Likewise, those with higher ids than this. */
-  default Stream<Job> jobsAfter(long id) {
-    return pages(
-        last -> call(new Query.ListJobs(last.map(Job::id).orElse(id), Query.MAX_PAGE, false)));
+  /** Likewise, those of this page and of the pages after it. */
+  default Stream<Job> jobs(Query.ListJobs first) {
+    return Stream.iterate(
+            call(first),
+            page -> !page.isEmpty(),
+            page -> page.size() < first.limit() ? List.of() : call(first.after(page.getLast())))
+        .flatMap(List::stream);
   }
 
   private static <T> Stream<T> pages(Function<Optional<T>, List<T>> after) {

@@ -8,9 +8,7 @@ public record Failure(SqlState state, String message) {
   private static final int MAX_CHARS = 2000;
 
   public Failure {
-    if (message.length() > MAX_CHARS) {
-      message = message.substring(0, message.offsetByCodePoints(MAX_CHARS, -1));
-    }
+    message = Submission.prefix(message, MAX_CHARS);
   }
 
   public static Failure of(StowageException exception) {
@@ -19,5 +17,9 @@ public record Failure(SqlState state, String message) {
 
   public StowageException toException() {
     return new StowageException(state, message);
+  }
+
+  Failure abridgedTo(int chars) {
+    return new Failure(state, Submission.prefix(message, chars));
   }
 }

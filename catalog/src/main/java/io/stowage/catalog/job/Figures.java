@@ -18,4 +18,9 @@ public record Figures(
     int retries,
     int workers) {
   public static final Figures NONE = new Figures(0, 0, 0, Counters.ZERO, 0, 0, 0, 0, 0, 0, 0, 0, 0);
+
+  /** For a job of which only the number of rows is still known. */
+  public static Figures ofOutput(long rows) {
+    return new Figures(0, 0, 0, Counters.ZERO, 0, 0, 0, 0, 0, rows, 0, 0, 0);
+  }
 }

@@ -18,6 +18,11 @@ public record Job(
     CoordinatorId owner,
     Optional<Attempt> attempt,
     Optional<Outcome> outcome) {
+  public static Job queued(long id, Submission submission, long submittedAt) {
+    return new Job(
+        id, submission, submittedAt, submission.coordinator(), Optional.empty(), Optional.empty());
+  }
+
   public JobState state() {
     return outcome
         .map(Outcome::state)
@@ -67,6 +72,30 @@ public record Job(
   }
 
   public Job abridgedTo(int chars) {
-    return new Job(id, submission.abridgedTo(chars), submittedAt, owner, attempt, outcome);
+    return with(submission.abridgedTo(chars), outcome);
+  }
+
+  /** The same, with only what {@code system.jobs} shows and the token. */
+  public Job forHistory() {
+    return with(
+        submission.abridgedTo(Submission.SHOWN_CHARS).withoutFingerprint(submission.token()),
+        outcome);
+  }
+
+  /** The same, with no more than the first {@code chars} of its text and of its error. */
+  public Job summary(int chars) {
+    return with(
+        submission.abridgedTo(chars).withoutFingerprint(""),
+        outcome.map(
+            end ->
+                new Outcome(
+                    end.state(),
+                    end.at(),
+                    end.failure().map(it -> it.abridgedTo(chars)),
+                    end.figures())));
+  }
+
+  private Job with(Submission shorter, Optional<Outcome> end) {
+    return new Job(id, shorter, submittedAt, owner, attempt, end);
   }
 }

@@ -1,6 +1,7 @@
 package io.stowage.catalog.job;
 
 import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.model.access.Principal;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -13,6 +14,7 @@ import java.util.TreeMap;
  * @param token unique to this submission, such as a random UUID, so that sending it again makes no
  *     second job
  * @param key the client's idempotency key; each user has their own keys
+ * @param userSince tells the user from others who had or will have the same name
  * @param parameters their types and values, as the coordinator encodes them
  * @param abridged whether text or parameters were left out, so that the job cannot be run from this
  * @param settings the session's, so that another coordinator can run the job as it was meant
@@ -24,6 +26,7 @@ public record Submission(
     Optional<String> key,
     Fingerprint fingerprint,
     String user,
+    long userSince,
     String text,
     List<String> parameters,
     boolean abridged,
@@ -40,10 +43,40 @@ public record Submission(
     settings = Collections.unmodifiableMap(new TreeMap<>(settings));
   }
 
+  public Principal principal() {
+    return new Principal(user, userSince);
+  }
+
   /** The same, sent through another coordinator. */
   public Submission through(CoordinatorId other) {
     return new Submission(
-        token, other, key, fingerprint, user, text, parameters, abridged, settings, target);
+        token,
+        other,
+        key,
+        fingerprint,
+        user,
+        userSince,
+        text,
+        parameters,
+        abridged,
+        settings,
+        target);
+  }
+
+  /** The same with another token, for the history. Digests do not compress. */
+  Submission withoutFingerprint(String keptToken) {
+    return new Submission(
+        keptToken,
+        coordinator,
+        key,
+        Fingerprint.NONE,
+        user,
+        userSince,
+        text,
+        parameters,
+        abridged,
+        settings,
+        target);
   }
 
   /** Its size, as far as the client decides it. Each parameter also counts for its overhead. */
@@ -70,6 +103,7 @@ public record Submission(
         key,
         fingerprint,
         user,
+        userSince,
         prefix(text, chars),
         List.of(),
         true,
@@ -77,7 +111,7 @@ public record Submission(
         target.map(table -> prefix(table, SHOWN_CHARS)));
   }
 
-  private static String prefix(String text, int chars) {
+  static String prefix(String text, int chars) {
     if (text.length() <= chars) {
       return text;
     }

@@ -5,6 +5,7 @@ import io.stowage.catalog.access.Need;
 import io.stowage.catalog.access.Sight;
 import io.stowage.catalog.access.User;
 import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.catalog.reply.Garbage;
 import io.stowage.catalog.reply.LiveAttempts;
@@ -12,6 +13,7 @@ import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.Repairs;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.reply.TablesRead;
+import io.stowage.model.access.Principal;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Manifest;
@@ -27,7 +29,7 @@ public sealed interface Query<R> extends Request<R> {
   int MAX_PAGE = 1000;
 
   /** Tables for planning, without their files. Rejected unless the user has all that is needed. */
-  record ReadTables(String user, List<Need> needs) implements Query<TablesRead> {}
+  record ReadTables(Principal user, List<Need> needs) implements Query<TablesRead> {}
 
   /** A table with its files and their present holders. Nothing is pinned. */
   record ReadManifest(String table) implements Query<Optional<Manifest>> {}
@@ -56,11 +58,21 @@ public sealed interface Query<R> extends Request<R> {
   /** Those of these jobs that have ended, each with its record if the history still has it. */
   record FindEnded(List<Long> ids) implements Query<Map<Long, Optional<Job>>> {}
 
-  /** The latest page of the jobs that any user sent under this key, refused ones included. */
-  record FindJobs(String key) implements Query<List<Job>> {}
-
-  /** A page of the jobs whose ids come after {@code after}, in order. */
-  record ListJobs(long after, int limit, boolean unfinishedOnly) implements Query<List<Job>> {}
+  /**
+   * A page of the jobs that pass a filter, in the order of their ids. It may also have a few that
+   * do not pass, and is short only if there are no more.
+   */
+  record ListJobs(JobFilter filter, boolean newestFirst, boolean withText, int limit)
+      implements Query<List<Job>> {
+    /** A full page of the jobs that follow this one. */
+    public ListJobs after(Job last) {
+      JobFilter.Range rest =
+          newestFirst
+              ? new JobFilter.Range(Long.MIN_VALUE, last.id() - 1)
+              : new JobFilter.Range(last.id() + 1, Long.MAX_VALUE);
+      return new ListJobs(filter.withIdsIn(rest), newestFirst, withText, MAX_PAGE);
+    }
+  }
 
   /** How many unfinished jobs each live coordinator has, by its name and then by user. */
   record CountJobs() implements Query<Map<String, Map<String, Integer>>> {}
@@ -71,7 +83,7 @@ public sealed interface Query<R> extends Request<R> {
 
   record ListGrants() implements Query<List<Grant>> {}
 
-  record ReadSight(String user) implements Query<Sight> {}
+  record ReadSight(Principal user) implements Query<Sight> {}
 
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements Query<Optional<Origin>> {}

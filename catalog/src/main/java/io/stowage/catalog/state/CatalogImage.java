@@ -3,6 +3,7 @@ package io.stowage.catalog.state;
 import io.stowage.catalog.access.Grant;
 import io.stowage.catalog.access.Rights;
 import io.stowage.catalog.access.User;
+import io.stowage.catalog.history.HistoryImage;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.node.Coordinator;
 import io.stowage.catalog.node.WorkerState;
@@ -31,7 +32,7 @@ public final class CatalogImage {
               List.of(),
               List.of()),
           List.of(),
-          List.of(),
+          HistoryImage.EMPTY,
           Map.of());
 
   /** A restored catalog counts on from its clock times this, which no catalog outruns. */
@@ -50,15 +51,15 @@ public final class CatalogImage {
       List<Grant> grants) {}
 
   final Head head;
-  final List<Job> jobs;
-  final List<JobBook.KeyUse> keys;
+  final List<Job> unfinished;
+  final HistoryImage history;
   final Map<String, Lineage> lineages;
 
   CatalogImage(
-      Head head, List<Job> jobs, List<JobBook.KeyUse> keys, Map<String, Lineage> lineages) {
+      Head head, List<Job> unfinished, HistoryImage history, Map<String, Lineage> lineages) {
     this.head = head;
-    this.jobs = jobs;
-    this.keys = keys;
+    this.unfinished = unfinished;
+    this.history = history;
     this.lineages = lineages;
   }
 
@@ -90,8 +91,8 @@ public final class CatalogImage {
             head.users(),
             head.owners(),
             head.grants()),
-        jobs,
-        keys,
+        unfinished,
+        history,
         lineages);
   }
 

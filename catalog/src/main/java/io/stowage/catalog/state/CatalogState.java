@@ -21,6 +21,7 @@ import io.stowage.catalog.table.RepairSurvey;
 import io.stowage.catalog.table.Summaries;
 import io.stowage.catalog.table.TableStore;
 import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
@@ -81,7 +82,7 @@ public final class CatalogState {
             image.head.owners(),
             image.head.grants(),
             name -> tables.table(name).isPresent());
-    book = new JobBook(image.head.lastJob(), image.jobs, image.keys);
+    book = new JobBook(image.head.lastJob(), image.unfinished, image.history);
     jobs = new JobRules(counter, roster, tables, book, losses, rights);
     copies = new CopyRules(image.head.copies(), counter, roster, tables, jobs.liveAttempts());
   }
@@ -98,7 +99,11 @@ public final class CatalogState {
             rights.users(),
             rights.owners(),
             rights.grants());
-    return new CatalogImage(head, book.jobs(), book.keyUses(), new TreeMap<>(tables.lineages()));
+    return new CatalogImage(
+        head,
+        List.copyOf(book.unfinished()),
+        book.historyImage(),
+        new TreeMap<>(tables.lineages()));
   }
 
   /**
@@ -167,24 +172,22 @@ public final class CatalogState {
 
   private synchronized Supplier<?> prepare(Query<?> query) {
     return switch (query) {
-      case Query.ReadTables(String user, List<Need> needs) -> ready(tablesFor(user, needs));
+      case Query.ReadTables(Principal user, List<Need> needs) -> ready(tablesFor(user, needs));
       case Query.ReadManifest(String name) -> manifest(name);
       case Query.ListManifests(String after) -> manifests(after);
       case Query.ListTables(String after, int limit) -> summaries(after, limit);
       case Query.ListPartitions(String name) -> partitions(name);
       case Query.FindAlike(Layout layout) -> alike(layout);
-      case Query.ReadJob(long id) -> ready(book.find(id));
-      case Query.FindEnded(List<Long> ids) -> ready(book.endedAmong(ids));
-      case Query.FindJobs(String key) -> ready(book.sentUnder(key, Query.MAX_PAGE));
-      case Query.ListJobs(long after, int limit, boolean unfinishedOnly) ->
-          ready(book.page(after, Math.clamp(limit, 0, Query.MAX_PAGE), unfinishedOnly));
+      case Query.ReadJob(long id) -> book.find(id);
+      case Query.FindEnded(List<Long> ids) -> book.endedAmong(ids);
+      case Query.ListJobs page -> book.page(page);
       case Query.ReadTopology(long known) ->
           ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
       case Query.CountJobs() -> ready(jobs.demand());
       case Query.ReadUser(String name) -> ready(rights.find(name));
       case Query.ListUsers() -> ready(rights.users());
       case Query.ListGrants() -> ready(rights.grants());
-      case Query.ReadSight(String user) -> ready(rights.sight(user));
+      case Query.ReadSight(Principal user) -> ready(rights.sight(user));
       case Query.ReadOrigin() -> ready(charter.origin());
       case Query.CountHoldings() -> ready(tables.holdings());
       case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
@@ -195,7 +198,7 @@ public final class CatalogState {
     };
   }
 
-  private TablesRead tablesFor(String user, List<Need> needs) {
+  private TablesRead tablesFor(Principal user, List<Need> needs) {
     rights.require(user, needs);
     return new TablesRead(
         needs.stream()

@@ -7,6 +7,7 @@ import io.stowage.catalog.codec.ImageProto;
 import io.stowage.catalog.codec.ImageProto.Part;
 import io.stowage.catalog.codec.ProtoCodec;
 import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.history.HistoryImage;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.table.Lineage;
 import io.stowage.catalog.table.LineageFormat;
@@ -15,7 +16,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -29,9 +29,6 @@ final class ImageFormat {
       new ProtoCodec<>(CatalogImage.Head.class, ImageProto.Head.getDefaultInstance());
   static final ProtoCodec<Job, RecordsProto.Job> JOB =
       new ProtoCodec<>(Job.class, RecordsProto.Job.getDefaultInstance());
-  static final ProtoCodec<JobBook.KeyUse, ImageProto.KeyUse> KEY_USE =
-      new ProtoCodec<>(JobBook.KeyUse.class, ImageProto.KeyUse.getDefaultInstance());
-
   private static final int BUFFER_BYTES = 1 << 16;
 
   private ImageFormat() {}
@@ -40,12 +37,11 @@ final class ImageFormat {
     FileSignature.write(stream);
     CodedOutputStream out = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
     out.writeMessageNoTag(Part.newBuilder().setHead(HEAD.toMessage(image.head)).build());
-    for (Job job : image.jobs) {
+    for (Job job : image.unfinished) {
       out.writeMessageNoTag(Part.newBuilder().setJob(JOB.toMessage(job)).build());
     }
-    for (JobBook.KeyUse use :
-        image.keys.stream().sorted(Comparator.comparingLong(each -> each.job().id())).toList()) {
-      out.writeMessageNoTag(Part.newBuilder().setKeyUse(KEY_USE.toMessage(use)).build());
+    for (var blocks = image.history.toMessages().iterator(); blocks.hasNext(); ) {
+      out.writeMessageNoTag(Part.newBuilder().setRecordBlock(blocks.next()).build());
     }
     var tables = new LineageFormat.Encoder();
     for (Lineage lineage : image.lineages.values()) {
@@ -59,14 +55,14 @@ final class ImageFormat {
     CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
     CatalogImage.Head head = HEAD.fromMessage(nextPart(in).getHead());
     List<Job> jobs = new ArrayList<>();
-    List<JobBook.KeyUse> keys = new ArrayList<>();
+    var history = new HistoryImage.Reader();
     Map<String, Lineage> lineages = new TreeMap<>();
     var tables = new LineageFormat.Decoder();
     while (!in.isAtEnd()) {
       Part part = nextPart(in);
       switch (part.getKindCase()) {
         case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
-        case KEY_USE -> keys.add(KEY_USE.fromMessage(part.getKeyUse()));
+        case RECORD_BLOCK -> history.add(part.getRecordBlock());
         case LINEAGE -> {
           Lineage lineage = tables.decode(part.getLineage());
           lineages.put(lineage.versions().getFirst().table().name(), lineage);
@@ -74,7 +70,7 @@ final class ImageFormat {
         case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
       }
     }
-    return new CatalogImage(head, jobs, keys, lineages);
+    return new CatalogImage(head, jobs, history.image(), lineages);
   }
 
   private static Part nextPart(CodedInputStream in) throws IOException {

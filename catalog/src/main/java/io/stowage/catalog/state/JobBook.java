@@ -1,13 +1,17 @@
 package io.stowage.catalog.state;
 
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.history.HistoryImage;
+import io.stowage.catalog.history.JobHistory;
+import io.stowage.catalog.history.JobKeys;
 import io.stowage.catalog.job.Fingerprint;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.request.Query;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -15,74 +19,58 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.TreeSet;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The unfinished jobs, a bounded history of the others, and the keys of the last 24 hours. */
+/**
+ * The unfinished jobs, the history of the others, and the keys of both. A method that returns a
+ * supplier leaves the decoding of the history to it, which needs no lock.
+ */
 final class JobBook {
-  static final int MAX_HISTORY = 50_000;
-  static final long KEY_LIFE_MS = Duration.ofHours(24).toMillis();
-
-  private static final int MAX_UNFINISHED = 100_000;
-  private static final int MAX_KEYS = 1_000_000;
-  private static final int MAX_KEY_CHARS = 256;
-
   /**
    * Once unfinished jobs take this much, long statements are abridged, and cannot be taken over.
    */
   static final long ABRIDGE_BEYOND_CHARS = 32 << 20;
 
   private static final long MAX_UNFINISHED_CHARS = 2 * ABRIDGE_BEYOND_CHARS;
-
-  /** The job that a key stands for. It outlives the history, without its text. */
-  record KeyUse(Job job, long expiresAt) {}
-
-  private record Key(String user, String key) {}
+  private static final int MAX_UNFINISHED = 100_000;
+  private static final int MAX_KEYS = 1_000_000;
+  private static final int MAX_KEY_CHARS = 256;
 
   private final NavigableMap<Long, Job> unfinished = new TreeMap<>();
-  private final NavigableMap<Long, Job> history = new TreeMap<>();
-  private final Map<String, Long> byToken = new HashMap<>();
-  private final Map<String, NavigableSet<Long>> byKey = new HashMap<>();
-  private final Map<Key, KeyUse> keys = new HashMap<>();
-  private final NavigableSet<KeyUse> keysByExpiry =
-      new TreeSet<>(
-          Comparator.comparingLong(KeyUse::expiresAt).thenComparingLong(use -> use.job().id()));
+  private final Map<String, Long> unfinishedByToken = new HashMap<>();
+  private final Map<ByteString, Long> unfinishedByKey = new HashMap<>();
+  private final JobHistory history;
+  private final JobKeys keys;
   private long lastId;
   private long unfinishedChars;
 
-  JobBook(long lastId, List<Job> jobs, List<KeyUse> keyUses) {
+  JobBook(long lastId, List<Job> unfinishedJobs, HistoryImage image) {
     this.lastId = lastId;
-    jobs.forEach(this::file);
-    keyUses.forEach(this::remember);
+    history = new JobHistory(image);
+    keys = new JobKeys(image);
+    unfinishedJobs.forEach(this::open);
   }
 
   long lastId() {
     return lastId;
   }
 
-  List<Job> jobs() {
-    return Stream.concat(history.values().stream(), unfinished.values().stream()).toList();
-  }
-
-  List<KeyUse> keyUses() {
-    return List.copyOf(keys.values());
+  HistoryImage historyImage() {
+    return HistoryImage.of(history, keys);
   }
 
   Collection<Job> unfinished() {
     return Collections.unmodifiableCollection(unfinished.values());
   }
 
-  Optional<Job> find(long id) {
-    return Optional.ofNullable(unfinished.getOrDefault(id, history.get(id)));
-  }
-
   /** A job that has left the history has ended, but how is no longer known. */
   Job get(long id) {
     return find(id)
+        .get()
         .orElseThrow(
             () ->
                 new StowageException(
@@ -90,60 +78,57 @@ final class JobBook {
                     "job %d is not in the catalog's history".formatted(id)));
   }
 
-  Map<Long, Optional<Job>> endedAmong(List<Long> ids) {
-    return ids.stream()
-        .filter(id -> !unfinished.containsKey(id))
-        .distinct()
-        .collect(Collectors.toMap(id -> id, this::find));
+  Supplier<Optional<Job>> find(long id) {
+    Job job = unfinished.get(id);
+    if (job != null) {
+      return () -> Optional.of(job);
+    }
+    JobHistory.View ended = history.view();
+    return () -> ended.find(id);
   }
 
-  List<Job> page(long after, int limit, boolean unfinishedOnly) {
-    Stream<Job> ended =
-        history.tailMap(after, false).values().stream().limit(unfinishedOnly ? 0 : limit);
-    return Stream.concat(ended, unfinished.tailMap(after, false).values().stream().limit(limit))
-        .sorted(Comparator.comparingLong(Job::id))
-        .limit(limit)
-        .map(JobBook::shown)
-        .toList();
+  Supplier<Map<Long, Optional<Job>>> endedAmong(List<Long> ids) {
+    List<Long> over = ids.stream().filter(id -> !unfinished.containsKey(id)).distinct().toList();
+    JobHistory.View ended = history.view();
+    return () -> over.stream().collect(Collectors.toMap(id -> id, ended::find));
   }
 
-  /** The latest of the jobs that any user sent under a key, oldest first. */
-  List<Job> sentUnder(String key, int limit) {
-    return byKey.getOrDefault(key, Collections.emptyNavigableSet()).reversed().stream()
-        .limit(limit)
-        .map(this::get)
-        .map(JobBook::shown)
-        .toList()
-        .reversed();
+  Supplier<List<Job>> page(Query.ListJobs query) {
+    int limit = Math.clamp(query.limit(), 0, Query.MAX_PAGE);
+    List<Job> running =
+        (query.newestFirst() ? unfinished.reversed() : unfinished)
+            .values().stream().filter(query.filter()::accepts).limit(limit).toList();
+    JobHistory.View ended = history.view();
+    Comparator<Job> byId = Comparator.comparingLong(Job::id);
+    return () ->
+        Stream.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()))
+            .sorted(query.newestFirst() ? byId.reversed() : byId)
+            .limit(limit)
+            .map(job -> job.abridgedTo(query.withText() ? Submission.SHOWN_CHARS : 0))
+            .toList();
   }
 
   /** The job that an earlier sending of this very submission made. */
   Optional<Job> madeBy(Submission submission) {
-    return Optional.ofNullable(byToken.get(submission.token())).flatMap(this::find);
+    return Optional.ofNullable(unfinishedByToken.get(submission.token()))
+        .map(this::get)
+        .or(() -> history.findByToken(submission.token()));
   }
 
-  /** The job that has this submission's key. */
+  /** The job that has this submission's key. Throws if the submission is not a repeat of it. */
   Optional<Job> holderOfKey(Submission submission, CatalogTime now) {
-    while (!keysByExpiry.isEmpty() && now.earliest() > keysByExpiry.first().expiresAt()) {
-      keyOf(keysByExpiry.removeFirst().job().submission()).ifPresent(keys::remove);
+    keys.sweep(now);
+    Optional<ByteString> key = JobKeys.digest(submission);
+    Optional<Job> running = key.map(unfinishedByKey::get).map(this::get);
+    if (running.isPresent()) {
+      requireRepeat(submission, running.get().id(), running.get().submission().fingerprint());
+      return running.map(job -> job.abridgedTo(Submission.SHOWN_CHARS));
     }
-    return keyOf(submission)
-        .map(keys::get)
+    return key.flatMap(digest -> keys.find(digest, now))
         .map(
             use -> {
-              Fingerprint first = use.job().submission().fingerprint();
-              if (!first.isRepeatedBy(submission.fingerprint())) {
-                throw new StowageException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "job key \"%s\" belongs to job %d, which has %s; choose another key"
-                        .formatted(
-                            submission.key().orElseThrow(),
-                            use.job().id(),
-                            first.statement().equals(submission.fingerprint().statement())
-                                ? "different parameters or rows"
-                                : "a different statement"));
-              }
-              return find(use.job().id()).map(JobBook::shown).orElse(use.job());
+              requireRepeat(submission, use.job(), use.fingerprint());
+              return find(use.job()).get().orElseGet(() -> use.asJob(submission));
             });
   }
 
@@ -163,18 +148,8 @@ final class JobBook {
     }
     long room =
         unfinishedChars < ABRIDGE_BEYOND_CHARS ? Submission.MAX_CHARS : Submission.SHOWN_CHARS;
-    Job job =
-        new Job(
-            ++lastId,
-            submission.within(room),
-            now.millis(),
-            submission.coordinator(),
-            Optional.empty(),
-            Optional.empty());
-    file(job);
-    if (submission.key().isPresent()) {
-      remember(new KeyUse(job.abridgedTo(0), Long.MAX_VALUE));
-    }
+    Job job = Job.queued(++lastId, submission.within(room), now.millis());
+    open(job);
     return job;
   }
 
@@ -183,54 +158,38 @@ final class JobBook {
     unfinished.put(job.id(), job);
   }
 
-  /** Moves a job that has just ended to the history. */
+  /** Moves a job that has just ended to the history. A refusal frees its key. */
   Job end(Job job, CatalogTime now) {
-    Job ended = shown(job);
     unfinished.remove(job.id());
+    unfinishedByToken.remove(job.submission().token());
     unfinishedChars -= job.submission().chars();
-    file(ended);
-    Optional<KeyUse> use = keyOf(job.submission()).map(keys::remove);
-    if (use.isPresent() && job.state() != JobState.REFUSED) {
-      remember(new KeyUse(job.abridgedTo(0), now.latest() + KEY_LIFE_MS));
+    Optional<ByteString> key = JobKeys.digest(job.submission());
+    key.ifPresent(unfinishedByKey::remove);
+    if (key.isPresent() && job.state() != JobState.REFUSED) {
+      keys.add(key.get(), job, now);
     }
-    if (history.size() > MAX_HISTORY) {
-      // Never the job that just ended, however old: its owner may still have to ask again.
-      Job oldest =
-          history.values().stream().filter(old -> old.id() != job.id()).findFirst().orElseThrow();
-      history.remove(oldest.id());
-      byToken.remove(oldest.submission().token());
-      oldest
-          .submission()
-          .key()
-          .ifPresent(
-              key ->
-                  byKey.computeIfPresent(
-                      key, (_, ids) -> ids.remove(oldest.id()) && ids.isEmpty() ? null : ids));
-    }
+    Job ended = job.forHistory();
+    history.add(ended);
     return ended;
   }
 
-  private void file(Job job) {
-    (job.ended() ? history : unfinished).put(job.id(), job);
-    unfinishedChars += job.ended() ? 0 : job.submission().chars();
-    byToken.put(job.submission().token(), job.id());
-    job.submission()
-        .key()
-        .ifPresent(key -> byKey.computeIfAbsent(key, _ -> new TreeSet<>()).add(job.id()));
+  private void open(Job job) {
+    unfinished.put(job.id(), job);
+    unfinishedByToken.put(job.submission().token(), job.id());
+    unfinishedChars += job.submission().chars();
+    JobKeys.digest(job.submission()).ifPresent(key -> unfinishedByKey.put(key, job.id()));
   }
 
-  private void remember(KeyUse use) {
-    keys.put(keyOf(use.job().submission()).orElseThrow(), use);
-    if (use.job().ended()) {
-      keysByExpiry.add(use);
+  private static void requireRepeat(Submission submission, long job, Fingerprint first) {
+    if (!first.isRepeatedBy(submission.fingerprint())) {
+      boolean sameText = first.statement().equals(submission.fingerprint().statement());
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "job key \"%s\" belongs to job %d, which has %s; choose another key"
+              .formatted(
+                  submission.key().orElseThrow(),
+                  job,
+                  sameText ? "different parameters or rows" : "a different statement"));
     }
-  }
-
-  private static Optional<Key> keyOf(Submission submission) {
-    return submission.key().map(key -> new Key(submission.user(), key));
-  }
-
-  private static Job shown(Job job) {
-    return job.abridgedTo(Submission.SHOWN_CHARS);
   }
 }

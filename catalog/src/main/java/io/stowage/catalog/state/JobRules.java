@@ -150,6 +150,7 @@ final class JobRules {
     if (again.isPresent()) {
       return then.apply(again.get());
     }
+    var _ = rights.acting(submission.principal());
     Optional<Job> first = book.holderOfKey(submission, now);
     if (first.isPresent()) {
       return new Admission.Repeated(first.get());
@@ -176,7 +177,7 @@ final class JobRules {
             .filter(
                 assumption ->
                     tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty()
-                        || !rights.mayRead(job.submission().user(), assumption.table()))
+                        || !rights.mayRead(job.submission().principal(), assumption.table()))
             .map(Assumption::table)
             .distinct()
             .toList();
@@ -236,7 +237,7 @@ final class JobRules {
     if (conflict.isPresent()) {
       return new Publication.Conflict(conflict.get());
     }
-    if (!rights.mayMake(job.submission().user(), target, command.change())) {
+    if (!rights.mayMake(job.submission().principal(), target, command.change())) {
       return new Publication.Conflict(
           "the right to change table \"%s\" was lost".formatted(target));
     }

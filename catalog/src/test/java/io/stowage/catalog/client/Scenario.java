@@ -96,6 +96,7 @@ public final class Scenario {
         key,
         new Fingerprint(Integer.toString(text.hashCode()), Optional.empty()),
         "admin",
+        0,
         text,
         List.of(),
         false,

@@ -53,7 +53,13 @@ class DecreesTest {
     catalog.state = new CatalogState(catalog.state.image().restoredAt(catalog.now));
 
     assertThat(catalog.call(new Query.ReadUser("eve")).flatMap(User::password)).isEqualTo(PASSWORD);
-    assertThat(catalog.call(new Query.ReadSight("eve")).tables()).contains(Set.of("t", "u"));
+    assertThat(
+            catalog
+                .call(
+                    new Query.ReadSight(
+                        catalog.call(new Query.ReadUser("eve")).orElseThrow().principal()))
+                .tables())
+        .contains(Set.of("t", "u"));
   }
 
   @Test

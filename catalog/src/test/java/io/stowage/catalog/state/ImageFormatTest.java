@@ -11,7 +11,6 @@ class ImageFormatTest {
   void everyPartSurvives() {
     Samples.assertRoundTrips(ImageFormat.HEAD);
     Samples.assertRoundTrips(ImageFormat.JOB);
-    Samples.assertRoundTrips(ImageFormat.KEY_USE);
   }
 
   @Test

@@ -8,7 +8,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.client.Scenario;
+import io.stowage.catalog.history.HistoryImage;
+import io.stowage.catalog.history.JobHistory;
+import io.stowage.catalog.history.JobKeys;
 import io.stowage.catalog.job.Change;
+import io.stowage.catalog.job.Failure;
 import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
@@ -27,7 +31,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -42,7 +45,7 @@ class JobsTest {
     assertThatThrownBy(() -> submit("b", "k")).hasMessageContaining("different statement");
 
     catalog.call(new JobCommand.Finish(id, s.coordinator, Figures.NONE));
-    catalog.now += JobBook.KEY_LIFE_MS;
+    catalog.now += JobKeys.LIFE_MS;
     assertThat(((Admission.Repeated) submit("a", "k")).job().state()).isEqualTo(JobState.DONE);
     catalog.now++;
     assertThat(recorded(submit("b", "k")).id()).isGreaterThan(id);
@@ -51,7 +54,7 @@ class JobsTest {
   @Test
   void aKeyOutlastsAnyDoubtAboutTheTime() {
     long start = catalog.now;
-    long dayAndMore = JobBook.KEY_LIFE_MS + 3_600_000;
+    long dayAndMore = JobKeys.LIFE_MS + 3_600_000;
     // It ends while one of the two clocks that are left is far behind.
     catalog.now = start - dayAndMore;
     catalog.doubt = dayAndMore;
@@ -121,23 +124,19 @@ class JobsTest {
   }
 
   @Test
-  void keysOutliveTheBoundedHistory() {
-    Scenario fast = new Scenario(new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH)), 0);
-    Supplier<Admission> keyed =
-        () ->
-            fast.catalog.call(
-                new JobCommand.Submit(fast.submission("a", Optional.of("k")), Optional.empty()));
-    long id = recorded(keyed.get()).id();
-    fast.cancel(id);
-    for (int i = 0; i < JobBook.MAX_HISTORY; i++) {
-      fast.catalog.call(new JobCommand.Refuse(fast.submission("b", Optional.empty()), FAILURE));
-    }
+  void aKeyAnswersForItsJobWhenTheHistoryNoLongerHasIt() {
+    long id = recorded(submit("a", "k")).id();
+    s.cancel(id);
+    CatalogImage image = catalog.state.image();
+    HistoryImage onlyKeys =
+        HistoryImage.of(new JobHistory(HistoryImage.EMPTY), new JobKeys(image.history));
+    catalog.state =
+        new CatalogState(new CatalogImage(image.head, image.unfinished, onlyKeys, image.lineages));
 
-    assertThat(fast.catalog.allJobs().map(Job::id).toList())
-        .hasSize(JobBook.MAX_HISTORY)
-        .doesNotContain(id)
-        .isSorted();
-    assertThat(((Admission.Repeated) keyed.get()).job().failure()).contains(FAILURE);
+    assertThat(catalog.allJobs()).isEmpty();
+    Job first = ((Admission.Repeated) submit("a", "k")).job();
+    assertThat(first.id()).isEqualTo(id);
+    assertThat(first.failure().map(Failure::state)).contains(FAILURE.state());
   }
 
   @Test

@@ -22,7 +22,7 @@ record CoordinatorRole(CoordinatorNode coordinator, Gateway gateway) implements 
                 secrets,
                 node.maxQueued()));
     Accounts accounts =
-        new Accounts(secrets.adminPassword(), secrets.clusterId(), coordinator::verifierOf);
+        new Accounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
     return new CoordinatorRole(
         coordinator,
         Gateway.start(node.sql().orElseThrow(), accounts, coordinator::session, Limits.DEFAULT));

@@ -22,6 +22,7 @@ import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.model.access.Decree;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -87,7 +88,8 @@ public final class Jobs implements Backend, AutoCloseable {
   }
 
   @Override
-  public Description describe(String user, Statement statement, List<Optional<DataType>> declared) {
+  public Description describe(
+      Principal user, Statement statement, List<Optional<DataType>> declared) {
     Statement subject =
         statement instanceof Statement.Explain explain ? explain.statement() : statement;
     boolean needsBinding =
@@ -109,7 +111,7 @@ public final class Jobs implements Backend, AutoCloseable {
       return enact(order, administer.decree(), cancellation);
     }
     if (!Order.isJob(order.statement())) {
-      try (Gate.Place place = lookups.enter(order.terms().user())) {
+      try (Gate.Place place = lookups.enter(order.terms().user().name())) {
         cancellation.during(place::await);
         return Replies.of(
             order.statement(),
@@ -153,7 +155,7 @@ public final class Jobs implements Backend, AutoCloseable {
         life -> {
           Gate.Place place;
           try {
-            place = gate.enter(order.terms().user());
+            place = gate.enter(order.terms().user().name());
           } catch (StowageException refusal) {
             return life.fail(refusal);
           }

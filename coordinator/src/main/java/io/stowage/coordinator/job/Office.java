@@ -10,6 +10,7 @@ import io.stowage.coordinator.work.Site;
 import io.stowage.coordinator.work.Snapshot;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.coordinator.work.Work;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Manifest;
@@ -31,7 +32,7 @@ record Office(
     CopyReports reports,
     Recalls recalls,
     Duration patience) {
-  Snapshot snapshot(Statement statement, String user, Instant now) {
+  Snapshot snapshot(Statement statement, Principal user, Instant now) {
     return Snapshot.read(statement, user, now, catalog, standing::topology);
   }
 

@@ -9,7 +9,8 @@ import io.stowage.coordinator.membership.Membership;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.repair.Upkeep;
 import io.stowage.coordinator.session.Session;
-import io.stowage.model.access.Verifier;
+import io.stowage.model.access.Account;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
@@ -93,15 +94,15 @@ public final class CoordinatorNode implements AutoCloseable {
    * A session for one connection. Until it {@link #isUp()}, this throws 57P03 and not a refusal,
    * which would tell a client that is resending a job that the job published nothing.
    */
-  public Session session(String user) {
+  public Session session(Principal user) {
     requireUp();
     return new Session(user, running.resultNow().jobs());
   }
 
   /** What a created user's password is checked against. Throws 57P03 if that cannot be known. */
-  public Optional<Verifier> verifierOf(String user) {
+  public Optional<Account> accountOf(String user) {
     requireUp();
-    return logins.verifierOf(user);
+    return logins.accountOf(user);
   }
 
   private void requireUp() {

@@ -1,9 +1,8 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.catalog.access.User;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.Query;
-import io.stowage.model.access.Verifier;
+import io.stowage.model.access.Account;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Optional;
@@ -24,13 +23,16 @@ final class Logins {
     this.catalog = catalog;
   }
 
-  Optional<Verifier> verifierOf(String user) {
+  Optional<Account> accountOf(String name) {
     if (!asking.tryAcquire()) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW, "too many users are logging in; try again shortly");
     }
     try {
-      return catalog.call(new Query.ReadUser(user)).flatMap(User::password);
+      return catalog
+          .call(new Query.ReadUser(name))
+          .flatMap(
+              user -> user.password().map(password -> new Account(user.principal(), password)));
     } catch (StowageException e) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,

@@ -1,6 +1,7 @@
 package io.stowage.coordinator.order;
 
 import io.stowage.coordinator.reply.Reply;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.bind.Description;
@@ -10,7 +11,7 @@ import java.util.Optional;
 
 /** What sessions hand their statements to, other than those about the session itself. */
 public interface Backend {
-  Description describe(String user, Statement statement, List<Optional<DataType>> declared);
+  Description describe(Principal user, Statement statement, List<Optional<DataType>> declared);
 
   Reply execute(Order order, Cancellation cancellation);
 

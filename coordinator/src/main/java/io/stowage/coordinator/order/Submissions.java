@@ -55,7 +55,7 @@ public final class Submissions {
     Map<String, String> settings = submission.settings();
     Terms terms =
         new Terms(
-            submission.user(),
+            submission.principal(),
             submission.key(),
             Planner.valueOf(settings.getOrDefault(PLANNER, "aware").toUpperCase(Locale.ROOT)),
             Boolean.parseBoolean(settings.getOrDefault(BROADCAST, "true")),
@@ -78,7 +78,8 @@ public final class Submissions {
             coordinator,
             terms.key(),
             terms.key().isPresent() ? fingerprint(text, parameters, rows) : Fingerprint.NONE,
-            terms.user(),
+            terms.user().name(),
+            terms.user().since(),
             text,
             parameters,
             false,

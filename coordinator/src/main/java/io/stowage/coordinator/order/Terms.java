@@ -1,12 +1,13 @@
 package io.stowage.coordinator.order;
 
+import io.stowage.model.access.Principal;
 import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import java.util.Optional;
 
 /** Whose a job is, and the settings that it runs under. */
 public record Terms(
-    String user, Optional<String> key, Planner planner, boolean broadcast, String engine) {
+    Principal user, Optional<String> key, Planner planner, boolean broadcast, String engine) {
   public static final String NATIVE = "native";
 
   public Settings settings() {

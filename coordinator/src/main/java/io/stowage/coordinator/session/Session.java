@@ -6,6 +6,7 @@ import io.stowage.coordinator.reply.CopySink;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -24,7 +25,7 @@ import java.util.Optional;
  * be interrupted: {@link #cancel} and {@link #close} may come from any other.
  */
 public final class Session implements AutoCloseable {
-  private final String user;
+  private final Principal user;
   private final Backend backend;
   private final SessionSettings settings = new SessionSettings();
   private final Transaction transaction = new Transaction();
@@ -33,13 +34,13 @@ public final class Session implements AutoCloseable {
   /** Of the latest text, until the first order after it is charged with it. */
   private Duration parsing = Duration.ZERO;
 
-  public Session(String user, Backend backend) {
+  public Session(Principal user, Backend backend) {
     this.user = user;
     this.backend = backend;
   }
 
   public String user() {
-    return user;
+    return user.name();
   }
 
   /** As SET does, for the settings that a client sends when it connects. */

@@ -2,6 +2,7 @@ package io.stowage.coordinator.session;
 
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.reply.RowStream;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -71,7 +72,7 @@ final class SessionSettings {
   }
 
   /** The terms of the next statement. A job uses the key up. */
-  Terms take(String user, boolean isJob) {
+  Terms take(Principal user, boolean isJob) {
     Optional<String> key =
         Optional.ofNullable(isJob ? values.remove(Setting.JOB_KEY.name()) : null);
     return new Terms(

@@ -73,7 +73,7 @@ public final class ConstantQuery {
     return Optional.of(results);
   }
 
-  private static Stream<List<Value>> sorted(
+  static Stream<List<Value>> sorted(
       List<SortKey> order, List<Column> columns, List<List<Value>> rows) {
     Comparator<List<Value>> comparator = (_, _) -> 0;
     for (SortKey key : order) {

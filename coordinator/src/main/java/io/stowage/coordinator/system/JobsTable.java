@@ -8,12 +8,16 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.Failure;
 import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.order.Submissions;
 import io.stowage.model.stage.Counters;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Direction;
 import io.stowage.model.type.Value;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.ToLongFunction;
@@ -22,6 +26,7 @@ import java.util.stream.Stream;
 
 /** {@code system.jobs}. */
 final class JobsTable {
+  private static final int SHORTEST_PAGE = 16;
   private static final long MICROS_PER_MILLI = 1000;
 
   static final SystemTable<Job> TABLE =
@@ -68,24 +73,50 @@ final class JobsTable {
               new SystemTable.Attribute<>(
                   new Field("submitted_at", DataType.TIMESTAMP),
                   job -> new Value.Whole(job.submittedAt() * MICROS_PER_MILLI))),
-          JobsTable::jobs);
+          JobsTable::jobs,
+          Optional.of("id"));
 
   private JobsTable() {}
 
   private static Stream<Job> jobs(Catalog catalog, Sought sought) {
     return sought
         .values("id", Value.Whole.class)
-        .map(ids -> ids.flatMap(id -> catalog.call(new Query.ReadJob(id.value())).stream()))
-        .or(
+        .map(
+            ids ->
+                ids.map(Value.Whole::value)
+                    .sorted(
+                        isNewestFirst(sought)
+                            ? Comparator.reverseOrder()
+                            : Comparator.naturalOrder())
+                    .flatMap(id -> catalog.call(new Query.ReadJob(id)).stream()))
+        .orElseGet(
             () ->
-                sought
-                    .values("job_key", Value.Text.class)
-                    .map(
-                        keys ->
-                            keys.flatMap(
-                                key -> catalog.call(new Query.FindJobs(key.value())).stream())))
-        .orElseGet(() -> catalog.jobsAfter(sought.above("id")))
+                catalog.jobs(
+                    new Query.ListJobs(
+                        filter(sought),
+                        isNewestFirst(sought),
+                        sought.reads("sql_text"),
+                        Math.clamp(sought.limit().end(), SHORTEST_PAGE, Query.MAX_PAGE))))
         .filter(sought.sight()::takesIn);
+  }
+
+  private static boolean isNewestFirst(Sought sought) {
+    return sought.leadingDirection("id").filter(Direction::descending).isPresent();
+  }
+
+  private static JobFilter filter(Sought sought) {
+    List<String> states = sought.texts("state");
+    return new JobFilter(
+        new JobFilter.Range(sought.atLeast("id"), sought.atMost("id")),
+        new JobFilter.Range(
+            sought.atLeast("submitted_at") / MICROS_PER_MILLI,
+            sought.atMost("submitted_at") / MICROS_PER_MILLI),
+        sought.texts("job_key"),
+        sought.sight().allJobs()
+            ? sought.texts("user_name")
+            : List.of(sought.sight().user().name()),
+        sought.texts("target"),
+        Stream.of(JobState.values()).filter(state -> states.contains(state.toString())).toList());
   }
 
   private static SystemTable.Attribute<Job> setting(String name) {

@@ -5,19 +5,25 @@ import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
+import io.stowage.model.type.Direction;
 import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * What a scan's filter says of single columns, so that the catalog need not list everything, and
  * what its reader may see.
+ *
+ * @param limit which of the rows that pass the filter are wanted
  */
-record Sought(Scan scan, List<Field> fields, Sight sight) {
+record Sought(Scan scan, Limit limit, List<Field> fields, Sight sight) {
   private static final int MOST_VALUES = 100;
 
   /** The few values, of one kind, among which a column's must be, if the filter names them. */
@@ -28,19 +34,53 @@ record Sought(Scan scan, List<Field> fields, Sight sight) {
         .map(values -> values.stream().distinct().filter(kind::isInstance).map(kind::cast));
   }
 
-  /** A number that a column of positive whole numbers must exceed. */
-  long above(String field) {
-    return constantsIn(field, Set.of(ScalarFunction.GREATER, ScalarFunction.GREATER_OR_EQUAL))
-        .mapToLong(
-            values ->
-                values.getFirst() instanceof Value.Whole(long bound) && bound > 0 ? bound - 1 : 0)
+  /** The texts among which a column's must be, or none if the filter does not say. */
+  List<String> texts(String field) {
+    return values(field, Value.Text.class)
+        .map(texts -> texts.map(Value.Text::value).toList())
+        .orElse(List.of());
+  }
+
+  /** A number that the values of a column of whole numbers or timestamps must reach. */
+  long atLeast(String field) {
+    return bounds(field, ScalarFunction.GREATER, ScalarFunction.GREATER_OR_EQUAL)
         .max()
-        .orElse(0);
+        .orElse(Long.MIN_VALUE);
+  }
+
+  long atMost(String field) {
+    return bounds(field, ScalarFunction.LESS, ScalarFunction.LESS_OR_EQUAL)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  boolean reads(String field) {
+    return columnOf(field).isPresent();
+  }
+
+  /** How the rows are ordered, if this column comes first in their order. */
+  Optional<Direction> leadingDirection(String field) {
+    return limit.order().stream()
+        .findFirst()
+        .filter(key -> columnOf(field).equals(Optional.of(key.column())))
+        .map(SortKey::direction);
+  }
+
+  private LongStream bounds(String field, ScalarFunction... comparisons) {
+    return constantsIn(field, Set.of(comparisons))
+        .flatMapToLong(
+            values ->
+                values.getFirst() instanceof Value.Whole(long bound)
+                    ? LongStream.of(bound)
+                    : LongStream.empty());
+  }
+
+  private Optional<Column> columnOf(String field) {
+    return scan.columnOf(fields.stream().map(Field::name).toList().indexOf(field));
   }
 
   private Stream<List<Value>> constantsIn(String field, Set<ScalarFunction> comparisons) {
-    Optional<Column> column =
-        scan.columnOf(fields.stream().map(Field::name).toList().indexOf(field));
+    Optional<Column> column = columnOf(field);
     return scan.filter().conjuncts().stream()
         .flatMap(
             conjunct ->

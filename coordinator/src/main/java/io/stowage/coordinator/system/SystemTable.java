@@ -1,10 +1,8 @@
 package io.stowage.coordinator.system;
 
-import io.stowage.catalog.access.Sight;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
-import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
@@ -18,9 +16,21 @@ import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
-/** A system table: its columns, and how to fetch the things that its rows describe. */
+/**
+ * A system table: its columns, and how to fetch the things that its rows describe.
+ *
+ * @param orderedBy a unique column in whose order, either way, the source can give its things
+ */
 record SystemTable<T>(
-    String name, List<Attribute<T>> attributes, BiFunction<Catalog, Sought, Stream<T>> source) {
+    String name,
+    List<Attribute<T>> attributes,
+    BiFunction<Catalog, Sought, Stream<T>> source,
+    Optional<String> orderedBy) {
+  SystemTable(
+      String name, List<Attribute<T>> attributes, BiFunction<Catalog, Sought, Stream<T>> source) {
+    this(name, attributes, source, Optional.empty());
+  }
+
   /** A column, and its value for one thing. */
   record Attribute<T>(Field field, Function<T, Value> value) {}
 
@@ -38,14 +48,17 @@ record SystemTable<T>(
   }
 
   /** The scan's columns, of at least the rows that pass its filter. */
-  Stream<List<Value>> rows(Catalog catalog, Scan scan, Sight sight) {
+  Stream<List<Value>> rows(Catalog catalog, Sought sought) {
+    List<Attribute<T>> read = sought.scan().fields().stream().map(attributes::get).toList();
     return source
-        .apply(catalog, new Sought(scan, table().fields(), sight))
-        .map(
-            thing ->
-                scan.fields().stream()
-                    .map(field -> attributes.get(field).value().apply(thing))
-                    .toList());
+        .apply(catalog, sought)
+        .map(thing -> read.stream().map(column -> column.value().apply(thing)).toList());
+  }
+
+  /** Whether the rows that a limit wants are the first to come. */
+  boolean deliversInOrder(Sought sought) {
+    return sought.limit().order().isEmpty()
+        || orderedBy.flatMap(sought::leadingDirection).isPresent();
   }
 
   static <T> Attribute<T> bigint(String name, ToLongFunction<T> value) {

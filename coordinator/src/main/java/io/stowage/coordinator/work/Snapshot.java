@@ -10,6 +10,7 @@ import io.stowage.catalog.request.Query.ReadTables;
 import io.stowage.coordinator.run.Limits;
 import io.stowage.coordinator.system.SystemTables;
 import io.stowage.coordinator.tiling.Unavailable;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Cluster;
 import io.stowage.model.plan.Query;
@@ -30,7 +31,7 @@ import java.util.function.LongFunction;
  *
  * @param now the job's time, which stays the same through all its attempts
  */
-public record Snapshot(Tables tables, Topology topology, Instant now, String user) {
+public record Snapshot(Tables tables, Topology topology, Instant now, Principal user) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
@@ -42,7 +43,7 @@ public record Snapshot(Tables tables, Topology topology, Instant now, String use
    */
   public static Snapshot read(
       Statement statement,
-      String user,
+      Principal user,
       Instant now,
       Catalog catalog,
       LongFunction<Topology> topologies) {
@@ -58,7 +59,7 @@ public record Snapshot(Tables tables, Topology topology, Instant now, String use
   }
 
   public Binder binder() {
-    return new Binder(tables, cluster(), now, user);
+    return new Binder(tables, cluster(), now, user.name());
   }
 
   /** What each line holds of the input to a COPY FROM or a CREATE TABLE FROM. */

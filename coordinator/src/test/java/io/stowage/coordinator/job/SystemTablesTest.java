@@ -7,7 +7,9 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.bind.Parameter;
+import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 class SystemTablesTest extends OnCluster {
@@ -49,8 +51,11 @@ class SystemTablesTest extends OnCluster {
     client.run("SELECT 1; SET job_key = 'k'; SELECT 2; SELECT 3");
     cluster.first().tap =
         (request, call) -> {
-          assertThat(request).isNotInstanceOf(Query.ListJobs.class);
-          return call.get();
+          Object reply = call.get();
+          if (request instanceof Query.ListJobs) {
+            assertThat((List<?>) reply).hasSize(1);
+          }
+          return reply;
         };
     assertThat(client.run("SELECT sql_text FROM system.jobs WHERE 'k' = job_key"))
         .isEqualTo("SELECT 2");
@@ -66,5 +71,42 @@ class SystemTablesTest extends OnCluster {
                 "SELECT job_key FROM system.jobs WHERE id = $1",
                 new Parameter.Typed(new Literal(new Value.Whole(4), DataType.INTEGER))))
         .isEqualTo("k");
+  }
+
+  @Test
+  void aLimitOnJobsReadsOrKeepsOnlyWhatItNeeds() {
+    for (int i = 0; i < 2500; i++) {
+      client.session().set("job_key", "k%04d".formatted(i));
+      client.run("SELECT " + i);
+    }
+    assertThat(
+            client.run(
+                "SELECT count(*), min(id), max(id) FROM system.jobs WHERE id > 10 AND id < 2400"))
+        .isEqualTo("2389|11|2399");
+    assertThat(
+            client.run("SELECT job_key FROM system.jobs ORDER BY sql_text DESC LIMIT 2 OFFSET 1"))
+        .isEqualTo("k0998\nk0997");
+    assertThat(
+            client.run(
+                "SELECT id FROM system.jobs WHERE job_key LIKE 'k0%7' ORDER BY id DESC LIMIT 1"))
+        .isEqualTo("1000");
+    assertThat(client.run("SELECT -id AS id FROM system.jobs ORDER BY 1 LIMIT 1"))
+        .isEqualTo("-2502");
+
+    AtomicInteger listed = new AtomicInteger();
+    cluster.first().tap =
+        (request, call) -> {
+          Object reply = call.get();
+          listed.addAndGet(request instanceof Query.ListJobs ? ((List<?>) reply).size() : 0);
+          return reply;
+        };
+    assertThat(client.run("SELECT sql_text FROM system.jobs ORDER BY id DESC LIMIT 2"))
+        .isEqualTo("SELECT 2499\nSELECT 2498");
+    assertThat(client.run("SELECT id FROM system.jobs WHERE state = 'failed'")).isEmpty();
+    assertThat(
+            client.run(
+                "SELECT id FROM system.jobs WHERE submitted_at < TIMESTAMP '2020-01-01 00:00:00'"))
+        .isEmpty();
+    assertThat(listed.get()).isLessThan(20);
   }
 }

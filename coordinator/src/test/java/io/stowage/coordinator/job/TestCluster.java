@@ -96,7 +96,8 @@ public final class TestCluster implements AutoCloseable {
     }
 
     Client connect(String user) {
-      return new Client(new Session(user, jobs));
+      return new Client(
+          new Session(catalog.call(new Query.ReadUser(user)).orElseThrow().principal(), jobs));
     }
 
     void tend() {

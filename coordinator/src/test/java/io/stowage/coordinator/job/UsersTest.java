@@ -116,6 +116,7 @@ class UsersTest extends OnCluster {
     admin.run("DROP USER eve");
     assertThat(eve.error("CREATE TABLE u (k INT)")).startsWith("28000");
     admin.run("CREATE USER eve");
+    eve = cluster.first().connect("eve");
     assertThat(eve.run(SENDERS)).isEmpty();
     assertThat(eve.error("TABLE t")).startsWith(DENIED);
   }
@@ -151,5 +152,26 @@ class UsersTest extends OnCluster {
     client.run(grant + "; REVOKE SELECT ON t FROM eve");
     assertThat(elsewhere().run(grant)).isEqualTo("GRANT");
     assertThat(eve.error("TABLE t")).startsWith(DENIED);
+  }
+
+  @Test
+  void aSessionGetsNothingOfALaterUserOfItsName() {
+
+    admin.run("CREATE TABLE secret AS SELECT 1 AS k");
+
+    eve.run("SET job_key = 'k'; SELECT 1");
+    admin.run("DROP USER eve; CREATE USER eve SUPERUSER");
+
+    for (String sql :
+        List.of(
+            "TABLE secret",
+            "TABLE system.jobs",
+            "DROP TABLE secret",
+            "CREATE USER mallory",
+            "SELECT 1")) {
+      assertThat(eve.error(sql)).as(sql).startsWith("28000");
+    }
+    assertThat(cluster.first().connect("eve").run("SET job_key = 'k'; TABLE secret"))
+        .isEqualTo("1");
   }
 }

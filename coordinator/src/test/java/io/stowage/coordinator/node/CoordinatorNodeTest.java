@@ -7,6 +7,7 @@ import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
 import io.stowage.coordinator.job.Client;
 import io.stowage.coordinator.job.TestCluster;
+import io.stowage.model.access.Principal;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import io.stowage.worker.node.WorkerConfig;
@@ -32,7 +33,8 @@ class CoordinatorNodeTest {
     String job =
         "SET job_key = 'k'; CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 100) g(i)";
     try (CoordinatorNode first = coordinator("c0", seed)) {
-      assertThatThrownBy(() -> first.session("admin")).hasMessageContaining("try again shortly");
+      assertThatThrownBy(() -> first.session(Principal.ADMIN))
+          .hasMessageContaining("try again shortly");
       try (var _ =
               CatalogServer.start(
                   new CatalogConfig(
@@ -47,16 +49,16 @@ class CoordinatorNodeTest {
           WorkerNode w0 = worker("w0", first);
           WorkerNode w1 = worker("w1", first)) {
         TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
-        assertThat(new Client(first.session("admin")).run(job)).isEqualTo("SELECT 100");
+        assertThat(new Client(first.session(Principal.ADMIN)).run(job)).isEqualTo("SELECT 100");
         try (CoordinatorNode second = coordinator("c1", seed)) {
           TestCluster.eventually(second::isUp);
-          Client client = new Client(second.session("admin"));
+          Client client = new Client(second.session(Principal.ADMIN));
           assertThat(client.run(job)).isEqualTo("SELECT 100");
           assertThat(client.run("SELECT sum(k), max(j.coordinator) FROM t, system.jobs j"))
               .isEqualTo("5050|c0");
         }
         assertThat(
-                new Client(first.session("admin"))
+                new Client(first.session(Principal.ADMIN))
                     .run("SELECT name, machine, state FROM system.nodes WHERE role = 'catalog'"))
             .isEqualTo("m0|box|up");
       }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
@@ -23,7 +24,7 @@ final class StartingTest {
         CoordinatorNode.start(
             new CoordinatorConfig(
                 "c", any, any, absentCatalog, "m", folder, Secrets.generate(), 1))) {
-      assertThatThrownBy(() -> node.session("admin"))
+      assertThatThrownBy(() -> node.session(Principal.ADMIN))
           .isInstanceOfSatisfying(
               StowageException.class,
               error -> assertThat(error.state()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));

@@ -170,6 +170,7 @@ class UpkeepTest {
             Optional.empty(),
             Fingerprint.NONE,
             "admin",
+            0,
             "write",
             List.of(),
             false,

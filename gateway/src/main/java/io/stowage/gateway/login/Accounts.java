@@ -3,6 +3,8 @@ package io.stowage.gateway.login;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.ongres.scram.common.ScramFunctions;
+import io.stowage.model.access.Account;
+import io.stowage.model.access.Principal;
 import io.stowage.model.access.Users;
 import io.stowage.model.access.Verifier;
 import io.stowage.sql.text.Passwords;
@@ -14,20 +16,21 @@ import java.util.function.Function;
 
 /** The users who may log in. The admin is known here, and so gets in while the catalog is down. */
 public final class Accounts {
-  private final Verifier admin;
+  private final Account admin;
   private final Verifier nobody = Passwords.verifier(UUID.randomUUID().toString());
   private final UUID cluster;
-  private final Function<String, Optional<Verifier>> created;
+  private final Function<String, Optional<Account>> created;
 
-  public Accounts(
-      String adminPassword, UUID cluster, Function<String, Optional<Verifier>> created) {
-    this.admin = Passwords.verifier(adminPassword);
+  public Accounts(String adminPassword, UUID cluster, Function<String, Optional<Account>> created) {
+    this.admin = new Account(Principal.ADMIN, Passwords.verifier(adminPassword));
     this.cluster = cluster;
     this.created = created;
   }
 
-  Verifier of(String user) {
-    return user.equals(Users.ADMIN) ? admin : created.apply(user).orElseGet(() -> decoy(user));
+  Account of(String user) {
+    return user.equals(Users.ADMIN)
+        ? admin
+        : created.apply(user).orElseGet(() -> new Account(new Principal(user, -1), decoy(user)));
   }
 
   /**

@@ -3,6 +3,7 @@ package io.stowage.gateway.login;
 import io.stowage.gateway.wire.Message;
 import io.stowage.gateway.wire.MessageReader;
 import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.access.Account;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,8 +53,9 @@ public final class Handshake {
     if (user == null) {
       throw Message.violation("it named no user");
     }
-    Scram.authenticate(user, accounts.of(user), in, out);
-    return new Visit.Login(user, settings(parameters));
+    Account account = accounts.of(user);
+    Scram.authenticate(user, account.password(), in, out);
+    return new Visit.Login(account, settings(parameters));
   }
 
   private static Map<String, String> parameters(Message startup) {

@@ -9,6 +9,7 @@ import io.stowage.gateway.query.Conversation;
 import io.stowage.gateway.wire.Inbox;
 import io.stowage.gateway.wire.MessageReader;
 import io.stowage.gateway.wire.Outbox;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
 import java.io.Closeable;
@@ -33,13 +34,16 @@ public final class Gateway implements AutoCloseable {
 
   private final ServerSocket port;
   private final Accounts accounts;
-  private final Function<String, Session> sessionFor;
+  private final Function<Principal, Session> sessionFor;
   private final Lobby lobby;
   private final Sessions sessions;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   private Gateway(
-      ServerSocket port, Accounts accounts, Function<String, Session> sessionFor, Limits limits) {
+      ServerSocket port,
+      Accounts accounts,
+      Function<Principal, Session> sessionFor,
+      Limits limits) {
     this.port = port;
     this.accounts = accounts;
     this.sessionFor = sessionFor;
@@ -49,7 +53,7 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
   public static Gateway start(
-      Address address, Accounts accounts, Function<String, Session> sessionFor, Limits limits) {
+      Address address, Accounts accounts, Function<Principal, Session> sessionFor, Limits limits) {
     try {
       InetSocketAddress local = address.resolve();
       ServerSocket port = new ServerSocket();
@@ -121,7 +125,7 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void converse(Visit.Login login, MessageReader in, Outbox out) throws IOException {
-    try (Session session = sessionFor.apply(login.user())) {
+    try (Session session = sessionFor.apply(login.account().user())) {
       login.settings().forEach(session::set);
       long key = sessions.add(session);
       Inbox inbox = Inbox.of(in, () -> sessions.disconnect(key));

@@ -13,6 +13,8 @@ import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
 import io.stowage.coordinator.session.Session;
 import io.stowage.gateway.login.Accounts;
+import io.stowage.model.access.Account;
+import io.stowage.model.access.Principal;
 import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -67,7 +69,12 @@ final class Stagehand implements Backend, AutoCloseable {
     gateway =
         Gateway.start(
             Address.loopback(0),
-            new Accounts(PASSWORD, new UUID(0, 0), user -> Optional.ofNullable(created.get(user))),
+            new Accounts(
+                PASSWORD,
+                new UUID(0, 0),
+                user ->
+                    Optional.ofNullable(created.get(user))
+                        .map(password -> new Account(new Principal(user, 1), password))),
             user -> new Session(user, this),
             limits);
   }
@@ -86,7 +93,8 @@ final class Stagehand implements Backend, AutoCloseable {
   }
 
   @Override
-  public Description describe(String user, Statement statement, List<Optional<DataType>> declared) {
+  public Description describe(
+      Principal user, Statement statement, List<Optional<DataType>> declared) {
     List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
     List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
     return new Description(

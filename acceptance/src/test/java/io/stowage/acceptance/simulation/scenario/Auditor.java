@@ -6,6 +6,7 @@ import io.stowage.acceptance.simulation.machine.Disk;
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.Topology;
@@ -82,7 +83,13 @@ final class Auditor implements Group.Observer {
 
   /** What is not yet as it should be after the faults have ended. */
   Optional<String> unsettled() {
-    List<Job> unfinished = cluster.catalog.peek(new Query.ListJobs(0, Query.MAX_PAGE, true));
+    List<Job> unfinished =
+        cluster.catalog.peek(
+            new Query.ListJobs(
+                JobFilter.inStates(JobState.QUEUED, JobState.RUNNING),
+                false,
+                true,
+                Query.MAX_PAGE));
     if (!unfinished.isEmpty()) {
       return Optional.of("a job never ended: " + unfinished.getFirst());
     }

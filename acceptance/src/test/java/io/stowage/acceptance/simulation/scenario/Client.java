@@ -2,11 +2,13 @@ package io.stowage.acceptance.simulation.scenario;
 
 import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.acceptance.simulation.twin.TimeTwins;
+import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.coordinator.reply.Pages;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.session.Session;
+import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.Value;
@@ -134,7 +136,8 @@ final class Client {
   }
 
   private Answer execute(CoordinatorNode coordinator, Optional<String> key, String sql) {
-    try (Session session = coordinator.session(user)) {
+    Principal principal = cluster.catalog.peek(new Query.ReadUser(user)).orElseThrow().principal();
+    try (Session session = coordinator.session(principal)) {
       key.ifPresent(value -> session.set("job_key", value));
       session.set(
           "planner", world.anyOf(List.of(Planner.values())).name().toLowerCase(Locale.ROOT));

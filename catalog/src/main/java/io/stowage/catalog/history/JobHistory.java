@@ -1,0 +1,103 @@
+package io.stowage.catalog.history;
+
+import io.stowage.catalog.history.RecordLogImage.Condition;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobState;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The jobs that have ended, within bounds on their number and their bytes. Refusals have bounds of
+ * their own, so a flood pushes out nothing else. If statements are long, older jobs give up most of
+ * their text before any job is forgotten.
+ */
+public final class JobHistory {
+  /** What a history may hold, in jobs and in compressed bytes. */
+  record Bounds(int jobs, long recentBytes, long olderBytes, int refusals, long refusalBytes) {
+    /** At the target of 9,000 jobs an hour, 55 hours. */
+    static final Bounds DEFAULT = new Bounds(500_000, 48 << 20, 80 << 20, 100_000, 16 << 20);
+  }
+
+  static final int OLDER_TEXT_CHARS = 120;
+
+  private final Bounds bounds;
+  private final RecordLog<Job> older;
+  private final RecordLog<Job> recent;
+  private final RecordLog<Job> refused;
+
+  public JobHistory(HistoryImage image) {
+    this(image, Bounds.DEFAULT);
+  }
+
+  JobHistory(HistoryImage image, Bounds bounds) {
+    this.bounds = bounds;
+    older = new RecordLog<>(image.jobs.older);
+    recent = new RecordLog<>(image.jobs.recent);
+    refused = new RecordLog<>(image.jobs.refused);
+  }
+
+  /** The history at one moment, which any thread may search. */
+  public static final class View {
+    final RecordLogImage<Job> older;
+    final RecordLogImage<Job> recent;
+    final RecordLogImage<Job> refused;
+
+    View(RecordLogImage<Job> older, RecordLogImage<Job> recent, RecordLogImage<Job> refused) {
+      this.older = older;
+      this.recent = recent;
+      this.refused = refused;
+    }
+
+    public Optional<Job> find(long id) {
+      return select(JobFilter.ALL.withIdsIn(new JobFilter.Range(id, id)), 1, true).findAny();
+    }
+
+    /**
+     * In no order, at least the {@code limit} oldest or newest of the jobs that may pass the
+     * filter. A few of them may not pass it.
+     */
+    public Stream<Job> select(JobFilter filter, int limit, boolean newest) {
+      List<Condition> conditions = JobTags.conditions(filter);
+      return Stream.of(recent, refused, older)
+          .flatMap(
+              log -> log.select(filter.ids().min(), filter.ids().max(), conditions, limit, newest));
+    }
+  }
+
+  public View view() {
+    return new View(older.image(), recent.image(), refused.image());
+  }
+
+  /** Finds only recent jobs, since a submission is sent again within minutes or never. */
+  public Optional<Job> findByToken(String token) {
+    return Stream.of(recent, refused)
+        .flatMap(
+            log ->
+                log
+                    .findLatest(JobTags.of(token), job -> job.submission().token().equals(token))
+                    .stream())
+        .findAny();
+  }
+
+  public void add(Job job) {
+    if (job.state() == JobState.REFUSED) {
+      refused.append(job);
+      while (refused.size() > bounds.refusals() || refused.bytes() > bounds.refusalBytes()) {
+        refused.removeOldestBlock();
+      }
+      return;
+    }
+    recent.append(job);
+    while (recent.bytes() > bounds.recentBytes()) {
+      recent
+          .removeOldestBlock()
+          .read(JobTags.SCHEMA, _ -> true)
+          .forEach(old -> older.append(old.summary(OLDER_TEXT_CHARS)));
+    }
+    while (older.size() + recent.size() > bounds.jobs() || older.bytes() > bounds.olderBytes()) {
+      (older.bytes() > 0 ? older : recent).removeOldestBlock();
+    }
+  }
+}

@@ -1,0 +1,101 @@
+package io.stowage.catalog.history;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.hash.Hashing;
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.job.Failure;
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.time.CatalogTime;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/** The keys of the jobs that ended in the last 24 hours. */
+public final class JobKeys {
+  public static final long LIFE_MS = Duration.ofHours(24).toMillis();
+
+  /** An expired key is ignored at once, but takes room and is counted for up to this long. */
+  private static final long SWEEP_MS = Duration.ofMinutes(1).toMillis();
+
+  private static final int DIGEST_BYTES = 16;
+  private static final int USER_TAG = 1;
+
+  static final RecordSchema<KeyUse> SCHEMA =
+      new RecordSchema<>(
+          new ProtoCodec<>(KeyUse.class, ImageProto.KeyUse.getDefaultInstance()),
+          KeyUse::expiresAt,
+          List.of(use -> tagOf(use.key()), use -> Long.hashCode(use.userSince())));
+
+  private final RecordLog<KeyUse> log;
+  private final Multiset<Integer> byUser = HashMultiset.create();
+  private long sweptUpTo = Long.MIN_VALUE;
+
+  public JobKeys(HistoryImage image) {
+    log = new RecordLog<>(image.keys);
+    image.keys.tags(USER_TAG).forEach(byUser::add);
+  }
+
+  /** Identifies a submission's key, if it has one. A later user of the same name has other keys. */
+  public static Optional<ByteString> digest(Submission submission) {
+    return submission
+        .key()
+        .map(
+            key ->
+                Hashing.sha256()
+                    .newHasher()
+                    .putLong(submission.userSince())
+                    .putUnencodedChars(key)
+                    .hash())
+        .map(hash -> ByteString.copyFrom(hash.asBytes(), 0, DIGEST_BYTES));
+  }
+
+  public int size() {
+    return log.size();
+  }
+
+  public int countOf(long userSince) {
+    return byUser.count(Long.hashCode(userSince));
+  }
+
+  public Optional<KeyUse> find(ByteString key, CatalogTime now) {
+    return log.findLatest(
+        tagOf(key), use -> use.key().equals(key) && now.earliest() <= use.expiresAt());
+  }
+
+  /** For a job that has just ended. */
+  public void add(ByteString key, Job job, CatalogTime now) {
+    Submission submission = job.submission();
+    log.append(
+        new KeyUse(
+            key,
+            submission.userSince(),
+            submission.fingerprint(),
+            job.id(),
+            job.state(),
+            job.failure().map(Failure::state),
+            job.figures().outputRows(),
+            now.latest() + LIFE_MS));
+    byUser.add(Long.hashCode(submission.userSince()));
+  }
+
+  /** Frees the room of expired keys. */
+  public void sweep(CatalogTime now) {
+    long cutoff = now.earliest() - Math.floorMod(now.earliest(), SWEEP_MS);
+    if (cutoff != sweptUpTo) {
+      sweptUpTo = cutoff;
+      log.removeRanksBelow(cutoff, USER_TAG).forEach(byUser::remove);
+    }
+  }
+
+  RecordLogImage<KeyUse> image() {
+    return log.image();
+  }
+
+  private static int tagOf(ByteString key) {
+    return key.asReadOnlyByteBuffer().getInt();
+  }
+}

@@ -1,0 +1,57 @@
+package io.stowage.catalog.history;
+
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * Which blocks have a record with a given first tag: a hash table with linear probing, of one long
+ * for each record. Nothing is removed from it. When it is full, its log builds another.
+ */
+final class TagIndex {
+  private static final int FEWEST_SLOTS = 1 << 14;
+  private static final double MAX_LOAD = 0.8;
+
+  /** A tag in the high half and a block's number, which is never 0, in the low half. */
+  private final long[] slots;
+
+  private int used;
+
+  TagIndex(Map<Integer, RecordBlock> blocks) {
+    int records = blocks.values().stream().mapToInt(RecordBlock::size).sum();
+    slots = new long[FEWEST_SLOTS + records + records / 2];
+    blocks.forEach(this::add);
+  }
+
+  boolean hasRoomFor(RecordBlock block) {
+    return used + block.size() <= MAX_LOAD * slots.length;
+  }
+
+  void add(int number, RecordBlock block) {
+    for (int position = 0; position < block.size(); position++) {
+      int tag = block.tag(position, 0);
+      int slot = home(tag);
+      while (slots[slot] != 0) {
+        slot = next(slot);
+      }
+      slots[slot] = ((long) tag << Integer.SIZE) | number;
+    }
+    used += block.size();
+  }
+
+  /** Their numbers, in rising order. Some of them may have been removed since. */
+  IntStream blocksWith(int tag) {
+    return IntStream.iterate(home(tag), slot -> slots[slot] != 0, this::next)
+        .filter(slot -> (int) (slots[slot] >> Integer.SIZE) == tag)
+        .map(slot -> (int) slots[slot])
+        .distinct()
+        .sorted();
+  }
+
+  private int home(int tag) {
+    return (int) ((Integer.toUnsignedLong(tag) * slots.length) >>> Integer.SIZE);
+  }
+
+  private int next(int slot) {
+    return slot + 1 == slots.length ? 0 : slot + 1;
+  }
+}

@@ -6,7 +6,10 @@ import io.stowage.catalog.reply.Admission;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.order.Cancellation;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -49,8 +52,20 @@ final class Errands implements AutoCloseable {
   }
 
   private Map<JobCommand.Arrival, Optional<Admission>> recordAll(List<JobCommand.Arrival> all) {
-    List<Optional<Admission>> answers = catalog.call(new JobCommand.Arrivals(all));
+    List<Optional<Admission>> answers = answersTo(all);
     return IntStream.range(0, all.size()).boxed().collect(Collectors.toMap(all::get, answers::get));
+  }
+
+  /** The catalog refuses a whole batch if one arrival needs a later cluster version. */
+  private List<Optional<Admission>> answersTo(List<JobCommand.Arrival> all) {
+    try {
+      return catalog.call(new JobCommand.Arrivals(all));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.FEATURE_NOT_SUPPORTED && e.state() != SqlState.PROTOCOL_VIOLATION) {
+        throw e;
+      }
+      return Collections.nCopies(all.size(), Optional.empty());
+    }
   }
 
   /** The job once it has ended, unless its client goes first or the history forgets it. */

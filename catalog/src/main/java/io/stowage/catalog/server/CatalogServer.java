@@ -152,7 +152,7 @@ public final class CatalogServer implements AutoCloseable {
       fatalError.complete(new StowageException(unknown.state(), whyStopped, unknown));
       return;
     }
-    String why = "stopped, and trying to start again: " + Throwables.getRootCause(failure);
+    String why = "stopped until it can start again: " + Throwables.getRootCause(failure);
     if (!closed && !why.equals(whyStopped)) {
       LOGGER.log(System.Logger.Level.ERROR, "this catalog member has " + why, failure);
     }
@@ -162,7 +162,11 @@ public final class CatalogServer implements AutoCloseable {
   private void live() throws IOException, InterruptedException {
     // Rejoining costs the others an election, so it is not tried on a disk that will fail again.
     folder.requireWritable();
-    whyStopped = LOADING;
+    if (!whyStopped.equals(LOADING)) {
+      // The first report may have been lost, if the process's own log is on the same disk.
+      LOGGER.log(System.Logger.Level.WARNING, "this catalog member had " + whyStopped);
+      whyStopped = LOADING;
+    }
     try (Member life = load()) {
       member = life;
       life.rejoin();

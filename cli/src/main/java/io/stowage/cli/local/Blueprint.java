@@ -1,5 +1,6 @@
 package io.stowage.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.stowage.cli.node.Budget;
 import io.stowage.cli.node.Hardware;
 import io.stowage.cli.node.Role;
@@ -17,16 +18,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of a local cluster, as kept between starts.
+ * The nodes of a local cluster, as kept between starts. The names in the annotations are those of
+ * its file, and never change.
  *
  * @param workerCores null if it is to follow from the machine, and likewise {@code workerMemory}
  */
 record Blueprint(
-    List<Seat> seats,
-    int workersPerMachine,
-    @Nullable Integer workerCores,
-    @Nullable Size workerMemory,
-    int maxQueued) {
+    @JsonProperty("seats") List<Seat> seats,
+    @JsonProperty("workersPerMachine") int workersPerMachine,
+    @JsonProperty("workerCores") @Nullable Integer workerCores,
+    @JsonProperty("workerMemory") @Nullable Size workerMemory,
+    @JsonProperty("maxQueued") int maxQueued) {
   static final Blueprint EMPTY =
       new Blueprint(List.of(), 1, null, null, JobOptions.DEFAULT_MAX_QUEUED);
 
@@ -37,7 +39,13 @@ record Blueprint(
   /**
    * One node's name and ports. Only a coordinator has an {@code sqlPort}; it is 0 for the others.
    */
-  record Seat(Role role, String name, String machine, int port, int httpPort, int sqlPort) {
+  record Seat(
+      @JsonProperty("role") Role role,
+      @JsonProperty("name") String name,
+      @JsonProperty("machine") String machine,
+      @JsonProperty("port") int port,
+      @JsonProperty("httpPort") int httpPort,
+      @JsonProperty("sqlPort") int sqlPort) {
     IntStream ports() {
       return IntStream.of(port, httpPort, sqlPort).filter(number -> number != 0);
     }

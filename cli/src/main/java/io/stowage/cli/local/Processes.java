@@ -1,7 +1,6 @@
 package io.stowage.cli.local;
 
 import io.stowage.cli.node.Jvm;
-import io.stowage.cli.node.NodeMain;
 import io.stowage.cli.node.NodeSpec;
 import java.io.File;
 import java.io.IOException;
@@ -32,7 +31,7 @@ final class Processes {
         .forEach(
             process -> {
               List<String> arguments = process.info().arguments().map(List::of).orElse(List.of());
-              if (arguments.contains(NodeMain.class.getName())) {
+              if (arguments.stream().anyMatch(each -> each.startsWith(Jvm.RELEASE_OPTION))) {
                 arguments.forEach(argument -> byArgument.put(argument, process));
               }
             });

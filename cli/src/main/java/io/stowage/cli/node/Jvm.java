@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * @param build the folder that holds the jars, and a list of them for each module
  */
 public record Jvm(Path java, Path build) {
+  /** Every node has this option, by which any release knows the processes of any other. */
+  public static final String RELEASE_OPTION = "-Dstowage.release=";
+
   /** The JVM and the build that this process runs on. */
   public static Jvm current() {
     String build =
@@ -31,7 +34,7 @@ public record Jvm(Path java, Path build) {
     command.add("MALLOC_ARENA_MAX=" + (budget.isSmall() ? 1 : 2 * node.cores()));
     command.add(java.toString());
     command.add("@" + build.resolve("jvm.options"));
-    command.add("-Dstowage.release=" + build.getFileName());
+    command.add(RELEASE_OPTION + build.getFileName());
     command.addAll(cacheFlags(node));
     command.addAll(new Tuning(node.role(), node.cores(), budget).flags());
     String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");

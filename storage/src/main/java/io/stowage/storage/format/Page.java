@@ -24,7 +24,9 @@ public record Page(Extent body, Coding coding, int levelBytes, int expandedBytes
     DICTIONARY
   }
 
-  private static final List<Coding> CODINGS = List.of(Coding.values());
+  /** Files hold positions in this list, so it may only grow at its end. */
+  private static final List<Coding> CODINGS =
+      List.of(Coding.PLAIN, Coding.DELTA, Coding.CODES, Coding.DICTIONARY);
 
   public int rows() {
     return (int) (bounds.nulls() + bounds.values());

@@ -29,7 +29,19 @@ import java.util.stream.Collectors;
  */
 public record Stamp(
     String file, List<DataType> types, String routing, String interval, String order) {
-  private static final List<DataType.Kind> KINDS = List.of(DataType.Kind.values());
+  /** Files hold positions in this list, so it may only grow at its end. */
+  private static final List<DataType.Kind> KINDS =
+      List.of(
+          DataType.Kind.BOOLEAN,
+          DataType.Kind.SMALLINT,
+          DataType.Kind.INTEGER,
+          DataType.Kind.BIGINT,
+          DataType.Kind.DOUBLE,
+          DataType.Kind.DECIMAL,
+          DataType.Kind.TEXT,
+          DataType.Kind.DATE,
+          DataType.Kind.TIMESTAMP,
+          DataType.Kind.BYTES);
 
   /** The stamp that all files of a table share; {@link #on} makes it one file's. */
   public static Stamp of(Stage.Shape shape) {

@@ -20,7 +20,7 @@ final class FaultsTest {
 
   @TempDir Path folder;
 
-  /** The first 13 faults of any seed are one of each kind. */
+  /** The first 15 faults of any seed are one of each kind. */
   @Test
   void thePromisesHoldUnderEachKindOfFault() {
     Program run =
@@ -30,7 +30,7 @@ final class FaultsTest {
             "faults",
             SMALL,
             "--jobs=200",
-            "--faults=14",
+            "--faults=15",
             "--workers=4",
             "--worker-memory=384m",
             "--scratch=" + folder);

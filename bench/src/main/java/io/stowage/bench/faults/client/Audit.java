@@ -2,17 +2,22 @@ package io.stowage.bench.faults.client;
 
 import io.stowage.bench.faults.history.Effect;
 import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.Reply;
 import java.io.IOException;
+import java.io.StringReader;
+import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
+import org.postgresql.PGConnection;
 
 /** What the system tables say of the cluster as a whole. */
 public final class Audit implements AutoCloseable {
   private static final int COPIES = 3;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
+  private static final Duration SILENCE = Duration.ofSeconds(20);
 
   private final Client client;
 
@@ -58,6 +63,49 @@ public final class Audit implements AutoCloseable {
           .clients()
           .recorder()
           .mishap("the catalog's time is still " + Instant.ofEpochSecond(stamped));
+    }
+  }
+
+  public long clusterVersion() throws IOException, InterruptedException {
+    return single("SELECT max(cluster_version) FROM system.nodes");
+  }
+
+  /** Whether some nodes support a version that others do not. */
+  public boolean isMixed() throws IOException, InterruptedException {
+    return single("SELECT count(DISTINCT newest_version) FROM system.nodes") > 1;
+  }
+
+  /** The build and the newest version of a node. */
+  public String releaseOf(String node) throws IOException, InterruptedException {
+    String sql = "SELECT build, newest_version FROM system.nodes WHERE name = '%s'".formatted(node);
+    return String.valueOf(client.lookUp(sql).values().getFirst());
+  }
+
+  /** Sends a statement once, through one coordinator and off the record. Safe from any thread. */
+  public Reply attempt(int coordinator, String sql) throws IOException {
+    return attempt(coordinator, (_, statement) -> statement.execute(sql));
+  }
+
+  /** Likewise, copies a row into a table of that coordinator's own. */
+  public Reply attemptCopy(int coordinator) throws IOException {
+    String table = "copied_" + coordinator;
+    return attempt(
+        coordinator,
+        (connection, statement) -> {
+          statement.execute("CREATE OR REPLACE TABLE %s (k INTEGER)".formatted(table));
+          return connection
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY %s FROM STDIN (FORMAT csv)".formatted(table), new StringReader("1\n"));
+        });
+  }
+
+  private Reply attempt(int coordinator, Line.Use<?> use) throws IOException {
+    try (Line line = client.clients().lineTo(coordinator)) {
+      line.use(SILENCE, use);
+      return Reply.OK;
+    } catch (SQLException e) {
+      return Reply.of(e);
     }
   }
 

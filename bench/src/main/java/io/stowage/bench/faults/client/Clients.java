@@ -29,6 +29,11 @@ public final class Clients {
     return new Client(this, new Line(coordinators, opened.getAndIncrement()));
   }
 
+  /** A connection that starts at the coordinator of this number. */
+  Line lineTo(int coordinator) {
+    return new Line(coordinators, coordinator);
+  }
+
   public long jobsSent() {
     return keys.get();
   }

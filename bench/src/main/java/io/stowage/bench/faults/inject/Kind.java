@@ -7,7 +7,7 @@ import static io.stowage.bench.faults.inject.Role.WORKER;
 import java.util.EnumSet;
 import java.util.List;
 
-/** What can be done to a node. Coordinators keep nothing on disk, so no disk of theirs fails. */
+/** What can be done to a node. Coordinators keep no tables or log, so no disk of theirs is lost. */
 public enum Kind {
   KILL,
   /** Asked to stop, and started again at once. */
@@ -31,6 +31,8 @@ public enum Kind {
   OLD_DISK,
   FLIPPED_BYTES,
   FULL_DISK,
+  /** Every write to a file fails for a while, even into space that the file already has. */
+  WRITE_ERRORS,
   /** Every node is killed at once. */
   BLACKOUT,
   /** As a blackout, and the victim's disk does not survive it. */
@@ -38,7 +40,15 @@ public enum Kind {
 
   List<Role> victims() {
     return switch (this) {
-      case KILL, RESTART, PAUSE, CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT, SKEWED_CLOCK ->
+      case KILL,
+          RESTART,
+          PAUSE,
+          CUT_OFF,
+          UNHEARD,
+          UNREACHABLE,
+          HALF_CUT,
+          SKEWED_CLOCK,
+          WRITE_ERRORS ->
           List.of(CATALOG, COORDINATOR, WORKER);
       case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
           List.of(CATALOG, WORKER);

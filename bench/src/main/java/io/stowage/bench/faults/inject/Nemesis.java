@@ -29,7 +29,7 @@ public final class Nemesis {
     this.rig = rig;
     this.audit = audit;
     this.recorder = recorder;
-    strikes = new Strikes(rig, recorder);
+    strikes = new Strikes(rig, audit, recorder);
   }
 
   /** Records the faults, even if the cluster does not recover from them, and returns them. */

@@ -8,9 +8,9 @@ import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /**
  * One node, supervised: it is started again just as {@code stowage up} started it, but alone and
@@ -18,6 +18,7 @@ import java.util.Locale;
  */
 public final class Node {
   private static final Duration TO_EXIT = Duration.ofSeconds(30);
+  private static final String CLASSPATH = "CLASSPATH";
 
   private final LocalCluster.Node listed;
   private final ProcessBuilder launch;
@@ -31,13 +32,9 @@ public final class Node {
     process =
         ProcessHandle.of(listed.pid())
             .orElseThrow(() -> new IOException(listed.name() + " is not running"));
-    List<String> command = new ArrayList<>(words("cmdline"));
-    if (Sandbox.inside()) {
-      command.addAll(0, List.of("setpriv", "--regid", Integer.toString(group), "--clear-groups"));
-    }
-    command.addFirst("setsid");
+
     launch =
-        new ProcessBuilder(command)
+        new ProcessBuilder(commandLine())
             .directory(proc("cwd").toRealPath().toFile())
             .redirectOutput(Redirect.appendTo(proc("fd/1").toRealPath().toFile()))
             .redirectErrorStream(true);
@@ -90,6 +87,42 @@ public final class Node {
     return runs() && Files.readString(proc("maps")).contains("libfaketime");
   }
 
+  /** Takes over a process that another release has started, and starts that one from now on. */
+  void adopt(long pid) throws IOException {
+    process = ProcessHandle.of(pid).orElseThrow(() -> new IOException(name() + " is not running"));
+    launch.command(commandLine());
+    words("environ").stream()
+        .filter(variable -> variable.startsWith(CLASSPATH + "="))
+        .forEach(
+            variable ->
+                launch.environment().put(CLASSPATH, variable.substring(CLASSPATH.length() + 1)));
+  }
+
+  /** The command, made to run under this node's group. */
+  List<String> inGroup(List<String> command) {
+    List<String> prefix =
+        Sandbox.inside()
+            ? List.of("setpriv", "--regid", Integer.toString(group), "--clear-groups")
+            : List.of();
+    return Stream.concat(prefix.stream(), command.stream()).toList();
+  }
+
+  /** With a limit of 0 on the size of its files, every write that it makes to one fails. */
+  void failWrites(boolean failing) throws IOException {
+    Commands.run(
+        inGroup(
+            List.of(
+                "prlimit",
+                "--pid",
+                Long.toString(process.pid()),
+                "--fsize=" + (failing ? "0:" : "unlimited:"))));
+  }
+
+  boolean writesFail() throws IOException {
+    return Files.readAllLines(proc("limits")).stream()
+        .anyMatch(line -> line.matches("Max file size +0 .*"));
+  }
+
   void pause() throws IOException {
     Commands.run("sh", "-c", "kill -STOP " + process.pid());
   }
@@ -137,6 +170,10 @@ public final class Node {
         .map(line -> line.substring(field.length() + 1).strip())
         .findFirst()
         .orElseThrow(() -> new IOException(name() + " has no " + field));
+  }
+
+  private List<String> commandLine() throws IOException {
+    return Stream.concat(Stream.of("setsid"), inGroup(words("cmdline")).stream()).toList();
   }
 
   private List<String> words(String file) throws IOException {

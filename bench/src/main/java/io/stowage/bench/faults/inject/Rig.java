@@ -3,6 +3,7 @@ package io.stowage.bench.faults.inject;
 import io.stowage.bench.faults.client.Audit;
 import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.faults.history.Recorder;
+import io.stowage.bench.systems.Commands;
 import io.stowage.bench.systems.LocalCluster;
 import java.io.IOException;
 import java.net.URI;
@@ -19,6 +20,7 @@ public final class Rig implements AutoCloseable {
   private static final Duration TO_COLLECT_GARBAGE = Duration.ofMinutes(3);
 
   private final LocalCluster cluster;
+  private final Path folder;
   private final Recorder recorder;
   private final Path spareFolder;
   private final List<Node> nodes = new ArrayList<>();
@@ -26,7 +28,8 @@ public final class Rig implements AutoCloseable {
 
   /** The cluster's files go under {@code scratch}, and in the end its logs go to the record. */
   public Rig(Path launcher, Path scratch, Recorder recorder) {
-    cluster = new LocalCluster(launcher, scratch.resolve("cluster"));
+    folder = scratch.resolve("cluster");
+    cluster = new LocalCluster(launcher, folder);
     spareFolder = scratch.resolve("spare");
     this.recorder = recorder;
   }
@@ -81,6 +84,42 @@ public final class Rig implements AutoCloseable {
       throw new IOException(
           "lost copies were not rebuilt in " + TO_RECOVER.toMinutes() + " minutes");
     }
+  }
+
+  /** Stops a node, and has another release start it, as an operator would. */
+  void restartWith(Node node, Path launcher) throws IOException, InterruptedException {
+    node.terminate();
+    Commands.run(node.inGroup(commandOf(launcher, "up", "--only", node.name())));
+    node.adopt(listed(node).pid());
+  }
+
+  /** Kills the process of this node's folder that a launcher has started, if it still runs. */
+  void stopUnsupervised(Node node) throws IOException, InterruptedException {
+    cluster
+        .status()
+        .processes(listed -> listed.name().equals(node.name()))
+        .forEach(ProcessHandle::destroyForcibly);
+    Waiting.until(TO_RECOVER, () -> listed(node).pid() <= 0);
+  }
+
+  /** A command of some release's launcher, for this cluster. */
+  List<String> commandOf(Path launcher, String... words) {
+    List<String> command = new ArrayList<>(List.of(words));
+    command.addFirst(launcher.toAbsolutePath().toString());
+    command.add("--dir=" + folder);
+    return command;
+  }
+
+  /** What the node says of itself. */
+  boolean isUp(Node node) throws IOException {
+    return listed(node).state().equals("up");
+  }
+
+  private LocalCluster.Node listed(Node node) throws IOException {
+    return cluster.nodes().stream()
+        .filter(each -> each.name().equals(node.name()))
+        .findAny()
+        .orElseThrow();
   }
 
   /** Room for a copy of the node's disk. */

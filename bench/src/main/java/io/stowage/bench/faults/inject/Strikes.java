@@ -1,6 +1,7 @@
 package io.stowage.bench.faults.inject;
 
 import com.google.common.collect.Lists;
+import io.stowage.bench.faults.client.Audit;
 import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.faults.history.Recorder;
 import io.stowage.bench.faults.history.Span;
@@ -30,7 +31,10 @@ final class Strikes {
   /** Most are ahead by more than the 24 hours for which a job key is kept. */
   private static final List<Integer> SKEW_HOURS = List.of(25, 25, 24 * 400, 1, -25);
 
+  private static final String IO_ERROR = "58030";
+
   private final Rig rig;
+  private final Audit audit;
   private final Recorder recorder;
   private final Optional<Network> network;
 
@@ -38,7 +42,8 @@ final class Strikes {
   private final Set<Path> inputFiles = new HashSet<>();
 
   /** The cluster must hold the night's inputs, and nothing else yet. */
-  Strikes(Rig rig, Recorder recorder) throws IOException {
+  Strikes(Rig rig, Audit audit, Recorder recorder) throws IOException {
+    this.audit = audit;
     this.rig = rig;
     this.recorder = recorder;
     network = Sandbox.inside() ? Optional.of(new Network(rig.nodes())) : Optional.empty();
@@ -73,6 +78,7 @@ final class Strikes {
               ? flipInputs(victim, length, random)
               : flipLog(victim, random);
       case FULL_DISK -> victim.disk().keepFull(length);
+      case WRITE_ERRORS -> failWrites(victim, length);
       case BLACKOUT -> startAfter(Duration.ZERO, rig.nodes(), killAll());
       case BLACKOUT_AND_EMPTY_DISK ->
           startAfter(Duration.ZERO, rig.nodes(), both(killAll(), empty(victim)));
@@ -148,6 +154,29 @@ final class Strikes {
       }
     }
     return "";
+  }
+
+  /** A member must admit that it is not up. A coordinator writes only the input of a COPY. */
+  private String failWrites(Node victim, Duration length) throws IOException, InterruptedException {
+    int index = rig.nodes(victim.role()).indexOf(victim);
+    victim.failWrites(true);
+    Thread.sleep(length);
+    String observed =
+        switch (victim.role()) {
+          case CATALOG ->
+              Waiting.until(TO_NOTICE, () -> !rig.isUp(victim)) ? "it said that it was not up" : "";
+          case COORDINATOR ->
+              Waiting.until(TO_NOTICE, () -> audit.attemptCopy(index).sqlState().equals(IO_ERROR))
+                  ? "a COPY through it failed"
+                  : "";
+          case WORKER -> victim.writesFail() ? "the kernel allowed it no writes" : "";
+        };
+    victim.failWrites(false);
+    if (victim.role() == Role.COORDINATOR
+        && !Waiting.until(TO_NOTICE, () -> audit.attemptCopy(index).ok())) {
+      recorder.mishap(victim.name() + " takes no COPY, though its disk has recovered");
+    }
+    return observed;
   }
 
   private static String empty(Node victim) throws IOException {

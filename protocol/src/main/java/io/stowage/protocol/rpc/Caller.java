@@ -33,7 +33,7 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
   private boolean pinged;
   private boolean retired;
 
-  Caller(Channel channel) {
+  Caller(Channel channel, VersionHandshake handshake) {
     this.channel = channel;
     writer = new FrameWriter(channel);
     channel
@@ -42,7 +42,9 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
             new FrameReader(),
             writer,
+            handshake.gate(this::giveUp),
             this);
+    writer.send(handshake.hello());
     var _ = channel.closeFuture().addListener(_ -> giveUp("the connection has closed"));
   }
 
@@ -106,7 +108,7 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
         take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
       }
       case PING -> {}
-      case QUESTION, CANCEL -> giveUp("it does not keep to the protocol");
+      case HELLO, QUESTION, CANCEL -> giveUp("it does not keep to the protocol");
     }
     closeIfFinished();
   }

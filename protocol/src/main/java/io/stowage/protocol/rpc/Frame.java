@@ -15,8 +15,10 @@ import java.util.List;
 record Frame(Kind kind, long call, String subject, byte[] body) {
   private static final byte[] EMPTY = {};
 
-  /** A kind travels as its position in {@link #ALL}. */
+  /** A kind travels as its position in {@link #ALL}, which may only grow at its end. */
   enum Kind {
+    /** The first frame in each direction. The body is the sender's release. */
+    HELLO,
     QUESTION,
     ANSWER,
     /** Instead of an answer. The body is the message. */
@@ -26,7 +28,7 @@ record Frame(Kind kind, long call, String subject, byte[] body) {
     /** Sent by a caller that waits and hears nothing, and sent back. */
     PING;
 
-    static final List<Kind> ALL = List.of(values());
+    static final List<Kind> ALL = List.of(HELLO, QUESTION, ANSWER, FAILURE, CANCEL, PING);
   }
 
   static Frame of(Kind kind, long call) {

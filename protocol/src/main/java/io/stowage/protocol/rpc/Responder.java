@@ -38,15 +38,18 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
     writer = new FrameWriter(channel);
   }
 
-  void install() {
+  void install(VersionHandshake handshake) {
     channel
         .pipeline()
         .addLast(
             new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
             new FrameReader(),
             writer,
+            // The caller hangs up. Closing here could reset the connection, and lose the greeting.
+            handshake.gate(_ -> {}),
             this);
     authenticator.guardIncoming(channel);
+    writer.send(handshake.hello());
   }
 
   @Override
@@ -56,7 +59,7 @@ final class Responder extends SimpleChannelInboundHandler<Frame> {
       case CANCEL ->
           Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
       case PING -> writer.send(frame);
-      case ANSWER, FAILURE -> {
+      case HELLO, ANSWER, FAILURE -> {
         var _ = channel.close();
       }
     }

@@ -17,6 +17,7 @@ import io.netty.util.concurrent.DefaultThreadFactory;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.security.NodeAuthenticator;
+import io.stowage.protocol.version.Release;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -42,6 +43,7 @@ public final class Transport implements AutoCloseable {
   private static final int CONNECT_MILLIS = 3000;
 
   private final NodeAuthenticator authenticator;
+  private final VersionHandshake handshake;
   private final Service keyringService;
   private final EventLoopGroup ioThreads;
   private final List<EventLoop> loops = new ArrayList<>();
@@ -51,6 +53,11 @@ public final class Transport implements AutoCloseable {
 
   /** With one I/O thread for every four cores, and at most four. */
   public Transport(Secrets secrets) {
+    this(secrets, Release.CURRENT);
+  }
+
+  Transport(Secrets secrets, Release release) {
+    handshake = new VersionHandshake(release);
     ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
     int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
     authenticator = new NodeAuthenticator(secrets.keyring());
@@ -78,7 +85,7 @@ public final class Transport implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel channel) {
-                    new Responder(channel, authenticator, switchboard).install();
+                    new Responder(channel, authenticator, switchboard).install(handshake);
                   }
                 })
             .bind(listen.resolve())
@@ -128,7 +135,7 @@ public final class Transport implements AutoCloseable {
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     var _ = loop.register(channel);
-    Caller caller = new Caller(channel);
+    Caller caller = new Caller(channel, handshake);
     authenticator.guardOutgoing(channel);
     callers.put(peer, caller);
     var _ = channel.closeFuture().addListener(_ -> callers.remove(peer, caller));

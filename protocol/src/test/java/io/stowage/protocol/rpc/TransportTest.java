@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.security.Keyring;
+import io.stowage.protocol.version.Release;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.charset.StandardCharsets;
@@ -65,6 +66,20 @@ class TransportTest {
   void close() {
     client.close();
     server.close();
+  }
+
+  @Test
+  void talksToTheNextReleaseButNotToOneThatSharesNoVersion() {
+    int newest = Release.CURRENT.newestVersion();
+    try (Transport next = new Transport(secrets, new Release("next", newest, newest + 1));
+        Transport later = new Transport(secrets, new Release("later", newest + 1, newest + 2))) {
+      assertThat(echo(new Peer(next, address, "the echo"), "hello")).isEqualTo(echo(peer, "hello"));
+      assertThatThrownBy(() -> new Peer(later, address, "the echo").call(HANG, "", LONG))
+          .hasMessageContaining("it runs " + Release.CURRENT)
+          .hasMessageContaining("cannot work with this node's build later");
+      assertThat(echo(peer, "hello")).isNotEmpty();
+      assertThat(started).isNotDone();
+    }
   }
 
   @Test

@@ -1,0 +1,66 @@
+package io.stowage.protocol.rpc;
+
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.stowage.protocol.version.Release;
+import io.stowage.protocol.wire.VersionProto;
+import io.stowage.protocol.wire.VersionWire;
+import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Each end of a connection opens with its {@link Release}, and heeds no other frame until it has
+ * seen that the two share a cluster version. Questions may follow the greeting at once, so it costs
+ * no round trip.
+ */
+final class VersionHandshake {
+  private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
+
+  private final Release own;
+  private final Frame hello;
+  private final AtomicLong nextWarning = new AtomicLong(System.nanoTime());
+
+  VersionHandshake(Release own) {
+    this.own = own;
+    hello = new Frame(Frame.Kind.HELLO, 0, "", VersionWire.encode(own).toByteArray());
+  }
+
+  /** The first frame to be sent. */
+  Frame hello() {
+    return hello;
+  }
+
+  /** For one connection. It leaves the pipeline once the peer is accepted. */
+  ChannelHandler gate(Consumer<String> onRefusal) {
+    return new SimpleChannelInboundHandler<Frame>() {
+      @Override
+      protected void channelRead0(ChannelHandlerContext context, Frame frame)
+          throws InvalidProtocolBufferException {
+        if (frame.kind() != Frame.Kind.HELLO) {
+          return;
+        }
+        Release peer = VersionWire.decode(VersionProto.Release.parseFrom(frame.body()));
+        if (own.sharesAVersionWith(peer)) {
+          context.pipeline().remove(this);
+        } else {
+          String reason =
+              "it runs %s, which cannot work with this node's %s; upgrade one release at a time"
+                  .formatted(peer, own);
+          warn("refusing the node at %s: %s".formatted(context.channel().remoteAddress(), reason));
+          onRefusal.accept(reason);
+        }
+      }
+    };
+  }
+
+  private void warn(String message) {
+    long now = System.nanoTime();
+    long due = nextWarning.get();
+    if (now - due >= 0 && nextWarning.compareAndSet(due, now + BETWEEN_WARNINGS.toNanos())) {
+      System.getLogger(VersionHandshake.class.getName()).log(System.Logger.Level.WARNING, message);
+    }
+  }
+}

@@ -1,5 +1,7 @@
 # What Calcite does for us, and where it is overruled
 
+Calcite has since been removed: see [sql-front-end.md](sql-front-end.md). This entry is the record of the first front end.
+
 ## The problem
 Queries must mean what they mean in PostgreSQL, and their plans must leave join keys and sort keys as bare columns, or the
 optimizer cannot see a layout. Calcite has its own types, coercions, simplifier and constant executor, and they follow other rules.

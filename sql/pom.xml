@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>stowage-sql</artifactId>
-  <description>From SQL text to a logical plan. No Calcite type leaves this module.</description>
+  <description>From SQL text to a logical plan. No ANTLR type leaves this module.</description>
 
   <dependencies>
     <dependency>
@@ -25,12 +25,8 @@
       <artifactId>stowage-model</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-babel</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>org.apache.calcite</groupId>
-      <artifactId>calcite-core</artifactId>
+      <groupId>org.antlr</groupId>
+      <artifactId>antlr4-runtime</artifactId>
     </dependency>
     <dependency>
       <groupId>io.trino.tpch</groupId>
@@ -46,6 +42,22 @@
 
   <build>
     <plugins>
+      <plugin>
+        <groupId>org.antlr</groupId>
+        <artifactId>antlr4-maven-plugin</artifactId>
+        <version>${antlr.version}</version>
+        <configuration>
+          <listener>false</listener>
+          <treatWarningsAsErrors>true</treatWarningsAsErrors>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>antlr4</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <!-- The optimizer's plan tests are case files too. -->
         <artifactId>maven-jar-plugin</artifactId>

@@ -58,7 +58,7 @@ final class ArchitectureTest {
   static final ArchRule PACKAGES_HAVE_NO_CYCLES =
       slices().matching("io.stowage.(**)").should().beFreeOfCycles();
 
-  @ArchTest static final ArchRule CALCITE_STAYS_IN_SQL = confined("org.apache.calcite..", "sql");
+  @ArchTest static final ArchRule ANTLR_STAYS_IN_SQL = confined("org.antlr..", "sql");
 
   @ArchTest
   static final ArchRule RATIS_STAYS_IN_THE_CATALOG = confined("org.apache.ratis..", "catalog");

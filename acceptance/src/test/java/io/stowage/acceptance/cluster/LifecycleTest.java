@@ -217,7 +217,7 @@ final class LifecycleTest {
               StandardCharsets.ISO_8859_1);
       assertThat(worker.replaceAll("(?s).*CLASSPATH=([^\0]*).*", "$1"))
           .contains("stowage-worker")
-          .doesNotContain("calcite", "ratis");
+          .doesNotContain("antlr", "ratis");
     } finally {
       nodes.forEach(node -> node.destroyForcibly().onExit().join());
     }

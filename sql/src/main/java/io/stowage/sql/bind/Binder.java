@@ -13,16 +13,14 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.Tables;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.calcite.Analysis;
-import io.stowage.sql.calcite.Environment;
-import io.stowage.sql.lower.Lowering;
-import io.stowage.sql.lower.Lowering.Lowered;
+import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.analyzer.Environment;
+import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.rewrite.Normalizer;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.QueryText;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
-import io.stowage.sql.syntax.QuerySyntax;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.typing.Term;
 import java.time.Instant;
@@ -55,7 +53,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
     this(tables, cluster, now, Users.ADMIN);
   }
 
-  /** Loads and initializes Calcite, which would otherwise delay the first job. */
+  /** Loads and initializes the parser and the binder, which would otherwise delay the first job. */
   public static void warmUp() {
     Binder binder = new Binder(Tables.of(List.of()), Cluster.even(1, 1, 1), Instant.EPOCH);
     binder.bind((Statement.Planned) StatementParser.parseOne(WARM_UP));
@@ -71,7 +69,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
     try {
       return Normalizer.normalize(plan);
     } catch (StackOverflowError e) {
-      throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, QuerySyntax.TOO_DEEP, e);
+      throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP, e);
     }
   }
 
@@ -124,51 +122,47 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
     Environment environment = new Environment(tables, parameters, now, user);
     Roots roots = new Roots(cluster);
     return switch (statement) {
-      case Statement.Select select -> lower(select.query(), environment, List.of(), roots::result);
-      case Statement.CopyOut copy -> lower(copy.query(), environment, List.of(), roots::result);
+      case Statement.Select select ->
+          analyze(select.query(), environment, List.of(), roots::result);
+      case Statement.CopyOut copy -> analyze(copy.query(), environment, List.of(), roots::result);
       case Statement.CreateTableAs create ->
-          lower(create.query(), environment, List.of(), query -> roots.create(create, query));
+          analyze(create.query(), environment, List.of(), query -> roots.create(create, query));
       case Statement.Insert insert -> {
         Table table = tables.get(insert.table());
         List<Integer> positions = positions(table, insert.columns());
         List<Field> targets = positions.stream().map(table.fields()::get).toList();
-        yield lower(
+        yield analyze(
             insert.query(),
             environment,
             targets,
             query -> roots.insert(insert, table, positions, query));
       }
-      case Statement.SetLayout alter -> roots.rewrite(tables.get(alter.table()), alter.layout());
+      case Statement.SetLayout alter -> {
+        Table table = tables.get(alter.table());
+        yield roots.rewrite(table, alter.layout(), AnalyzedQuery.of(table, environment));
+      }
     };
   }
 
-  /** Whatever goes wrong here, Calcite included, reaches the user as a plain error. */
-  private static Query lower(
-      QueryText text, Environment environment, List<Field> targets, Function<Lowered, Query> root) {
+  /** Whatever goes wrong here reaches the user as a plain error. */
+  private static Query analyze(
+      QueryText text,
+      Environment environment,
+      List<Field> targets,
+      Function<AnalyzedQuery, Query> root) {
     Token start = text.tokens().getFirst();
     try {
-      return start.blame(
-          () -> root.apply(Lowering.of(Analysis.of(text.syntax(), environment, targets))));
+      return start.blame(() -> root.apply(AnalyzedQuery.of(text.syntax(), environment, targets)));
     } catch (StowageException e) {
       throw e;
     } catch (StackOverflowError e) {
-      throw start.error(SqlState.STATEMENT_TOO_COMPLEX, QuerySyntax.TOO_DEEP);
-    } catch (RuntimeException | AssertionError e) {
-      throw unwrap(e);
+      throw start.error(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP);
+    } catch (RuntimeException e) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "planning failed on this query; please report it, and try writing it another way",
+          e);
     }
-  }
-
-  /** Calcite wraps what its callbacks throw. */
-  private static StowageException unwrap(Throwable failure) {
-    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (cause instanceof StowageException known) {
-        return known;
-      }
-    }
-    return new StowageException(
-        SqlState.INTERNAL_ERROR,
-        "planning failed on this query; please report it, and try writing it another way",
-        failure);
   }
 
   private List<Integer> positions(Table table, List<Token> columns) {

@@ -17,8 +17,7 @@ import io.stowage.model.plan.Write;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.lower.Lowering;
-import io.stowage.sql.lower.Lowering.Lowered;
+import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.Statement;
 import io.stowage.sql.text.Token;
@@ -36,7 +35,7 @@ import java.util.stream.Stream;
 /** Says where a query's rows go: to the client, or into a table with its layout. */
 record Roots(Cluster cluster) {
   /** No type holds an INTERVAL, so a client gets its text. */
-  Query result(Lowered query) {
+  Query result(AnalyzedQuery query) {
     List<Column> columns =
         columns(
             query,
@@ -44,7 +43,7 @@ record Roots(Cluster cluster) {
     return query.rootedIn(new Result(fields(query.names(), columns), columns, query.order()));
   }
 
-  Query create(Statement.CreateTableAs create, Lowered query) {
+  Query create(Statement.CreateTableAs create, AnalyzedQuery query) {
     List<Column> columns = columns(query);
     List<Field> fields = fields(names(create.columns(), query.names()), columns);
     LayoutBinder binder = new LayoutBinder(fields, cluster);
@@ -79,7 +78,7 @@ record Roots(Cluster cluster) {
   }
 
   /** {@code positions} are those of the fields that the query's columns go into. */
-  Query insert(Statement.Insert insert, Table table, List<Integer> positions, Lowered query) {
+  Query insert(Statement.Insert insert, Table table, List<Integer> positions, AnalyzedQuery query) {
     int given = query.fields().size();
     if (given > positions.size() || (given < positions.size() && !insert.columns().isEmpty())) {
       throw new StowageException(
@@ -97,14 +96,15 @@ record Roots(Cluster cluster) {
   }
 
   /** Without a clause for the spread, the table keeps the one it has. */
-  Query rewrite(Table table, LayoutClauses clauses) {
+  Query rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
     LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
     Spread spread = clauses.spreading().map(binder::spread).orElse(table.layout().spread());
-    Lowered scan = Lowering.of(table);
+
     return write(table, new Layout(spread, binder.order(clauses.sortedBy())), columns(scan), scan);
   }
 
-  private static Query write(Table table, Layout layout, List<Column> columns, Lowered query) {
+  private static Query write(
+      Table table, Layout layout, List<Column> columns, AnalyzedQuery query) {
     return query.rootedIn(
         new Write(
             table.name(),
@@ -134,11 +134,11 @@ record Roots(Cluster cluster) {
     return order.size() >= prefix.size() && order.subList(0, prefix.size()).equals(prefix);
   }
 
-  private static List<Column> columns(Lowered query) {
+  private static List<Column> columns(AnalyzedQuery query) {
     return columns(query, Term::value);
   }
 
-  private static List<Column> columns(Lowered query, Function<Term, Expr> value) {
+  private static List<Column> columns(AnalyzedQuery query, Function<Term, Expr> value) {
     return IntStream.range(0, query.fields().size())
         .mapToObj(
             i -> query.plan().column(value.apply(query.fields().get(i)), query.names().get(i)))

@@ -42,6 +42,11 @@ public final class OrderedAggregate {
     this.value = Term.of(order.column());
   }
 
+  /** The last arguments of {@link #apply}, for WITHIN GROUP (ORDER BY value). */
+  public static List<Term> sortedBy(Term value, Direction direction) {
+    return direction.descending() ? List.of(value, DESCENDING) : List.of(value);
+  }
+
   /**
    * The arguments are the fraction if there is one, the value, and a direction if one was given.
    */
@@ -133,7 +138,7 @@ public final class OrderedAggregate {
 
   private Term window(List<Column> keys, List<SortKey> by, String function, List<Term> arguments) {
     Windowing window = new Windowing(input, keys, by);
-    Term result = window.call(function, arguments, () -> Frame.WHOLE);
+    Term result = window.call(function, arguments, Frame.WHOLE);
     window.finish();
     return result;
   }

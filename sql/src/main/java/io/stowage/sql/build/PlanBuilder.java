@@ -24,6 +24,9 @@ import java.util.stream.Stream;
 
 /** Stacks operators on a plan, and projects the expressions that they need as columns. */
 public final class PlanBuilder {
+  private static final LogicalPlan ONE_ROW =
+      LogicalPlan.of(new Values(List.of(), List.of(List.of())));
+
   private final ColumnIds ids;
   private final Map<Expr, Column> pending = new LinkedHashMap<>();
   private LogicalPlan plan;
@@ -37,7 +40,7 @@ public final class PlanBuilder {
 
   /** The one row that SELECT without FROM reads. */
   public static LogicalPlan oneRow() {
-    return LogicalPlan.of(new Values(List.of(), List.of(List.of())));
+    return ONE_ROW;
   }
 
   public ColumnIds ids() {
@@ -91,6 +94,9 @@ public final class PlanBuilder {
   /** Finding the keys among the conditions is left to the normalizer. */
   public PlanBuilder join(JoinKind kind, LogicalPlan right, List<Expr> conditions) {
     LogicalPlan left = build();
+    if (kind == JoinKind.INNER && (left.equals(ONE_ROW) || right.equals(ONE_ROW))) {
+      return become(left.equals(ONE_ROW) ? right : left).filter(conditions);
+    }
     List<Column> output = new ArrayList<>(columns);
     if (!kind.isFilter()) {
       output.addAll(right.columns());
@@ -103,7 +109,8 @@ public final class PlanBuilder {
     return become(LogicalPlan.of(operator, build()));
   }
 
-  PlanBuilder become(LogicalPlan next) {
+  /** Goes on from another plan. No column may be waiting to be computed. */
+  public PlanBuilder become(LogicalPlan next) {
     plan = next;
     columns = new LinkedHashSet<>(next.columns());
     return this;

@@ -26,7 +26,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.OptionalLong;
-import java.util.function.Supplier;
 
 /** Builds the window functions that share one PARTITION BY and ORDER BY. */
 public final class Windowing {
@@ -43,8 +42,16 @@ public final class Windowing {
     this.order = order;
   }
 
-  /** The frame is asked for only by the functions that have one. */
-  public Term call(String function, List<Term> arguments, Supplier<Frame> frame) {
+  /** Numbers the rows of each group from 1, in this order. */
+  public static Expr rowNumber(PlanBuilder input, List<Column> keys, List<SortKey> order) {
+    Windowing window = new Windowing(input, keys, order);
+    Expr number = window.call("row_number", List.of(), Frame.WHOLE).value();
+    window.finish();
+    return number;
+  }
+
+  /** The functions that have no frame ignore it. */
+  public Term call(String function, List<Term> arguments, Frame frame) {
     return switch (function) {
       case "row_number", "rank", "dense_rank" -> ranking(function, arguments, DataType.BIGINT);
       case "percent_rank", "cume_dist" -> ranking(function, arguments, DataType.DOUBLE);
@@ -56,10 +63,10 @@ public final class Windowing {
                 positive(function, arguments.getFirst(), SqlState.INVALID_ARGUMENT_FOR_NTILE)));
       }
       case "lag", "lead" -> shift(function, arguments);
-      case "first_value", "last_value", "nth_value" -> nth(function, arguments, frame.get());
+      case "first_value", "last_value", "nth_value" -> nth(function, arguments, frame);
       default ->
           Aggregates.apply(
-              function, arguments, (f, argument, type) -> framed(f, argument, type, frame.get()));
+              function, arguments, (f, argument, type) -> framed(f, argument, type, frame));
     };
   }
 

@@ -5,6 +5,7 @@ import io.stowage.sql.rewrite.column.DropDuplicateKeys;
 import io.stowage.sql.rewrite.column.DropUnusedColumns;
 import io.stowage.sql.rewrite.column.FlattenUnions;
 import io.stowage.sql.rewrite.column.MergeProjects;
+import io.stowage.sql.rewrite.column.PropagateConstants;
 import io.stowage.sql.rewrite.column.RemoveRenames;
 import io.stowage.sql.rewrite.draft.Drafting;
 import io.stowage.sql.rewrite.draft.FreshColumns;
@@ -40,6 +41,7 @@ public final class Normalizer {
 
   private static List<UnaryOperator<Node>> rules(FreshColumns fresh) {
     return List.of(
+        PropagateConstants::apply,
         everywhere(SimplifyExpressions::apply),
         RemoveRenames::apply,
         DropUnusedColumns::apply,

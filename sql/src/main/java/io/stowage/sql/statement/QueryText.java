@@ -1,20 +1,16 @@
 package io.stowage.sql.statement;
 
-import io.stowage.sql.syntax.QuerySyntax;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A query, kept as tokens because validation changes a syntax tree in place, and one statement may
- * be bound many times.
- */
+/** A query, kept as tokens until it is first used, and then parsed once. */
 public final class QueryText {
   private final List<Token> tokens;
-  private final AtomicReference<@Nullable QuerySyntax> unbound = new AtomicReference<>();
-  private volatile @Nullable Set<String> tables;
+  private volatile @Nullable ParsedQuery parsed;
 
   QueryText(List<Token> tokens) {
     this.tokens = List.copyOf(tokens);
@@ -27,20 +23,12 @@ public final class QueryText {
 
   /** Those that it names, WITH queries aside. Throws if its syntax is unsound. */
   public Set<String> tables() {
-    Set<String> named = tables;
-    if (named == null) {
-      QuerySyntax syntax = QuerySyntax.parse(tokens);
-      named = syntax.tables();
-      tables = named;
-      unbound.set(syntax);
-    }
-    return named;
+    return parsed().tables();
   }
 
-  /** A tree that nobody else has, for one binding. The first is the one that named the tables. */
-  public QuerySyntax syntax() {
-    QuerySyntax spare = unbound.getAndSet(null);
-    return spare == null ? QuerySyntax.parse(tokens) : spare;
+  /** Throws if its syntax is unsound. */
+  public QueryExpression syntax() {
+    return parsed().tree();
   }
 
   /** The highest {@code $n}. */
@@ -50,5 +38,14 @@ public final class QueryText {
         .mapToInt(token -> Integer.parseInt(token.value()))
         .max()
         .orElse(0);
+  }
+
+  private ParsedQuery parsed() {
+    ParsedQuery query = parsed;
+    if (query == null) {
+      query = ParsedQuery.parse(tokens);
+      parsed = query;
+    }
+    return query;
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Set;
 
-/** Turns text into statements, without a catalog. Queries inside them are left to Calcite. */
+/** Turns text into statements, without a catalog. A query in one has a grammar of its own. */
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =

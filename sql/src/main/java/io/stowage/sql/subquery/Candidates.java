@@ -2,16 +2,25 @@ package io.stowage.sql.subquery;
 
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.sql.rewrite.scalar.Risk;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The rows of a plan that an outer row matches: those for which all the conditions are true. */
-public record Candidates(LogicalPlan plan, List<Expr> conditions) {
-  public Candidates {
-    conditions = List.copyOf(conditions);
+/**
+ * The rows of a plan that an outer row matches: those for which all the conditions are true. The
+ * conditions that can fail come last, so that every other one guards them.
+ */
+record Candidates(LogicalPlan plan, List<Expr> conditions) {
+  Candidates {
+    conditions = conditions.stream().sorted(Comparator.comparing(Candidates::canFail)).toList();
   }
 
-  public Candidates and(List<Expr> more) {
+  Candidates and(List<Expr> more) {
     return new Candidates(plan, Stream.concat(conditions.stream(), more.stream()).toList());
+  }
+
+  static boolean canFail(Expr condition) {
+    return Risk.of(condition) == Risk.ERROR;
   }
 }

@@ -1,40 +1,29 @@
 package io.stowage.sql.subquery;
 
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Limit;
-import io.stowage.model.plan.LogicalPlan;
 import io.stowage.sql.build.ColumnIds;
 import io.stowage.sql.build.Grouping;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.typing.Aggregates;
 import io.stowage.sql.typing.Logic;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
 /** Asks, for each outer row, whether a subquery has a candidate for it. */
-public final class Existence {
+final class Existence {
   private final ColumnIds ids;
-  private final PlanBuilder outer;
-  private final List<Column> outerColumns;
-  private final Supplier<LogicalPlan> outerAgain;
+  private final OuterRows outer;
 
-  /** {@code outerAgain} gives the outer plan as it is now, with new columns in the same order. */
-  public Existence(PlanBuilder outer, Supplier<LogicalPlan> outerAgain) {
+  Existence(OuterRows outer) {
     this.ids = outer.ids();
     this.outer = outer;
-    this.outerColumns = outer.build().columns();
-    this.outerAgain = outerAgain;
   }
 
   ColumnIds ids() {
@@ -61,12 +50,12 @@ public final class Existence {
     Candidates single = summary(candidates).orElseGet(() -> matchedValues(candidates));
     PlanBuilder right = new PlanBuilder(ids, single.plan());
     Column marker = right.column(Literal.TRUE, "matched");
-    outer.join(JoinKind.LEFT, right.build(), single.conditions());
+    outer.join(JoinKind.LEFT, new Candidates(right.build(), single.conditions()));
     return Logic.isNotNull(marker);
   }
 
   private void join(Candidates candidates, boolean wanted) {
-    outer.join(wanted ? JoinKind.SEMI : JoinKind.ANTI, candidates.plan(), candidates.conditions());
+    outer.join(wanted ? JoinKind.SEMI : JoinKind.ANTI, candidates);
   }
 
   /**
@@ -83,7 +72,9 @@ public final class Existence {
       Comparison comparison = Comparison.of(condition, inner::contains).orElse(null);
       if (condition.columns().noneMatch(inner::contains)) {
         conditions.add(condition);
-      } else if (condition.columns().allMatch(inner::contains)) {
+      } else if (Candidates.canFail(comparison == null ? condition : comparison.inner())) {
+        return Optional.empty();
+      } else if (condition.columns().allMatch(inner::contains) && !Candidates.canFail(condition)) {
         plan.filter(List.of(condition));
       } else if (comparison != null) {
         (comparison.isEquality() ? equalities : inequalities).add(comparison);
@@ -116,28 +107,14 @@ public final class Existence {
     };
   }
 
-  /** The distinct outer values that have a candidate, found from a second reading of the outer. */
+  /** The distinct outer values that have a candidate. */
   private Candidates matchedValues(Candidates candidates) {
-    LogicalPlan again = outerAgain.get();
-    List<Column> copies = again.columns();
-    Map<Column, Column> copyOf = new LinkedHashMap<>();
-    candidates.conditions().stream()
-        .flatMap(Expr::columns)
-        .filter(outerColumns::contains)
-        .forEach(column -> copyOf.put(column, copies.get(outerColumns.indexOf(column))));
-    List<Expr> conditions =
-        candidates.conditions().stream()
-            .map(c -> c.substitute(column -> copyOf.getOrDefault(column, column)))
-            .toList();
-    LogicalPlan matched =
-        new PlanBuilder(ids, again)
-            .add(Aggregate.of(List.copyOf(copyOf.values()), List.of()))
-            .join(JoinKind.SEMI, candidates.plan(), conditions)
-            .build();
-    return new Candidates(
-        matched,
-        copyOf.entrySet().stream()
-            .<Expr>map(e -> Call.predicate(ScalarFunction.NOT_DISTINCT, e.getKey(), e.getValue()))
-            .toList());
+    OuterRows.Domain domain =
+        outer.domain(outer.among(candidates.conditions().stream().flatMap(Expr::columns)));
+    PlanBuilder matched =
+        new PlanBuilder(ids, domain.plan())
+            .join(
+                JoinKind.SEMI, candidates.plan(), domain.inTermsOfCopies(candidates.conditions()));
+    return new Candidates(matched.build(), domain.lookup());
   }
 }

@@ -23,19 +23,19 @@ import java.util.stream.IntStream;
  *
  * @param subquery gives new columns each time, since each question reads the subquery anew
  */
-public record Membership(Existence existence, Supplier<Tested> subquery) {
+record Membership(Existence existence, Supplier<Tested> subquery) {
   /** A row of n values can have NULLs in 2^n - 1 ways, and each costs a copy of the subquery. */
   private static final int MAX_EXPANDED_VALUES = 4;
 
   /** A subquery, and the comparisons of IN or ANY with its row; none for EXISTS. */
-  public record Tested(Candidates candidates, List<Expr> tests) {
+  record Tested(Candidates candidates, List<Expr> tests) {
     Candidates matches() {
       return candidates.and(tests);
     }
   }
 
   /** Keeps the outer rows for which the answer is {@code wanted}, and so not NULL. */
-  public void keep(boolean wanted) {
+  void keep(boolean wanted) {
     Tested tested = subquery.get();
     existence.keep(tested.matches(), wanted);
     if (!wanted && !tested.tests().isEmpty()) {
@@ -43,7 +43,7 @@ public record Membership(Existence existence, Supplier<Tested> subquery) {
     }
   }
 
-  public Expr value() {
+  Expr value() {
     Tested tested = subquery.get();
     Expr matched = existence.test(tested.matches());
     if (tested.tests().isEmpty()) {

@@ -17,12 +17,12 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.plan.Write;
 
 /** What the shape of a plan says about how many rows it has. */
-public enum RowCount {
+enum RowCount {
   EXACTLY_ONE,
   AT_MOST_ONE,
   ANY;
 
-  public static RowCount of(LogicalPlan plan) {
+  static RowCount of(LogicalPlan plan) {
     return switch (plan.operator()) {
       case Aggregate aggregate -> aggregate.keys().isEmpty() ? EXACTLY_ONE : ANY;
       case Values values -> values.rows().size() == 1 ? EXACTLY_ONE : ANY;

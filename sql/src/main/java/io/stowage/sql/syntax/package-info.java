@@ -1,4 +1,4 @@
-/** Calcite's parser, fed so that it reads a query as PostgreSQL would. */
+/** The syntax tree of a query: immutable, and with a token in every node for errors to point at. */
 @NullMarked
 package io.stowage.sql.syntax;
 

@@ -75,6 +75,11 @@ public final class Spans {
     return term instanceof Span ? length(term) : term.value();
   }
 
+  /** A value that groups as the term does, and from which the term can be read again. */
+  public static Expr groupable(Term term) {
+    return term instanceof Span span ? micros(span) : term.value();
+  }
+
   /** Picks among terms of one type; among INTERVALs, by their microseconds. */
   public static Term unified(List<Term> terms, Function<List<Expr>, Expr> pick) {
     if (terms.stream().noneMatch(Span.class::isInstance)) {

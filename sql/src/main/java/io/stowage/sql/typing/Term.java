@@ -9,6 +9,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -91,12 +92,22 @@ public sealed interface Term {
     };
   }
 
-  default Stream<Column> columns() {
+  /** The expressions that {@link #map} replaces. */
+  default List<Expr> parts() {
     return switch (this) {
-      case Typed typed -> typed.expr().columns();
-      case Untyped _ -> Stream.empty();
-      case Span span -> Stream.concat(span.months().columns(), span.micros().columns());
+      case Typed typed -> List.of(typed.expr());
+      case Untyped _ -> List.of();
+      case Span span ->
+          span.hasMonths() ? List.of(span.months(), span.micros()) : List.of(span.micros());
     };
+  }
+
+  default Stream<Column> columns() {
+    return parts().stream().flatMap(Expr::columns);
+  }
+
+  default boolean isConstant() {
+    return columns().findAny().isEmpty();
   }
 
   default boolean is(DataType.Kind kind) {

@@ -44,7 +44,6 @@ final class TextFunctions {
         a ->
             Functions.call(
                 "*", Functions.call("octet_length", a.get(0)), Term.of(Literals.integer(8))));
-    table.expr("trim", 2, 4, TextFunctions::trim);
     for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
       table.expr(
           Definitions.nameOf(trim), 1, 2, a -> Call.of(trim, TEXT, a.text(0), a.textOr(1, " ")));
@@ -193,19 +192,6 @@ final class TextFunctions {
             "substr", a.get(0), Term.whole(1), Functions.call("-", start, Term.whole(1))),
         Term.of(a.text(1)),
         Functions.call("substr", a.get(0), Functions.call("+", start, length)));
-  }
-
-  /** The side comes first; then either text [, characters] or characters, 'from', text. */
-  private static Expr trim(Arguments a) {
-    ScalarFunction function =
-        switch (a.constantText(0)) {
-          case "leading" -> ScalarFunction.LTRIM;
-          case "trailing" -> ScalarFunction.RTRIM;
-          default -> ScalarFunction.BTRIM;
-        };
-    return a.size() == 4
-        ? Call.of(function, TEXT, a.text(3), a.text(1))
-        : Call.of(function, TEXT, a.text(1), a.textOr(2, " "));
   }
 
   private static Expr like(Arguments a, UnaryOperator<Expr> folding) {

@@ -140,9 +140,19 @@ class BinderTest {
   }
 
   @Test
-  void correlatedNotInsAreRefusedBeforeTheirPlanHasDoubledOften() {
-    assertThat(scans(correlatedNotIns(7))).isPositive();
-    assertThatThrownBy(() -> bind(correlatedNotIns(30))).hasMessageContaining("more than 7 deep");
+  void nestedCorrelatedNotInsGrowThePlanOnlyLinearly() {
+    assertThat(bind(correlatedNotIns(40)).nodes().count()).isLessThan(40 * 20);
+  }
+
+  @Test
+  void subqueriesThatReadEveryEnclosingQueryGrowThePlanOnlyLinearly() {
+    String sql = "SELECT 1";
+    for (int level = 30; level > 0; level--) {
+      String all =
+          IntStream.range(0, level).mapToObj("t%d.k"::formatted).collect(Collectors.joining(" + "));
+      sql = "SELECT count(*) FROM t t%1$d WHERE t%1$d.k > %2$s + (%3$s)".formatted(level, all, sql);
+    }
+    assertThat(bind("SELECT (" + sql + ") FROM t t0").nodes().count()).isLessThan(30 * 20);
   }
 
   @Test
@@ -153,7 +163,7 @@ class BinderTest {
 
   @Test
   void aPlanOfTooManyOperatorsIsRefused() {
-    assertThatThrownBy(() -> bind(repeated(16, correlatedNotIns(7), " UNION ALL ")))
+    assertThatThrownBy(() -> bind(repeated(100, correlatedNotIns(20), " UNION ALL ")))
         .hasMessageContaining("10000 operators");
   }
 
@@ -175,7 +185,17 @@ class BinderTest {
             "SELECT k" + "::int".repeat(5000) + " FROM t",
             "SELECT " + repeated(5000, "k", " + ") + " FROM t",
             "SELECT 1 FROM " + repeated(5000, "t t%d", " CROSS JOIN "),
-            correlatedNotIns(13),
+            "SELECT (WITH w0 AS (SELECT a.k)"
+                + IntStream.range(0, 40)
+                    .mapToObj(
+                        i -> ", w%d AS (SELECT x.k FROM w%2$d x, w%2$d y)".formatted(i + 1, i))
+                    .collect(Collectors.joining())
+                + " TABLE w40) FROM t a",
+            "SELECT "
+                + "nullif(".repeat(45)
+                + "k > 0"
+                + ", true) IN (SELECT k > 1 FROM t)".repeat(45)
+                + " FROM t",
             "SELECT " + "nullif(".repeat(60) + "k" + ", 1)".repeat(60) + " FROM t",
             "SELECT "
                 + "CASE ".repeat(60)

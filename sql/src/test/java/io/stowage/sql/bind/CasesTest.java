@@ -45,6 +45,11 @@ class CasesTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> subqueriesAndScopes() throws IOException {
+    return CaseFile.tests(CasesTest.class, "subqueries.txt", orError(this::rows));
+  }
+
+  @TestFactory
   Stream<DynamicTest> errors() throws IOException {
     return CaseFile.tests(CasesTest.class, "errors.txt", orError(this::plan));
   }

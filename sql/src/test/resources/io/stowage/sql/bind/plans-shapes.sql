@@ -16,14 +16,14 @@ Result [k, k, sum]
 # A union is flat, and directly under its consumer.
 SELECT k + 1, count(*) FROM (SELECT k, v FROM a UNION ALL (SELECT k, k FROM c UNION ALL SELECT k, v FROM nothing)) u WHERE v > 1 GROUP BY 1
 ----
-Result [?column?#1, count]
-  Aggregate [?column?#1] count := count(*)
-    UnionAll [?column?#1] := (?column?#2), (?column?#3), (?column?#4)
-      Project [?column?#2 := a.k + 1]
+Result [add#1, count]
+  Aggregate [add#1] count := count(*)
+    UnionAll [add#1] := (add#2), (add#3), (add#4)
+      Project [add#2 := a.k + 1]
         Scan a [a.k, a.v] where a.v > 1
-      Project [?column?#3 := c.k + 1]
+      Project [add#3 := c.k + 1]
         Scan c [c.k] where c.k > 1
-      Project [?column?#4 := nothing.k + 1]
+      Project [add#4 := nothing.k + 1]
         Scan nothing [nothing.k, nothing.v] where nothing.v > 1
 
 # Windows that sort alike merge, and the others line up for one exchange.

@@ -18,3 +18,12 @@ INSERT INTO trips VALUES
   (4, 'bergen', NULL, 20, '2023-12-25', '2024-02-02 00:20:00', NULL),
   (5, NULL, 100.00, 0.5, NULL, NULL, false),
   (6, 'Oslo', -3.10, 8, '2024-02-03', '2024-02-02 00:10:00', true);
+
+CREATE TABLE n (k INTEGER);
+INSERT INTO n VALUES (1), (2), (3);
+
+CREATE TABLE i (a INTEGER, b INTEGER);
+INSERT INTO i VALUES (1, 5), (1, 6), (2, 7);
+
+CREATE TABLE w (k INTEGER, x INTEGER, y INTEGER);
+INSERT INTO w VALUES (1, 1, 2), (2, 2, 3), (3, 3, NULL);

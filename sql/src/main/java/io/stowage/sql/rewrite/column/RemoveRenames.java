@@ -5,6 +5,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.plan.Result;
 import io.stowage.sql.rewrite.draft.Node;
 import io.stowage.sql.rewrite.draft.Renaming;
 import java.util.ArrayList;
@@ -30,7 +31,8 @@ public final class RemoveRenames {
   public static Node apply(Node root) {
     RemoveRenames rule = new RemoveRenames();
     Node input = root.input().bottomUp(rule::rewrite);
-    List<Assignment> copies = rule.keepApart(root.columns());
+    boolean isShared = root.operator() instanceof Result result && result.fields().isEmpty();
+    List<Assignment> copies = isShared ? rule.keepApart(root.columns()) : List.of();
     return Node.of(rule.renaming.operator(root.operator()), List.of(input.extended(copies)));
   }
 

@@ -38,7 +38,6 @@ import java.util.stream.Stream;
  * Turns a query's plans into drafts. A shared subplan with one reader takes that reader's place.
  */
 public final class Drafting {
-  /** Correlated NOT INs read their subqueries twice, and so double the plan at every level. */
   private static final int MOST_OPERATORS = 10_000;
 
   private final Query query;

@@ -1,0 +1,203 @@
+// The queries of PostgreSQL. Tokens come from io.stowage.sql.text.Lexer, by way of GrammarTokens.
+//
+// A few tokens of lookahead decide every choice, so that parsing takes linear time. To keep it so, a
+// parenthesis around a query is a token of its own, and a word with a syntax of its own, such as
+// EXISTS, is not a function's name.
+grammar QueryGrammar;
+
+tokens { NAME, STRING, NUMBER, PARAMETER, QUERY_PARENTHESIS, OPERATOR, UNKNOWN_SYMBOL }
+
+singleQuery : query EOF ;
+
+// Queries
+
+query : with? queryBody orderBy? (limit offset? | offset limit?)? ;
+
+with : 'with' recursive='recursive'? withQuery (',' withQuery)* ;
+
+withQuery : name names? 'as' ('not'? 'materialized')? subquery ;
+
+queryBody
+  : 'select' (distinct='distinct' ('on' on=row)? | 'all')? (selectItem (',' selectItem)*)?
+    ('from' fromItem (',' fromItem)*)?
+    ('where' where=expression)?
+    groupBy?
+    ('having' having=expression)?
+    ('window' namedWindow (',' namedWindow)*)?                             # select
+  | 'values' row (',' row)*                                                # values
+  | 'table' 'only'? qualifiedName                                          # wholeTable
+  | subquery                                                               # nestedQuery
+  | queryBody operator='intersect' quantifier? queryBody                   # setOperation
+  | queryBody operator=('union' | 'except') quantifier? queryBody          # setOperation
+  ;
+
+subquery : QUERY_PARENTHESIS query ')' ;
+
+quantifier : 'distinct' | 'all' ;
+
+selectItem
+  : (qualifiedName '.')? '*'                                               # allColumns
+  | expression ('as' label | name)?                                        # oneColumn
+  ;
+
+groupBy : 'group' 'by' quantifier? groupingElement (',' groupingElement)* ;
+
+groupingElement
+  : '(' ')'                                                                # emptyGroup
+  | kind=('rollup' | 'cube') row                                           # rollupOrCube
+  | 'grouping' 'sets' open groupingElement (',' groupingElement)* ')'      # groupingSets
+  | expression                                                             # groupingKey
+  ;
+
+orderBy : 'order' 'by' sortItem (',' sortItem)* ;
+
+sortItem : expression ('asc' | descending='desc')? ('nulls' nulls=('first' | 'last'))? ;
+
+limit
+  : 'limit' ('all' | expression)
+  | fetch='fetch' ('first' | 'next') expression? ('row' | 'rows') ('only' | ties='with' 'ties')
+  ;
+
+offset : 'offset' expression ('row' | 'rows')? ;
+
+// FROM
+
+fromItem : source join* ;
+
+join
+  : 'cross' 'join' source
+  | natural='natural' joinKind? 'join' source
+  | joinKind? 'join' fromItem ('on' expression | 'using' names)
+  ;
+
+joinKind : 'inner' | ('left' | 'right' | 'full') 'outer'? ;
+
+source
+  : 'only'? qualifiedName alias?                                           # namedSource
+  | lateral='lateral'? subquery alias?                                     # derivedSource
+  | 'lateral'? functionName open expressions? ')' alias?                   # functionSource
+  | '(' fromItem ')' alias?                                                # nestedSource
+  ;
+
+alias : ('as' label | name) names? ;
+
+// Expressions. In both rules, an alternative binds more tightly than those after it.
+
+expression
+  : operand                                                                # plainOperand
+  | expression not='not'? operator='between' ('asymmetric' | symmetric='symmetric')?
+    operand 'and' operand                                                  # between
+  | expression not='not'? operator='in' (subquery | '(' expressions ')')   # in
+  | expression not='not'? operator=('like' | 'ilike') operand ('escape' operand)?  # like
+  | expression not='not'? operator='similar' 'to' operand                  # similar
+  | expression comparator all=('any' | 'some' | 'all')
+    (subquery | '(' 'array' '[' expressions ']' ')')                       # quantified
+  | expression comparator expression                                       # comparison
+  | expression operator='is' not='not'? 'distinct' 'from' expression       # distinctFrom
+  | expression (operator='is' not='not'? test=('null' | 'true' | 'false' | 'unknown')
+               | operator=('isnull' | 'notnull'))                          # test
+  | 'not' expression                                                       # negation
+  | expression operator='and' expression                                   # connective
+  | expression operator='or' expression                                    # connective
+  ;
+
+comparator : '=' | '<>' | '<' | '<=' | '>' | '>=' ;
+
+operand
+  : primary                                                                # plainPrimary
+  | operand operator='::' type                                             # postfixCast
+  | operand bracket='[' expression ']'                                     # subscript
+  | operator=('+' | '-') operand                                           # prefix
+  | operand 'collate' qualifiedName                                        # collated
+  | operand operator='^' operand                                           # infix
+  | operand operator=('*' | '/' | '%') operand                             # infix
+  | operand operator=('+' | '-') operand                                   # infix
+  | operand operator=(OPERATOR | '~') operand                              # infix
+  | operator='~' operand                                                   # prefix
+  ;
+
+primary
+  : (NUMBER | STRING | PARAMETER | 'null' | 'true' | 'false')              # constant
+  | 'default'                                                              # defaultValue
+  | 'interval' amount=(STRING | NUMBER) (timeUnit (to='to' timeUnit)?)?    # interval
+  | type STRING                                                            # typedString
+  | qualifiedName                                                          # column
+  | ('current_date' | 'current_timestamp' | 'localtimestamp' | 'current_schema' | 'current_user'
+    | 'session_user') ('(' ')')?                                           # sessionValue
+  | functionName open (star='*' | quantifier? expressions sorted=orderBy?)? ')'
+    ('within' 'group' '(' 'order' 'by' sortItem ')')?
+    ('filter' '(' 'where' filter=expression ')')?
+    ('over' (name | window))?                                              # call
+  | 'case' subject=expression? ('when' when+=expression 'then' then+=expression)+
+    ('else' otherwise=expression)? 'end'                                   # case
+  | 'cast' '(' expression 'as' type ')'                                    # cast
+  | 'extract' '(' label 'from' expression ')'                              # extract
+  | 'position' '(' operand 'in' operand ')'                                # position
+  | 'substring' open expressions ('from' from=expression)? ('for' count=expression)? ')'  # substring
+  | 'overlay' '(' expressions
+    ('placing' expression 'from' expression ('for' expression)?)? ')'      # overlay
+  | 'trim' open side=('leading' | 'trailing' | 'both')?
+    ('from' text=expressions | first=expressions ('from' text=expressions)?) ')'  # trim
+  | 'exists' subquery                                                      # exists
+  | subquery                                                               # scalarSubquery
+  | 'array' ('[' expressions? ']' | subquery)                              # array
+  | 'row' row                                                              # explicitRow
+  | '(' expressions ')'                                                    # parenthesized
+  ;
+
+row : open expressions ')' ;
+
+expressions : expression (',' expression)* ;
+
+// The outer parenthesis of max((SELECT 1)) looks as if it were around a query.
+open : '(' | QUERY_PARENTHESIS ;
+
+// Windows
+
+namedWindow : name 'as' window ;
+
+window : '(' name? ('partition' 'by' expressions)? orderBy? frame? ')' ;
+
+frame
+  : unit=('rows' | 'range' | 'groups') (frameBound | 'between' frameBound 'and' frameBound)
+    (exclude='exclude' ('current' 'row' | 'group' | 'ties' | 'no' 'others'))?
+  ;
+
+frameBound : 'current' 'row' | ('unbounded' | operand) side=('preceding' | 'following') ;
+
+// Names
+
+// TypeName reads these tokens again, since column definitions need it too.
+type
+  : ('pg_catalog' '.')? (plainName ('precision' | 'varying')? | 'interval')
+    ('(' NUMBER (',' NUMBER)? ')')? (('with' | 'without') 'time' 'zone')?
+  ;
+
+names : '(' name (',' name)* ')' ;
+
+qualifiedName : name ('.' label)* ;
+
+functionName : ('pg_catalog' '.')? (plainName | 'left' | 'right') ;
+
+// Any word, even a reserved one.
+label : ~'*' ;
+
+name
+  : plainName
+  | 'cube' | 'exists' | 'extract' | 'interval' | 'overlay' | 'position' | 'rollup' | 'row' | 'substring'
+  | 'trim' | 'values'
+  ;
+
+plainName
+  : NAME | timeUnit
+  | 'by' | 'current' | 'escape' | 'exclude' | 'filter' | 'first' | 'following' | 'grouping' | 'groups'
+  | 'last' | 'materialized' | 'next' | 'no' | 'nulls' | 'others' | 'over' | 'partition' | 'pg_catalog'
+  | 'preceding' | 'precision' | 'range' | 'recursive' | 'rows' | 'sets' | 'ties' | 'time' | 'unbounded'
+  | 'unknown' | 'varying' | 'within' | 'without' | 'zone'
+  ;
+
+timeUnit
+  : 'year' | 'month' | 'week' | 'day' | 'hour' | 'minute' | 'second' | 'millisecond' | 'microsecond'
+  | 'years' | 'months' | 'weeks' | 'days' | 'hours' | 'minutes' | 'seconds' | 'milliseconds'
+  | 'microseconds'
+  ;

@@ -1,0 +1,60 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.Query;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.typing.Term;
+import java.util.List;
+
+/** A statement's query, bound and without subqueries, that lacks only its root. */
+public final class AnalyzedQuery {
+  private final StatementContext context;
+  private final BoundQuery query;
+  private final PlanBuilder plan;
+
+  private AnalyzedQuery(StatementContext context, BoundQuery query) {
+    this.context = context;
+    this.query = query;
+    this.plan = new PlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
+  }
+
+  /** {@code targets} are the fields that an INSERT fills, and otherwise empty. */
+  public static AnalyzedQuery of(
+      QueryExpression query, Environment environment, List<Field> targets) {
+    StatementContext context = new StatementContext(environment);
+    return new AnalyzedQuery(
+        context, new QueryBinder(context).bind(query, Scope.outermost(), targets));
+  }
+
+  /** All the rows of a table. */
+  public static AnalyzedQuery of(Table table, Environment environment) {
+    StatementContext context = new StatementContext(environment);
+    return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
+  }
+
+  /** The plan so far, to which the root's columns may still be added. */
+  public PlanBuilder plan() {
+    return plan;
+  }
+
+  public List<String> names() {
+    return query.names();
+  }
+
+  public List<Term> fields() {
+    return query.fields();
+  }
+
+  /** The top-level ORDER BY. */
+  public List<SortKey> order() {
+    return query.order();
+  }
+
+  public Query rootedIn(LogicalOperator root) {
+    return context.shared.query(plan.add(root).build());
+  }
+}

@@ -1,0 +1,56 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.sql.build.ColumnIds;
+import io.stowage.sql.build.Relation;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * A query's plan and its columns.
+ *
+ * @param fields each a constant, or made of columns of the plan
+ * @param order its ORDER BY, which below the top matters only to its own LIMIT
+ */
+record BoundQuery(LogicalPlan plan, List<String> names, List<Term> fields, List<SortKey> order) {
+  static BoundQuery of(Relation relation, List<String> names) {
+    return new BoundQuery(relation.plan(), names, relation.fields(), List.of());
+  }
+
+  static BoundQuery scan(Table table, ColumnIds ids) {
+    List<Column> columns = table.fields().stream().map(f -> ids.fresh(f.name(), f.type())).toList();
+    List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
+    return of(
+        Relation.of(LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))),
+        table.fields().stream().map(Field::name).toList());
+  }
+
+  Relation relation() {
+    return new Relation(plan, fields);
+  }
+
+  /** With new names for the first columns. */
+  BoundQuery renamed(List<Token> aliases) {
+    return new BoundQuery(plan, renamed(names, aliases), fields, order);
+  }
+
+  static List<String> renamed(List<String> names, List<Token> aliases) {
+    if (aliases.size() > names.size()) {
+      throw aliases
+          .get(names.size())
+          .error(SqlState.INVALID_COLUMN_REFERENCE, "there are more aliases than columns");
+    }
+    return Stream.concat(aliases.stream().map(Token::value), names.stream().skip(aliases.size()))
+        .toList();
+  }
+}

@@ -1,0 +1,44 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Tables;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Casts;
+import io.stowage.sql.typing.Term;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a query's names and parameters stand for.
+ *
+ * @param parameters the value of {@code $1} first
+ */
+public record Environment(Tables tables, List<Term> parameters, Instant now, String user) {
+  Term parameter(Token token) {
+    int number = Integer.parseInt(token.value());
+    if (number < 1 || number > parameters.size()) {
+      throw token.error(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + token);
+    }
+    return parameters.get(number - 1);
+  }
+
+  /** The value of a function that tells of the session. One instant serves the whole statement. */
+  Optional<Term> sessionValue(String function) {
+    return switch (function) {
+      case "now", "current_timestamp", "localtimestamp" -> Optional.of(Term.of(timestamp()));
+      case "current_date" -> Optional.of(Term.of(Casts.to(timestamp(), DataType.DATE)));
+      case "current_user", "session_user" -> Optional.of(Term.text(user));
+      default -> Optional.empty();
+    };
+  }
+
+  private Literal timestamp() {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+    return new Literal(new Value.Whole(micros), DataType.TIMESTAMP);
+  }
+}

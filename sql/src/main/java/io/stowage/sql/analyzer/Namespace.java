@@ -1,0 +1,106 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The names that a FROM clause, or a part of one, makes visible. */
+final class Namespace {
+  /** A column of a source. One that USING merged, or of a source without a name, has no source. */
+  record Attribute(Optional<String> source, String name, Term value) {
+    @Override
+    public String toString() {
+      return source.map(table -> table + ".").orElse("") + name;
+    }
+  }
+
+  /** A table, subquery or function under its name. */
+  record Source(Token name, List<Attribute> columns) {}
+
+  private final List<Source> sources;
+  private final List<Attribute> columns;
+
+  /** {@code columns} are those that {@code *} and names without a qualifier see. */
+  Namespace(List<Source> sources, List<Attribute> columns) {
+    this.sources = sources;
+    this.columns = columns;
+  }
+
+  static Namespace empty() {
+    return new Namespace(List.of(), List.of());
+  }
+
+  static Namespace of(Optional<Token> source, List<String> names, List<Term> values) {
+    List<Attribute> columns =
+        IntStream.range(0, names.size())
+            .mapToObj(i -> new Attribute(source.map(Token::value), names.get(i), values.get(i)))
+            .toList();
+    return new Namespace(source.stream().map(name -> new Source(name, columns)).toList(), columns);
+  }
+
+  List<Attribute> columns() {
+    return columns;
+  }
+
+  /** The sources and columns of both. */
+  Namespace beside(Namespace right) {
+    for (Source source : right.sources) {
+      if (source(source.name().value()).isPresent()) {
+        throw source
+            .name()
+            .error(
+                SqlState.DUPLICATE_ALIAS,
+                "FROM has two tables named \"%s\"; give one an alias"
+                    .formatted(source.name().value()));
+      }
+    }
+    return followedBy(right);
+  }
+
+  /**
+   * As {@link #beside}, for a lateral source to look at. Names are checked where they are joined.
+   */
+  Namespace followedBy(Namespace right) {
+    return new Namespace(
+        Stream.concat(sources.stream(), right.sources.stream()).toList(),
+        Stream.concat(columns.stream(), right.columns.stream()).toList());
+  }
+
+  Namespace showing(List<Attribute> other) {
+    return new Namespace(sources, other);
+  }
+
+  Optional<Source> source(String name) {
+    return sources.stream().filter(source -> source.name().value().equals(name)).findFirst();
+  }
+
+  Optional<Attribute> column(Token name) {
+    return find(columns, name.value(), name);
+  }
+
+  /** The columns of the plan that these names stand for. */
+  Stream<Column> planColumns() {
+    return Stream.concat(columns.stream(), sources.stream().flatMap(s -> s.columns().stream()))
+        .flatMap(column -> column.value().columns());
+  }
+
+  boolean hasAnyOf(Set<Column> read) {
+    return planColumns().anyMatch(read::contains);
+  }
+
+  static Optional<Attribute> find(List<Attribute> columns, String name, Token at) {
+    List<Attribute> found = columns.stream().filter(column -> column.name().equals(name)).toList();
+    if (found.size() > 1) {
+      throw at.error(
+          SqlState.AMBIGUOUS_COLUMN,
+          "column \"%s\" is ambiguous; qualify it with its table".formatted(name));
+    }
+    return found.stream().findFirst();
+  }
+}

@@ -1,0 +1,139 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.subquery.SubqueryCalls;
+import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.syntax.Expression.NestedQuery;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Functions;
+import io.stowage.sql.typing.Term;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** Binds comparisons, of values and of rows, and the expressions that take a list or a subquery. */
+record PredicateBinder(ExpressionBinder expressions) {
+  private static final int MAX_ORDERED_FIELDS = 100;
+
+  Term comparison(Expression.Comparison comparison) {
+    List<Term> left = row(comparison.left());
+    List<Term> right =
+        comparison.right() instanceof NestedQuery query
+            ? onlyRow(query, left.size())
+            : row(comparison.right());
+    return compare(comparison.operator(), left, right);
+  }
+
+  Term anyOfList(Expression.AnyOfList any) {
+    List<Term> left = row(any.left());
+    if (left.size() == 1 && any.operator().equals("=")) {
+      return Functions.apply(
+          "in", Stream.concat(left.stream(), expressions.bind(any.candidates()).stream()).toList());
+    }
+    return Functions.apply(
+        "or", any.candidates().stream().map(c -> compare(any.operator(), left, row(c))).toList());
+  }
+
+  Term anyOfQuery(Expression.AnyOfQuery any) {
+    List<Term> left = row(any.left());
+    Function<BoundQuery, List<Term>> test =
+        query -> {
+          requireWidth(query, left.size(), any.token());
+          return List.of(
+              Term.of(
+                  subqueries()
+                      .any(
+                          left,
+                          query.relation(),
+                          (a, b) -> compare(any.operator(), a, b).value())));
+        };
+    return once(any.query(), List.of(any.operator(), left), test).getFirst();
+  }
+
+  Term exists(Expression.Exists exists) {
+    return once(
+            exists.query(), "exists", query -> List.of(Term.of(subqueries().exists(query.plan()))))
+        .getFirst();
+  }
+
+  /** The values in a subquery's only row. */
+  List<Term> onlyRow(NestedQuery written, int width) {
+    return once(
+        written,
+        width,
+        query -> {
+          requireWidth(query, width, written.token());
+          return query.fields().stream()
+              .map(field -> field instanceof Term.Untyped ? Term.of(field.value()) : field)
+              .map(field -> field.map(value -> subqueries().scalar(query.plan(), value)))
+              .toList();
+        });
+  }
+
+  /** Binds a subquery, unless the same text has been put to the same use in this scope before. */
+  private List<Term> once(
+      NestedQuery written, Object use, Function<BoundQuery, List<Term>> values) {
+    Scope scope = expressions.scope();
+    List<?> key =
+        List.of(use, written.tokens().stream().map(t -> Map.entry(t.kind(), t.value())).toList());
+    List<Term> terms = scope.subqueries().get(key);
+    if (terms == null) {
+      terms = values.apply(new QueryBinder(expressions.context()).bind(written.query(), scope));
+      scope.subqueries().put(key, terms);
+    }
+    return terms;
+  }
+
+  /** The fields of a row; any other value is a row of one. */
+  private List<Term> row(Expression written) {
+    return written instanceof Expression.Row row
+        ? expressions.bind(row.fields())
+        : List.of(expressions.bind(written));
+  }
+
+  private static Term compare(String operator, List<Term> left, List<Term> right) {
+    if (left.size() != right.size()) {
+      throw new StowageException(SqlState.SYNTAX_ERROR, "the rows differ in length");
+    }
+    BiFunction<String, Integer, Term> at =
+        (test, i) -> Functions.call(test, left.get(i), right.get(i));
+    int last = left.size() - 1;
+    if (last == 0) {
+      return at.apply(operator, 0);
+    }
+    if (!Set.of("<", "<=", ">", ">=").contains(operator)) {
+      return Functions.apply(
+          operator.equals("<>") ? "or" : "and",
+          IntStream.rangeClosed(0, last).mapToObj(i -> at.apply(operator, i)).toList());
+    }
+    if (last >= MAX_ORDERED_FIELDS) {
+      throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP);
+    }
+    // The first fields that differ decide.
+    Term rest = at.apply(operator, last);
+    for (int i = last - 1; i >= 0; i--) {
+      rest =
+          Functions.call(
+              "or",
+              at.apply(operator.substring(0, 1), i),
+              Functions.call("and", at.apply("=", i), rest));
+    }
+    return rest;
+  }
+
+  private static void requireWidth(BoundQuery query, int width, Token at) {
+    if (query.fields().size() != width) {
+      throw at.error(SqlState.SYNTAX_ERROR, "the subquery has the wrong number of columns");
+    }
+  }
+
+  private SubqueryCalls subqueries() {
+    return expressions.context().subqueries;
+  }
+}

@@ -1,0 +1,144 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.table.Field;
+import io.stowage.sql.build.Constructors;
+import io.stowage.sql.build.Relation;
+import io.stowage.sql.build.SetOperations;
+import io.stowage.sql.subquery.PlanCopier;
+import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.QueryBody.SetOperation;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Binds queries: WITH, set operations and VALUES here, and each SELECT with a binder of its own.
+ */
+record QueryBinder(StatementContext context) {
+  BoundQuery bind(QueryExpression query, Scope outer) {
+    return bind(query, outer, List.of());
+  }
+
+  /** If the query is a plain VALUES, each cell is converted to the field that gets it. */
+  BoundQuery bind(QueryExpression query, Scope outer, List<Field> targets) {
+    Scope scope = with(query.with(), outer);
+    if (query.body() instanceof QueryBody.Select select) {
+      return new SelectBinder(context, select, scope).bind(query);
+    }
+    if (query.orderBy().isEmpty() && query.limit().isEmpty() && query.offset().isEmpty()) {
+      return query.body() instanceof QueryBody.ValuesList values
+          ? values(values, scope, targets)
+          : body(query.body(), scope);
+    }
+    return SelectBinder.sorted(context, body(query.body(), scope), query, scope);
+  }
+
+  /** One more reading of a WITH query. */
+  BoundQuery read(BoundQuery withQuery) {
+    PlanCopier.Copy copy = PlanCopier.copy(context.subqueries, withQuery.plan());
+    List<Term> fields = withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
+    return BoundQuery.of(new Relation(copy.plan(), fields), withQuery.names());
+  }
+
+  /** A WITH query is computed once, unless it reads the row of an enclosing query. */
+  private Scope with(List<QueryExpression.WithQuery> queries, Scope outer) {
+    Scope scope = outer;
+    Set<String> names = new HashSet<>();
+    for (QueryExpression.WithQuery written : queries) {
+      Token name = written.name();
+      if (!names.add(name.value())) {
+        throw name.error(
+            SqlState.DUPLICATE_ALIAS, "WITH has two queries named \"%s\"".formatted(name.value()));
+      }
+      BoundQuery query = bind(written.query(), scope).renamed(written.columns());
+      LogicalPlan plan = query.plan();
+      if (context.subqueries.freeColumns(plan).isEmpty()) {
+        plan = context.shared.rereadable(context.decorrelator.decorrelate(plan));
+      }
+      scope =
+          scope.with(
+              name.value(), BoundQuery.of(new Relation(plan, query.fields()), query.names()));
+    }
+    return scope;
+  }
+
+  private BoundQuery body(QueryBody body, Scope scope) {
+    return switch (body) {
+      case QueryExpression query -> bind(query, scope);
+      case QueryBody.Select select -> bind(QueryExpression.of(select), scope);
+      case QueryBody.ValuesList values -> values(values, scope, List.of());
+      case SetOperation operation -> setOperation(operation, scope);
+    };
+  }
+
+  private BoundQuery setOperation(SetOperation operation, Scope scope) {
+    boolean isUnion = operation.kind() == SetOperation.Kind.UNION;
+    List<QueryBody> written =
+        isUnion ? branches(operation, operation.all()).toList() : operation.inputs();
+    List<BoundQuery> inputs = new ArrayList<>();
+    for (QueryBody input : written) {
+      inputs.add(body(input, scope));
+      if (inputs.getLast().fields().size() != inputs.getFirst().fields().size()) {
+        throw input
+            .token()
+            .error(
+                SqlState.SYNTAX_ERROR,
+                "the queries of %s differ in their number of columns".formatted(operation.kind()));
+      }
+    }
+    List<Relation> relations = inputs.stream().map(BoundQuery::relation).toList();
+    SetOperations operations = new SetOperations(context.ids);
+    Supplier<Relation> combined =
+        () ->
+            isUnion
+                ? operations.union(relations, operation.all())
+                : operations.compare(
+                    relations.getFirst(),
+                    relations.getLast(),
+                    operation.kind() == SetOperation.Kind.INTERSECT,
+                    operation.all());
+    return BoundQuery.of(written.get(1).token().blame(combined), inputs.getFirst().names());
+  }
+
+  /** Under a UNION that removes repeats, those below need not. */
+  private static Stream<QueryBody> branches(QueryBody body, boolean all) {
+    return body instanceof SetOperation union
+            && union.kind() == SetOperation.Kind.UNION
+            && (union.all() || !all)
+        ? union.inputs().stream().flatMap(input -> branches(input, all))
+        : Stream.of(body);
+  }
+
+  private BoundQuery values(QueryBody.ValuesList values, Scope outer, List<Field> targets) {
+    ExpressionBinder cells =
+        new ExpressionBinder(context, outer.nested(Namespace.empty(), Clause.plain("VALUES")));
+    int width = values.rows().getFirst().fields().size();
+    List<List<Term>> rows = new ArrayList<>();
+    for (Expression.Row row : values.rows()) {
+      if (row.fields().size() != width) {
+        throw row.token().error(SqlState.SYNTAX_ERROR, "the rows of VALUES differ in length");
+      }
+      List<Term> terms = new ArrayList<>();
+      for (Expression cell : row.fields()) {
+        terms.add(
+            terms.size() < targets.size()
+                ? cells.assigned(cell, targets.get(terms.size()))
+                : cells.bind(cell));
+      }
+      rows.add(terms);
+    }
+    return BoundQuery.of(
+        values.token().blame(() -> new Constructors(context.ids).values(rows)),
+        IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList());
+  }
+}

@@ -1,0 +1,85 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.syntax.SelectItem;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+
+/** The items of a select list with their stars expanded, and how other clauses refer to them. */
+final class SelectList {
+  private final List<String> names = new ArrayList<>();
+
+  /**
+   * An item is bound anew for each clause that refers to it, since each allows different things.
+   */
+  private final List<Function<ExpressionBinder, Term>> values = new ArrayList<>();
+
+  SelectList(List<SelectItem> items, Scope scope) {
+    for (SelectItem item : items) {
+      switch (item) {
+        case SelectItem.OneColumn one -> {
+          names.add(OutputNames.of(one));
+          values.add(binder -> binder.bind(one.value()));
+        }
+        case SelectItem.AllColumns star -> {
+          for (Namespace.Attribute column : scope.expand(star)) {
+            names.add(column.name());
+            values.add(binder -> binder.scope().read(column, star.token()));
+          }
+        }
+      }
+    }
+  }
+
+  List<String> names() {
+    return names;
+  }
+
+  List<Term> bind(ExpressionBinder binder) {
+    return values.stream().map(value -> value.apply(binder)).toList();
+  }
+
+  Term bind(int index, ExpressionBinder binder) {
+    return values.get(index).apply(binder);
+  }
+
+  /** The item that a bare integer or a bare name means, if it means one. */
+  Optional<Term> referredToBy(Expression key, IntFunction<Term> item) {
+    Token token = key.token();
+    if (key instanceof Expression.Constant
+        && token.kind() == Token.Kind.NUMBER
+        && token.value().matches("-?\\d{1,9}")) {
+      int position = Integer.parseInt(token.value());
+      if (position < 1 || position > names.size()) {
+        throw token.error(
+            SqlState.INVALID_COLUMN_REFERENCE, "the select list has no position " + position);
+      }
+      return Optional.of(item.apply(position - 1));
+    }
+    return key instanceof Expression.ColumnName(List<Token> parts) && parts.size() == 1
+        ? named(token, item)
+        : Optional.empty();
+  }
+
+  Optional<Term> named(Token name, IntFunction<Term> item) {
+    List<Term> found =
+        IntStream.range(0, names.size())
+            .filter(i -> names.get(i).equals(name.value()))
+            .mapToObj(item)
+            .distinct()
+            .toList();
+    if (found.size() > 1) {
+      throw name.error(
+          SqlState.AMBIGUOUS_COLUMN,
+          "the select list has several columns named \"%s\"".formatted(name.value()));
+    }
+    return found.stream().findFirst();
+  }
+}

@@ -1,0 +1,59 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.plan.JoinKind;
+import io.stowage.sql.build.ColumnIds;
+import io.stowage.sql.build.Constructors;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.build.Relation;
+import io.stowage.sql.text.PositionedException;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A generate_series in a select list, which becomes one more source in FROM. That means the same
+ * only for a single series, and only where nothing is computed over several rows.
+ */
+final class SelectedSeries {
+  static final String FUNCTION = "generate_series";
+
+  private final PlanBuilder plan;
+  private @Nullable Selected selected;
+
+  private record Selected(Token token, List<Term> arguments, Term value) {}
+
+  SelectedSeries(PlanBuilder plan) {
+    this.plan = plan;
+  }
+
+  static Relation rows(Token function, String column, List<Term> arguments, ColumnIds ids) {
+    if (!arguments.stream().allMatch(Term::isConstant)) {
+      throw function.unsupported("generate_series of anything but constants");
+    }
+    return function.blame(() -> new Constructors(ids).series(column, arguments));
+  }
+
+  Term call(Token function, List<Term> arguments) {
+    if (selected == null) {
+      Relation series = rows(function, FUNCTION, arguments, plan.ids());
+      plan.join(JoinKind.INNER, series.plan(), List.of());
+      selected = new Selected(function, arguments, series.fields().getFirst());
+    } else if (!selected.arguments().equals(arguments)) {
+      throw refusal(function);
+    }
+    return selected.value();
+  }
+
+  /** Fails if there is a series, which the query has no room for. */
+  void refuse() {
+    if (selected != null) {
+      throw refusal(selected.token());
+    }
+  }
+
+  private static PositionedException refusal(Token function) {
+    return function.unsupported(
+        "generate_series beside an aggregate, a window or another series", "put it in FROM");
+  }
+}

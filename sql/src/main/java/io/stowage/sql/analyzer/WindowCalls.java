@@ -1,0 +1,189 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Frame;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.Direction;
+import io.stowage.sql.build.ColumnIds;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.build.Windowing;
+import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.SortItem;
+import io.stowage.sql.syntax.WindowSpecification;
+import io.stowage.sql.syntax.WindowSpecification.Bound;
+import io.stowage.sql.syntax.WindowSpecification.FrameClause;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Spans;
+import io.stowage.sql.typing.Term;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+
+/**
+ * The window functions of one SELECT. They are computed after grouping, which is not complete until
+ * every expression has been bound. So each gets its columns when it is met, and its operator later.
+ */
+final class WindowCalls {
+  private static final Set<String> FUNCTIONS =
+      Token.words(
+          "row_number rank dense_rank percent_rank cume_dist ntile lag lead first_value last_value nth_value");
+
+  private final List<QueryBody.NamedWindow> definitions;
+  private final ColumnIds ids;
+  private final Map<Partitioning, Map<PendingCall, Term>> pending = new LinkedHashMap<>();
+
+  /** What the calls of one operator have in common. */
+  private record Partitioning(List<Term> keys, List<Term> order, List<Direction> directions) {
+    Windowing over(PlanBuilder plan, UnaryOperator<Term> reading) {
+      Function<Term, Column> column = term -> plan.column(Spans.sortable(term));
+      return new Windowing(
+          plan,
+          keys.stream().map(reading).filter(key -> !key.isConstant()).map(column).toList(),
+          IntStream.range(0, order.size())
+              .mapToObj(
+                  i -> new SortKey(column.apply(reading.apply(order.get(i))), directions.get(i)))
+              .toList());
+    }
+  }
+
+  private record PendingCall(String function, List<Term> arguments, Frame frame) {}
+
+  WindowCalls(List<QueryBody.NamedWindow> definitions, ColumnIds ids) {
+    this.definitions = definitions;
+    this.ids = ids;
+  }
+
+  /** Whether a function can be called only with OVER. */
+  static boolean needsWindow(String function) {
+    return FUNCTIONS.contains(function);
+  }
+
+  boolean isUsed() {
+    return !pending.isEmpty();
+  }
+
+  /** The result of a call. It is planned once on trial, for its type and its errors. */
+  Term call(
+      String function, List<Term> arguments, WindowSpecification written, ExpressionBinder binder) {
+    WindowSpecification window = spelledOut(written, definitions);
+    Partitioning partitioning =
+        new Partitioning(
+            binder.bind(window.partitionBy()),
+            binder.bind(window.orderBy().stream().map(SortItem::key).toList()),
+            window.orderBy().stream().map(SortItem::direction).toList());
+    Windowing trial = partitioning.over(new PlanBuilder(ids, PlanBuilder.oneRow()), term -> term);
+    Frame frame = frame(window, trial, binder);
+    return pending
+        .computeIfAbsent(partitioning, _ -> new LinkedHashMap<>())
+        .computeIfAbsent(
+            new PendingCall(function, arguments, frame),
+            _ ->
+                trial
+                    .call(function, arguments, frame)
+                    .map(part -> ids.fresh(function, part.type())));
+  }
+
+  /** Adds the operators. {@code reading} gives a term as the plan now has it. */
+  void compute(PlanBuilder plan, UnaryOperator<Term> reading) {
+    pending.forEach(
+        (partitioning, calls) -> {
+          Windowing window = partitioning.over(plan, reading);
+          List<Assignment> results = new ArrayList<>();
+          calls.forEach(
+              (call, promised) -> {
+                List<Term> arguments =
+                    call.arguments().stream()
+                        .map(a -> a.isConstant() ? a : reading.apply(a))
+                        .toList();
+                Iterator<Expr> parts =
+                    window.call(call.function(), arguments, call.frame()).parts().iterator();
+                promised
+                    .parts()
+                    .forEach(part -> results.add(new Assignment((Column) part, parts.next())));
+              });
+          window.finish();
+          plan.extend(results);
+        });
+  }
+
+  /** A window with the one that it names filled in. A definition sees only those before it. */
+  private static WindowSpecification spelledOut(
+      WindowSpecification window, List<QueryBody.NamedWindow> visible) {
+    if (window.base().isEmpty()) {
+      return window;
+    }
+    Token name = window.base().get();
+    int index = visible.stream().map(w -> w.name().value()).toList().indexOf(name.value());
+    if (index < 0) {
+      throw name.error(
+          SqlState.UNDEFINED_OBJECT, "window \"%s\" does not exist".formatted(name.value()));
+    }
+    WindowSpecification base = spelledOut(visible.get(index).window(), visible.subList(0, index));
+    boolean addsOrder = !window.orderBy().isEmpty();
+    if (!window.partitionBy().isEmpty()
+        || (addsOrder && !base.orderBy().isEmpty())
+        || (base.frame().isPresent() && (addsOrder || window.frame().isPresent()))) {
+      throw name.error(
+          SqlState.WINDOWING_ERROR,
+          "a window can only add ORDER BY and a frame to one that lacks them");
+    }
+    return new WindowSpecification(
+        Optional.empty(),
+        base.partitionBy(),
+        addsOrder ? window.orderBy() : base.orderBy(),
+        window.frame().or(base::frame));
+  }
+
+  private static Frame frame(WindowSpecification window, Windowing trial, ExpressionBinder binder) {
+    int sortKeys = window.orderBy().size();
+    if (window.frame().isEmpty()) {
+      return sortKeys == 0 ? Frame.WHOLE : Frame.UP_TO_PEERS;
+    }
+    FrameClause clause = window.frame().get();
+    Bound start = clause.start();
+    Bound end = clause.end();
+    if (start.sign() > end.sign()
+        || (start.isUnbounded() && start.sign() > 0)
+        || (end.isUnbounded() && end.sign() < 0)) {
+      throw clause.token().error(SqlState.WINDOWING_ERROR, "this frame ends before it starts");
+    }
+    boolean isRange = clause.unit() == Frame.Unit.RANGE;
+    if (isRange && sortKeys != 1 && (start.offset().isPresent() || end.offset().isPresent())) {
+      throw clause
+          .token()
+          .error(
+              SqlState.WINDOWING_ERROR, "RANGE with an offset needs exactly one key in ORDER BY");
+    }
+    // Without an order, all rows are peers.
+    if ((start.isUnbounded() && end.isUnbounded()) || (isRange && sortKeys == 0)) {
+      return Frame.WHOLE;
+    }
+    return new Frame(
+        clause.unit(),
+        distance(start, clause.unit(), trial, binder),
+        distance(end, clause.unit(), trial, binder));
+  }
+
+  private static Optional<Literal> distance(
+      Bound bound, Frame.Unit unit, Windowing trial, ExpressionBinder binder) {
+    if (bound.offset().isEmpty()) {
+      return bound.isUnbounded() ? Optional.empty() : Frame.CURRENT_ROW;
+    }
+    Term offset = binder.bind(bound.offset().get());
+    if (!offset.isConstant()) {
+      throw bound.offset().get().token().unsupported("a frame offset that is not a constant");
+    }
+    return Optional.of(trial.offset(unit, offset, bound.sign()));
+  }
+}

@@ -1,0 +1,436 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.expr.Frame;
+import io.stowage.model.type.Direction;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CallContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CaseContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CastContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CollatedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ColumnContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ComparisonContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ConnectiveContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ConstantContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.DefaultValueContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.DistinctFromContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExistsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExplicitRowContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExtractContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameBoundContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.InContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.InfixContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.IntervalContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.LabelContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.LikeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NegationContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OperandContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OrderByContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OverlayContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ParenthesizedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PlainOperandContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PlainPrimaryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PositionContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PostfixCastContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PrefixContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PrimaryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QualifiedNameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QuantifiedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.RowContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ScalarSubqueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SessionValueContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SimilarContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SortItemContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubqueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubscriptContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubstringContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TestContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TrimContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TypeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TypedStringContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.WindowContext;
+import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.syntax.Expression.FunctionCall;
+import io.stowage.sql.syntax.Expression.Operation;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.syntax.SortItem;
+import io.stowage.sql.syntax.WindowSpecification;
+import io.stowage.sql.syntax.WindowSpecification.Bound;
+import io.stowage.sql.syntax.WindowSpecification.FrameClause;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.text.Tokens;
+import io.stowage.sql.text.TypeName;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the syntax trees of expressions. Special spellings of a function become plain calls. */
+record ExpressionBuilder(
+    GrammarTokens tokens, DepthLimit depth, Function<QueryContext, QueryExpression> queries) {
+  private static final String NO_ARRAYS = "an array outside ANY and ALL";
+  private static final Map<String, String> OPPOSITES =
+      Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+  Expression of(ExpressionContext expression) {
+    return expression instanceof PlainOperandContext plain
+        ? of(plain.operand())
+        : depth.below(1, tokens.first(expression), () -> predicate(expression));
+  }
+
+  Optional<Expression> optional(@Nullable ExpressionContext expression) {
+    return Optional.ofNullable(expression).map(this::of);
+  }
+
+  List<Expression> list(@Nullable ExpressionsContext list) {
+    return list == null ? List.of() : all(list.expression());
+  }
+
+  Expression.Row row(RowContext row) {
+    return new Expression.Row(tokens.first(row), list(row.expressions()));
+  }
+
+  List<SortItem> orderBy(@Nullable OrderByContext clause) {
+    return clause == null ? List.of() : clause.sortItem().stream().map(this::sortItem).toList();
+  }
+
+  WindowSpecification window(WindowContext window) {
+    return new WindowSpecification(
+        Optional.ofNullable(window.name()).map(tokens::first),
+        list(window.expressions()),
+        orderBy(window.orderBy()),
+        Optional.ofNullable(window.frame()).map(this::frame));
+  }
+
+  List<Token> parts(QualifiedNameContext name) {
+    return Stream.concat(Stream.of(tokens.first(name)), name.label().stream().map(this::label))
+        .toList();
+  }
+
+  Token label(LabelContext label) {
+    Token token = tokens.first(label);
+    if (!token.isName()) {
+      throw token.syntaxError();
+    }
+    return token;
+  }
+
+  private Expression predicate(ExpressionContext expression) {
+    return switch (expression) {
+      case ConnectiveContext connective -> connective(connective);
+      case NegationContext negation -> not(tokens.first(negation), of(negation.expression()));
+      case ComparisonContext comparison -> {
+        Token operator = tokens.first(comparison.comparator());
+        yield new Expression.Comparison(
+            operator, operator.value(), of(comparison.expression(0)), of(comparison.expression(1)));
+      }
+      case DistinctFromContext test ->
+          negatedIf(
+              test.not == null,
+              new Expression.Comparison(
+                  tokens.at(test.operator),
+                  "is not distinct from",
+                  of(test.expression(0)),
+                  of(test.expression(1))));
+      case BetweenContext between ->
+          negatedIf(
+              between.not != null,
+              new Expression.Between(
+                  tokens.at(between.operator),
+                  of(between.expression()),
+                  of(between.operand(0)),
+                  of(between.operand(1)),
+                  between.symmetric != null));
+      case InContext in ->
+          negatedIf(
+              in.not != null,
+              any(tokens.at(in.operator), "=", in.expression(), in.subquery(), in.expressions()));
+      case QuantifiedContext quantified -> quantified(quantified);
+      case LikeContext like -> {
+        Token operator = tokens.at(like.operator);
+        List<Expression> operands =
+            Stream.concat(Stream.of(of(like.expression())), like.operand().stream().map(this::of))
+                .toList();
+        yield negatedIf(like.not != null, new Operation(operator, operator.value(), operands));
+      }
+      case SimilarContext similar ->
+          throw tokens.at(similar.operator).unsupported("SIMILAR TO", "use LIKE or ~");
+      case TestContext test -> test(test);
+      default -> throw tokens.first(expression).syntaxError();
+    };
+  }
+
+  /** A chain such as {@code a OR b OR c} is parsed as a deep tree, and becomes one node. */
+  private Expression connective(ConnectiveContext last) {
+    Deque<ExpressionContext> operands = new ArrayDeque<>();
+    ExpressionContext left = last;
+    while (left instanceof ConnectiveContext link
+        && link.operator.getType() == last.operator.getType()) {
+      operands.push(link.expression(1));
+      left = link.expression(0);
+    }
+    operands.push(left);
+    Token operator = tokens.at(last.operator);
+    return new Operation(operator, operator.value(), all(List.copyOf(operands)));
+  }
+
+  /** {@code x < ALL (...)} is {@code NOT x >= ANY (...)}, also where there are NULLs. */
+  private Expression quantified(QuantifiedContext test) {
+    Token written = tokens.first(test.comparator());
+    boolean all = tokens.at(test.all).is("all");
+    String operator =
+        all ? Objects.requireNonNull(OPPOSITES.get(written.value())) : written.value();
+    return negatedIf(
+        all, any(written, operator, test.expression(), test.subquery(), test.expressions()));
+  }
+
+  private Expression any(
+      Token at,
+      String operator,
+      ExpressionContext left,
+      @Nullable SubqueryContext query,
+      @Nullable ExpressionsContext candidates) {
+    return query == null
+        ? new Expression.AnyOfList(at, operator, of(left), list(candidates))
+        : new Expression.AnyOfQuery(at, operator, of(left), nested(query));
+  }
+
+  private Expression test(TestContext test) {
+    Token at = tokens.at(test.operator);
+    List<Expression> operand = List.of(of(test.expression()));
+    boolean negated = test.not != null || at.is("notnull");
+    Token what = test.test == null ? at : tokens.at(test.test);
+    return what.is("true") || what.is("false")
+        ? negatedIf(negated, new Operation(at, "is " + what.value(), operand))
+        : new Operation(at, negated ? "is not null" : "is null", operand);
+  }
+
+  private Expression of(OperandContext operand) {
+    return depth.below(
+        1,
+        tokens.first(operand),
+        () ->
+            switch (operand) {
+              case PlainPrimaryContext plain -> primary(plain.primary());
+              case InfixContext infix -> infix(infix);
+              case PrefixContext prefix -> prefix(tokens.at(prefix.operator), of(prefix.operand()));
+              case PostfixCastContext cast ->
+                  new Expression.Cast(
+                      tokens.at(cast.operator), of(cast.operand()), type(cast.type()));
+              case CollatedContext collated -> {
+                TypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
+                yield of(collated.operand());
+              }
+              case SubscriptContext subscript ->
+                  throw tokens.at(subscript.bracket).unsupported(NO_ARRAYS);
+              default -> throw tokens.first(operand).syntaxError();
+            });
+  }
+
+  /** A chain of {@code ||} is one node, however long. */
+  private Expression infix(InfixContext last) {
+    Token operator = tokens.at(last.operator);
+    Deque<OperandContext> operands = new ArrayDeque<>(List.of(last.operand(1)));
+    OperandContext left = last.operand(0);
+    while (operator.is("||")
+        && left instanceof InfixContext link
+        && tokens.at(link.operator).is("||")) {
+      operands.push(link.operand(1));
+      left = link.operand(0);
+    }
+    operands.push(left);
+    String function = operator.is("^") ? "power" : operator.value();
+    return new Operation(operator, function, operands.stream().map(this::of).toList());
+  }
+
+  /** The sign belongs to a number, or the lowest INTEGER and BIGINT could not be written. */
+  private static Expression prefix(Token operator, Expression operand) {
+    if (operator.is("-")
+        && operand instanceof Expression.Constant(Token number)
+        && number.kind() == Token.Kind.NUMBER
+        && !number.value().startsWith("-")) {
+      return new Expression.Constant(operator.standIn(Token.Kind.NUMBER, "-" + number.value()));
+    }
+    return new Operation(operator, operator.value(), List.of(operand));
+  }
+
+  private Expression primary(PrimaryContext primary) {
+    Token first = tokens.first(primary);
+    return switch (primary) {
+      case ConstantContext _ -> new Expression.Constant(first);
+      case ColumnContext column -> new Expression.ColumnName(parts(column.qualifiedName()));
+      case CallContext call -> call(call);
+      case ParenthesizedContext parenthesized -> {
+        List<Expression> fields = list(parenthesized.expressions());
+        yield fields.size() == 1 ? fields.getFirst() : new Expression.Row(first, fields);
+      }
+      case ExplicitRowContext row -> row(row.row());
+      case CaseContext choice ->
+          new Expression.Case(
+              first,
+              optional(choice.subject),
+              all(choice.when),
+              all(choice.then),
+              optional(choice.otherwise));
+      case CastContext cast -> new Expression.Cast(first, of(cast.expression()), type(cast.type()));
+      case TypedStringContext typed -> {
+        Token string = tokens.last(typed);
+        yield new Expression.Cast(string, new Expression.Constant(string), type(typed.type()));
+      }
+      case IntervalContext interval ->
+          new Expression.Cast(first, text(first, intervalText(interval)), Optional.empty());
+      case ExistsContext exists -> new Expression.Exists(first, nested(exists.subquery()));
+      case ScalarSubqueryContext scalar -> nested(scalar.subquery());
+      case DefaultValueContext _ -> new Expression.Default(first);
+      case SessionValueContext _ -> FunctionCall.scalar(first, List.of());
+      case ExtractContext extract ->
+          FunctionCall.scalar(
+              first,
+              List.of(
+                  text(first, tokens.first(extract.label()).value()), of(extract.expression())));
+      case PositionContext position ->
+          FunctionCall.scalar(first, position.operand().stream().map(this::of).toList());
+      case SubstringContext substring -> substring(substring);
+      case OverlayContext overlay ->
+          FunctionCall.scalar(
+              first, concat(list(overlay.expressions()), all(overlay.expression())));
+      case TrimContext trim -> trim(trim);
+      case ArrayContext _ -> throw first.unsupported(NO_ARRAYS);
+      default -> throw first.syntaxError();
+    };
+  }
+
+  private Expression call(CallContext call) {
+    Token name = tokens.last(call.functionName());
+    if (call.sorted != null) {
+      Token order = tokens.first(call.sorted);
+      throw name.value().endsWith("_agg")
+          ? order.unsupported(name.value(), "no aggregate collects its values")
+          : order.unsupported("ORDER BY in an aggregate");
+    }
+    Optional<WindowSpecification> named =
+        Optional.ofNullable(call.name())
+            .map(tokens::first)
+            .map(
+                w ->
+                    new WindowSpecification(
+                        Optional.of(w), List.of(), List.of(), Optional.empty()));
+    return new FunctionCall(
+        name,
+        list(call.expressions()),
+        call.star != null,
+        call.quantifier() != null && tokens.first(call.quantifier()).is("distinct"),
+        Optional.ofNullable(call.sortItem()).map(this::sortItem),
+        optional(call.filter),
+        Optional.ofNullable(call.window()).map(this::window).or(() -> named));
+  }
+
+  private Expression substring(SubstringContext call) {
+    Token name = tokens.first(call);
+    List<Expression> arguments = new ArrayList<>(list(call.expressions()));
+    if (call.from != null || call.count != null) {
+      Expression one = new Expression.Constant(name.standIn(Token.Kind.NUMBER, "1"));
+      arguments.add(optional(call.from).orElse(one));
+      optional(call.count).ifPresent(arguments::add);
+    }
+    return FunctionCall.scalar(name, List.copyOf(arguments));
+  }
+
+  /** {@code trim(LEADING 'x' FROM s)} is {@code ltrim(s, 'x')}. */
+  private Expression trim(TrimContext call) {
+    String function =
+        switch (call.side == null ? "both" : tokens.at(call.side).value()) {
+          case "leading" -> "ltrim";
+          case "trailing" -> "rtrim";
+          default -> "btrim";
+        };
+    return FunctionCall.scalar(
+        tokens.first(call).standIn(Token.Kind.WORD, function),
+        concat(list(call.text), list(call.first)));
+  }
+
+  /** A unit after the string drops its fraction, unless that is of a second. */
+  private String intervalText(IntervalContext interval) {
+    String amount = tokens.at(interval.amount).value();
+    if (interval.timeUnit().isEmpty()) {
+      return amount;
+    }
+    Token unit = tokens.first(interval.timeUnit(0));
+    if (interval.to != null) {
+      throw unit.unsupported("this form of INTERVAL", "write it as in '1 year 2 months 03:00'");
+    }
+    return (unit.value().contains("second") ? amount : amount.replaceFirst("(\\d)\\.\\d*$", "$1"))
+        + " "
+        + unit.value();
+  }
+
+  private Optional<TypeName> type(TypeContext written) {
+    Tokens cursor = tokens.cursor(written);
+    Optional<TypeName> type =
+        cursor.accept("interval") ? Optional.empty() : Optional.of(TypeName.parse(cursor));
+    cursor.expectEnd();
+    return type;
+  }
+
+  private SortItem sortItem(SortItemContext item) {
+    boolean descending = item.descending != null;
+    boolean nullsFirst = item.nulls == null ? descending : tokens.at(item.nulls).is("first");
+    return new SortItem(of(item.expression()), new Direction(descending, nullsFirst));
+  }
+
+  private FrameClause frame(FrameContext frame) {
+    Token unit = tokens.at(frame.unit);
+    if (unit.is("groups") || frame.exclude != null) {
+      Token word = unit.is("groups") ? unit : tokens.at(frame.exclude);
+      throw word.unsupported(word + " in a window frame");
+    }
+    List<Bound> bounds = frame.frameBound().stream().map(this::bound).toList();
+    return new FrameClause(
+        unit,
+        unit.is("rows") ? Frame.Unit.ROWS : Frame.Unit.RANGE,
+        bounds.getFirst(),
+        bounds.size() == 2 ? bounds.getLast() : Bound.CURRENT_ROW);
+  }
+
+  private Bound bound(FrameBoundContext bound) {
+    return bound.side == null
+        ? Bound.CURRENT_ROW
+        : new Bound(
+            tokens.at(bound.side).is("preceding") ? -1 : 1,
+            Optional.ofNullable(bound.operand()).map(this::of));
+  }
+
+  private Expression.NestedQuery nested(SubqueryContext subquery) {
+    return new Expression.NestedQuery(queries.apply(subquery.query()), tokens.of(subquery));
+  }
+
+  private List<Expression> all(List<ExpressionContext> expressions) {
+    return expressions.stream().map(this::of).toList();
+  }
+
+  private static Expression text(Token at, String text) {
+    return new Expression.Constant(at.standIn(Token.Kind.STRING, text));
+  }
+
+  private static Expression negatedIf(boolean negated, Expression test) {
+    return negated ? not(test.token(), test) : test;
+  }
+
+  private static Expression not(Token at, Expression test) {
+    return new Operation(at, "not", List.of(test));
+  }
+
+  private static List<Expression> concat(List<Expression> first, List<Expression> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,103 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupByContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingElementContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingKeyContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingSetsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.RollupOrCubeContext;
+import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.syntax.GroupBy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Multiplies out one GROUP BY clause. {@code a, ROLLUP (b, c)} has the keys a, b and c, and the
+ * sets (0, 1, 2), (0, 1) and (0).
+ */
+final class GroupByBuilder {
+  private static final int MAX_SETS = 4096;
+
+  private final GrammarTokens tokens;
+  private final ExpressionBuilder expressions;
+  private final List<Expression> keys = new ArrayList<>();
+
+  GroupByBuilder(GrammarTokens tokens, ExpressionBuilder expressions) {
+    this.tokens = tokens;
+    this.expressions = expressions;
+  }
+
+  GroupBy build(GroupByContext clause) {
+    List<List<Integer>> sets = List.of(List.of());
+    for (GroupingElementContext element : clause.groupingElement()) {
+      sets = product(sets, sets(element), element);
+    }
+    boolean distinct =
+        clause.quantifier() != null && tokens.first(clause.quantifier()).is("distinct");
+    return new GroupBy(List.copyOf(keys), sets, distinct);
+  }
+
+  private List<List<Integer>> sets(GroupingElementContext element) {
+    return switch (element) {
+      case GroupingKeyContext key -> List.of(positions(expressions.of(key.expression())));
+      case RollupOrCubeContext written -> {
+        List<List<Integer>> steps =
+            expressions.row(written.row()).fields().stream().map(this::positions).toList();
+        yield tokens.at(written.kind).is("cube") ? cube(steps, element) : rollup(steps, element);
+      }
+      case GroupingSetsContext listed -> {
+        List<List<Integer>> all = new ArrayList<>();
+        for (GroupingElementContext member : listed.groupingElement()) {
+          all.addAll(sets(member));
+          requireFew(all.size(), element);
+        }
+        yield all;
+      }
+      default -> List.of(List.of());
+    };
+  }
+
+  /** A row, as in {@code ROLLUP ((a, b), c)}, is several keys that come and go together. */
+  private List<Integer> positions(Expression key) {
+    if (key instanceof Expression.Row row) {
+      return row.fields().stream().flatMap(field -> positions(field).stream()).toList();
+    }
+    keys.add(key);
+    return List.of(keys.size() - 1);
+  }
+
+  private List<List<Integer>> rollup(List<List<Integer>> steps, GroupingElementContext at) {
+    requireFew(steps.size() + 1L, at);
+    return IntStream.iterate(steps.size(), count -> count >= 0, count -> count - 1)
+        .mapToObj(count -> steps.subList(0, count).stream().flatMap(List::stream).toList())
+        .toList();
+  }
+
+  private List<List<Integer>> cube(List<List<Integer>> steps, GroupingElementContext at) {
+    List<List<Integer>> sets = List.of(List.of());
+    for (List<Integer> step : steps) {
+      sets = product(sets, List.of(step, List.of()), at);
+    }
+    return sets;
+  }
+
+  private List<List<Integer>> product(
+      List<List<Integer>> left, List<List<Integer>> right, GroupingElementContext at) {
+    requireFew((long) left.size() * right.size(), at);
+    return left.stream()
+        .flatMap(a -> right.stream().map(b -> Stream.concat(a.stream(), b.stream()).toList()))
+        .toList();
+  }
+
+  private void requireFew(long sets, GroupingElementContext at) {
+    if (sets > MAX_SETS) {
+      throw tokens
+          .first(at)
+          .error(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "GROUP BY can have at most %d grouping sets".formatted(MAX_SETS));
+    }
+  }
+}

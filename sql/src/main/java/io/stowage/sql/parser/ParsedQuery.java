@@ -1,0 +1,49 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.parser.grammar.QueryGrammarParser;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.text.Token;
+import java.util.List;
+import java.util.Set;
+import org.antlr.v4.runtime.BailErrorStrategy;
+import org.antlr.v4.runtime.RecognitionException;
+import org.antlr.v4.runtime.atn.PredictionMode;
+import org.antlr.v4.runtime.misc.ParseCancellationException;
+
+/**
+ * A query's syntax tree.
+ *
+ * @param tables those that it names, WITH queries aside
+ */
+public record ParsedQuery(QueryExpression tree, Set<String> tables) {
+  /** For a chain of operators, joins or WITH queries that nests without any brackets. */
+  public static final String TOO_DEEP = "the query nests too deeply; split it into several jobs";
+
+  /** Parses a query. The last token only marks its end. */
+  public static ParsedQuery parse(List<Token> query) {
+    GrammarTokens tokens = new GrammarTokens(query);
+    try {
+      QueryBuilder builder = new QueryBuilder(tokens);
+      QueryExpression tree = builder.query(new StrictParser(tokens).singleQuery().query());
+      return new ParsedQuery(tree, builder.tables());
+    } catch (ParseCancellationException e) {
+      if (e.getCause() instanceof RecognitionException fault) {
+        throw tokens.at(fault.getOffendingToken()).syntaxError();
+      }
+      throw e;
+    } catch (StackOverflowError e) {
+      throw query.getFirst().error(SqlState.STATEMENT_TOO_COMPLEX, TOO_DEEP);
+    }
+  }
+
+  /** Stops at the first error, and never falls back to prediction with the full context. */
+  private static final class StrictParser extends QueryGrammarParser {
+    StrictParser(GrammarTokens tokens) {
+      super(tokens.stream());
+      removeErrorListeners();
+      setErrorHandler(new BailErrorStrategy());
+      getInterpreter().setPredictionMode(PredictionMode.SLL);
+    }
+  }
+}

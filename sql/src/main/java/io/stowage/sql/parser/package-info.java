@@ -1,0 +1,5 @@
+/** From the tokens of a query to its syntax tree, by the grammar in {@code QueryGrammar.g4}. */
+@NullMarked
+package io.stowage.sql.parser;
+
+import org.jspecify.annotations.NullMarked;

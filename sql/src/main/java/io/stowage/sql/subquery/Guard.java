@@ -1,0 +1,62 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.sql.rewrite.scalar.Risk;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The conditions under which a part of an expression is evaluated. In {@code CASE WHEN a THEN x
+ * WHEN b THEN y END}, those of y are that a is not true, and then that b is. None is ever NULL.
+ */
+final class Guard {
+  static final Guard NONE = new Guard(null, Literal.TRUE);
+
+  private final @Nullable Guard earlier;
+  private final Expr last;
+
+  private Guard(@Nullable Guard earlier, Expr last) {
+    this.earlier = earlier;
+    this.last = last;
+  }
+
+  Guard whereTrue(Expr condition) {
+    return new Guard(this, Logic.coalesce(condition, Literal.FALSE));
+  }
+
+  Guard whereNotTrue(Expr condition) {
+    return new Guard(this, Logic.not(Logic.coalesce(condition, Literal.FALSE)));
+  }
+
+  boolean isEmpty() {
+    return earlier == null;
+  }
+
+  /** In the order in which they must be tested, since one may guard the next. */
+  List<Expr> conditions() {
+    List<Expr> conditions = new ArrayList<>();
+    for (Guard guard = this; guard.earlier != null; guard = guard.earlier) {
+      conditions.add(guard.last);
+    }
+    return conditions.reversed();
+  }
+
+  /** Whether this guard was made by adding conditions to another, or is that one. */
+  boolean narrows(Guard other) {
+    Guard guard = this;
+    while (!guard.equals(other) && guard.earlier != null) {
+      guard = guard.earlier;
+    }
+    return guard.equals(other);
+  }
+
+  /** An expression that is NULL, and so cannot fail, for the rows that the guard excludes. */
+  Expr protect(Expr value) {
+    return isEmpty() || Risk.of(value) == Risk.NONE
+        ? value
+        : Logic.when(Expr.and(conditions()), value);
+  }
+}

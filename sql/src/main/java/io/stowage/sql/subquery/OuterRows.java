@@ -1,0 +1,136 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.sql.build.ColumnIds;
+import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.rewrite.draft.Renaming;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** The rows for which a subquery is evaluated: those of a plan that pass a guard. */
+final class OuterRows {
+  private final SharedSubplans shared;
+  private final PlanBuilder plan;
+  private final Set<Column> columns;
+  private final Guard guard;
+  private final boolean conditional;
+
+  /** The distinct values of some outer columns, in {@code copies} of those columns. */
+  record Domain(LogicalPlan plan, Map<Column, Column> copies) {
+    List<Expr> inTermsOfCopies(List<Expr> conditions) {
+      return new Renaming(copies).exprs(conditions);
+    }
+
+    /** The conditions by which an outer row finds its values here. */
+    List<Expr> lookup() {
+      return sameValues(List.copyOf(copies.keySet()), List.copyOf(copies.values()));
+    }
+  }
+
+  private OuterRows(SharedSubplans shared, PlanBuilder plan, Guard guard, boolean conditional) {
+    this.shared = shared;
+    this.plan = plan;
+    this.columns = Set.copyOf(plan.build().columns());
+    this.guard = guard;
+    this.conditional = conditional;
+  }
+
+  /** For a query that is no subquery, and so is evaluated once. */
+  static OuterRows none(SharedSubplans shared, ColumnIds ids) {
+    return new OuterRows(shared, new PlanBuilder(ids, PlanBuilder.oneRow()), Guard.NONE, false);
+  }
+
+  /** For a subquery of a plan which itself is evaluated for these rows. */
+  OuterRows nested(PlanBuilder rows, Guard within) {
+    return new OuterRows(shared, rows, within, conditional || !within.isEmpty());
+  }
+
+  /** Whether a guard stands before the subquery, which must then not fail unless a row passes. */
+  boolean isConditional() {
+    return conditional;
+  }
+
+  boolean has(Column column) {
+    return columns.contains(column);
+  }
+
+  /** The outer columns among these, each once. */
+  List<Column> among(Stream<Column> read) {
+    return read.filter(columns::contains).distinct().toList();
+  }
+
+  ColumnIds ids() {
+    return plan.ids();
+  }
+
+  /** Without any columns, the domain has one row if there is an outer row, and otherwise none. */
+  Domain domain(List<Column> wanted) {
+    List<Expr> conditions = guardConditions();
+    List<Column> read =
+        Stream.concat(wanted.stream(), conditions.stream().flatMap(Expr::columns)).toList();
+    PlanCopier.Copy source = shared.copy(rereadable(read));
+    Map<Column, Column> copies = new LinkedHashMap<>();
+    wanted.forEach(column -> copies.put(column, source.renaming().column(column)));
+    PlanBuilder values =
+        new PlanBuilder(ids(), source.plan()).filter(source.renaming().exprs(conditions));
+    values.add(
+        wanted.isEmpty()
+            ? new Limit(List.of(), 0, 1)
+            : Aggregate.of(List.copyOf(copies.values()), List.of()));
+    return new Domain(values.build(), copies);
+  }
+
+  /** Joins a subquery's rows to the outer rows. A condition that can fail comes after the guard. */
+  void join(JoinKind kind, Candidates candidates) {
+    List<Expr> conditions = candidates.conditions();
+    if (conditions.stream().anyMatch(Candidates::canFail)) {
+      conditions = Stream.concat(guardConditions().stream(), conditions.stream()).toList();
+    }
+    plan.join(kind, candidates.plan(), conditions);
+  }
+
+  static List<Expr> sameValues(List<Column> left, List<Column> right) {
+    return IntStream.range(0, left.size())
+        .<Expr>mapToObj(i -> Call.predicate(ScalarFunction.NOT_DISTINCT, left.get(i), right.get(i)))
+        .toList();
+  }
+
+  private List<Expr> guardConditions() {
+    List<Expr> conditions = guard.conditions();
+    shared.budget().spend(conditions.size());
+    return conditions;
+  }
+
+  /**
+   * A plan that has the outer values of these columns. Projections and left joins, such as those of
+   * earlier subqueries, keep every row and so need not be read again.
+   */
+  private LogicalPlan rereadable(List<Column> read) {
+    LogicalPlan source = plan.build();
+    while (keepsEveryRow(source.operator()) && source.input().columns().containsAll(read)) {
+      source = source.input();
+    }
+    return SharedSubplans.isRereadable(source)
+        ? source
+        : plan.become(shared.rereadable(plan.build())).build();
+  }
+
+  private static boolean keepsEveryRow(LogicalOperator operator) {
+    return operator instanceof Project
+        || (operator instanceof Join join && join.kind() == JoinKind.LEFT);
+  }
+}

@@ -1,0 +1,197 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.expr.Call;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.sql.rewrite.scalar.Risk;
+import io.stowage.sql.subquery.Subquery.Answer;
+import io.stowage.sql.subquery.SubqueryCalls.SubqueryCall;
+import io.stowage.sql.typing.Logic;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Takes the subqueries out of one operator's expressions, by joining them to its input. A join
+ * works on all rows, while CASE, COALESCE, AND and OR skip an operand for some. So a subquery that
+ * can fail is told its {@link Guard}, and works only for the rows that pass.
+ */
+final class SubqueryEvaluator {
+  private final Decorrelator decorrelator;
+  private final DependentJoins joins;
+  private final SubqueryCalls calls;
+  private final SharedSubplans shared;
+  private final UnnestedPlan rows;
+  private final Map<Column, Evaluated> evaluated = new HashMap<>();
+
+  /** The value of a subquery, which is right for the rows that pass a guard. */
+  private record Evaluated(Expr value, Guard guard) {}
+
+  SubqueryEvaluator(
+      Decorrelator decorrelator,
+      DependentJoins joins,
+      SubqueryCalls calls,
+      SharedSubplans shared,
+      UnnestedPlan rows) {
+    this.decorrelator = decorrelator;
+    this.joins = joins;
+    this.calls = calls;
+    this.shared = shared;
+    this.rows = rows;
+  }
+
+  /** Keeps the rows that pass. EXISTS, IN and their negations are then semi and anti joins. */
+  void filter(Expr conjunct) {
+    if (!calls.hasSubquery(conjunct)) {
+      rows.filter(List.of(conjunct));
+      return;
+    }
+    Expr local = localized(List.of(conjunct)).getFirst();
+    Expr test = local;
+    boolean wanted = true;
+    while (test instanceof Call not && not.function() == ScalarFunction.NOT) {
+      test = not.argument(0);
+      wanted = !wanted;
+    }
+    SubqueryCall call = test instanceof Column column ? calls.find(column).orElse(null) : null;
+    if (call != null && call.subquery().answer instanceof Answer.Any(List<Expr> tests)) {
+      membership(call, tests, Guard.NONE, !wanted).keep(wanted);
+    } else {
+      rows.filter(List.of(evaluate(local, Guard.NONE)));
+    }
+  }
+
+  /** The same assignments, reading neither subqueries nor outer columns. */
+  List<Assignment> assignments(List<Assignment> assignments, Guard guard) {
+    List<Expr> values = localized(assignments.stream().map(Assignment::value).toList());
+    List<Assignment> plain = new ArrayList<>();
+    for (Assignment assignment : assignments) {
+      Expr value = evaluate(values.get(plain.size()), guard);
+      plain.add(new Assignment(assignment.column(), guard.protect(value)));
+    }
+    return plain;
+  }
+
+  /**
+   * Evaluates ahead of a join those subqueries of its condition that read these rows, do not read
+   * the other side, and can do no harm for a row that finds no partner.
+   */
+  Expr evaluateHarmless(Expr condition, Set<Column> otherSide) {
+    return condition.substitute(
+        column -> {
+          SubqueryCall call = calls.find(column).orElse(null);
+          boolean harmless =
+              call != null
+                  && !needsGuard(call)
+                  && !call.arguments().isEmpty()
+                  && calls
+                      .reads(column)
+                      .noneMatch(c -> otherSide.contains(c) || rows.outer().has(c));
+          return harmless ? evaluate(column, Guard.NONE) : column;
+        });
+  }
+
+  private List<Expr> localized(List<Expr> exprs) {
+    Map<Column, Column> standIns =
+        rows.localize(
+            exprs.stream().flatMap(calls::reads), exprs.stream().anyMatch(calls::canFail));
+    return standIns.isEmpty() ? exprs : exprs.stream().map(e -> calls.rename(e, standIns)).toList();
+  }
+
+  private Expr evaluate(Expr expr, Guard guard) {
+    if (!calls.hasSubquery(expr)) {
+      return expr;
+    }
+    if (!(expr instanceof Call call)) {
+      return valueOf((Column) expr, guard);
+    }
+    List<Expr> operands = new ArrayList<>();
+    Guard remaining = guard;
+    for (Expr written : call.arguments()) {
+      boolean isResult = call.function() == ScalarFunction.CASE && operands.size() % 2 == 1;
+      Expr operand =
+          evaluate(written, isResult ? remaining.whereTrue(operands.getLast()) : remaining);
+      remaining =
+          switch (call.function()) {
+            case CASE -> isResult ? remaining.whereNotTrue(operands.getLast()) : remaining;
+            case COALESCE -> remaining.whereTrue(Logic.isNull(operand));
+            case AND -> remaining.whereNotTrue(Logic.not(operand));
+            case OR -> remaining.whereNotTrue(operand);
+            default -> remaining;
+          };
+      operands.add(operand);
+    }
+    return new Call(call.function(), operands, call.type());
+  }
+
+  private Expr valueOf(Column placeholder, Guard around) {
+    Evaluated known = evaluated.get(placeholder);
+    if (known != null && around.narrows(known.guard())) {
+      return known.value();
+    }
+    SubqueryCall call = calls.find(placeholder).orElseThrow();
+    Guard guard = needsGuard(call) ? around : Guard.NONE;
+    Expr value =
+        switch (call.subquery().answer) {
+          case Answer.Scalar(Expr field) -> scalar(call, field, guard);
+          case Answer.Any(List<Expr> tests) ->
+              rows.plan().column(membership(call, tests, guard, true).value(), "found");
+        };
+    evaluated.put(placeholder, new Evaluated(value, guard));
+    return value;
+  }
+
+  private boolean needsGuard(SubqueryCall call) {
+    return call.subquery().planCanFail
+        || call.arguments().stream().anyMatch(a -> Risk.of(a) != Risk.NONE || calls.canFail(a));
+  }
+
+  private Expr scalar(SubqueryCall call, Expr field, Guard guard) {
+    PlanCopier.Copy instance = instantiate(call, guard);
+    if (RowCount.of(instance.plan()) == RowCount.EXACTLY_ONE) {
+      joins.joinLateral(rows, instance.plan(), guard);
+    } else {
+      OuterRows outer = rows.outer().nested(rows.plan(), guard);
+      outer.join(JoinKind.LEFT, decorrelator.unnest(instance.plan(), outer).candidates());
+    }
+    return instance.renaming().expr(field);
+  }
+
+  /** To tell NULL from FALSE, a subquery with tests is read once more for each kind of doubt. */
+  private Membership membership(
+      SubqueryCall call, List<Expr> tests, Guard guard, boolean tellsNull) {
+    PlanCopier.Copy instance = instantiate(call, guard);
+    OuterRows outer = rows.outer().nested(rows.plan(), guard);
+    Candidates candidates = decorrelator.unnest(instance.plan(), outer).candidates();
+    List<Expr> ownTests = instance.renaming().exprs(tests);
+    if (!tellsNull || tests.isEmpty()) {
+      return new Membership(
+          new Existence(outer), () -> new Membership.Tested(candidates, ownTests));
+    }
+    LogicalPlan rereadable = shared.rereadable(candidates.plan());
+    return new Membership(
+        new Existence(outer),
+        () -> {
+          PlanCopier.Copy copy = shared.copy(rereadable);
+          return new Membership.Tested(
+              new Candidates(copy.plan(), copy.renaming().exprs(candidates.conditions())),
+              copy.renaming().exprs(ownTests));
+        });
+  }
+
+  /** A copy of the subquery's plan that reads its arguments from columns of these rows. */
+  private PlanCopier.Copy instantiate(SubqueryCall call, Guard guard) {
+    Map<Column, Column> arguments = new HashMap<>();
+    for (int i = 0; i < call.arguments().size(); i++) {
+      Expr value = guard.protect(evaluate(call.arguments().get(i), guard));
+      arguments.put(call.subquery().parameters.get(i), rows.plan().column(value));
+    }
+    return PlanCopier.copy(calls, call.subquery().plan, arguments);
+  }
+}

@@ -1,0 +1,32 @@
+package io.stowage.sql.syntax;
+
+import io.stowage.sql.text.Token;
+import java.util.List;
+import java.util.Optional;
+
+/** A query with the clauses that any kind of query can have. */
+public record QueryExpression(
+    List<WithQuery> with,
+    QueryBody body,
+    List<SortItem> orderBy,
+    Optional<Expression> limit,
+    Optional<Expression> offset)
+    implements QueryBody {
+
+  /** One query of a WITH clause, with new names for its first columns. */
+  public record WithQuery(Token name, List<Token> columns, QueryExpression query) {}
+
+  public static QueryExpression of(QueryBody body) {
+    return new QueryExpression(List.of(), body, List.of(), Optional.empty(), Optional.empty());
+  }
+
+  /** Whether there is nothing but the body. */
+  public boolean isBare() {
+    return with.isEmpty() && orderBy.isEmpty() && limit.isEmpty() && offset.isEmpty();
+  }
+
+  @Override
+  public Token token() {
+    return body.token();
+  }
+}

@@ -2,27 +2,24 @@ package io.stowage.cli.transfer;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
-import io.stowage.model.type.DataType;
 import io.stowage.storage.foreign.ForeignRows;
 import io.stowage.storage.foreign.ParquetRows;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Gatherers;
-import java.util.stream.Stream;
 import org.postgresql.copy.CopyIn;
 
 /** Sends the rows of Parquet files as blocks, which are made on several cores and sent in order. */
 final class ParquetImporter extends Importer {
   private static final int BATCHES_UNDER_WAY = 8;
-
-  /** A batch is halved down to this weight, so that its block is not refused as too long. */
-  private static final long BLOCK_BYTES = 4 << 20;
 
   private final List<Path> files;
   private final List<Field> fields;
@@ -69,12 +66,9 @@ final class ParquetImporter extends Importer {
   }
 
   private List<byte[]> blocksOf(Batch batch) {
-    List<DataType> types = fields.stream().map(Field::type).toList();
-    int rows = batch.rows();
-    return rows == 1 || batch.measure(types).bytes() <= BLOCK_BYTES
-        ? List.of(new BlockCodec(types).encode(batch))
-        : Stream.of(batch.slice(0, rows / 2), batch.slice(rows / 2, rows))
-            .flatMap(half -> blocksOf(half).stream())
-            .toList();
+    BlockCodec codec = new BlockCodec(fields.stream().map(Field::type).toList());
+    List<byte[]> blocks = new ArrayList<>();
+    BatchSlices.of(batch).forEachRemaining(slice -> blocks.add(codec.encode(slice)));
+    return blocks;
   }
 }

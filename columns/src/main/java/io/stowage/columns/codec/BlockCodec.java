@@ -23,8 +23,16 @@ public final class BlockCodec {
   private static final int ROWS_AT = 2 * Integer.BYTES;
 
   private final List<DataType> types;
+  private final long mostExpandedBytes;
 
+  /** For blocks that the cluster made itself. */
   public BlockCodec(List<DataType> types) {
+    this(types, Long.MAX_VALUE);
+  }
+
+  /** For blocks from outside: decoding fails rather than take more memory than this. */
+  public BlockCodec(List<DataType> types, long mostExpandedBytes) {
+    this.mostExpandedBytes = mostExpandedBytes;
     this.types = List.copyOf(types);
   }
 
@@ -79,7 +87,7 @@ public final class BlockCodec {
       throw BlockReader.corrupt("its checksum is wrong");
     }
     int rows = rows(bytes, from);
-    BlockReader in = new BlockReader(bytes, from + HEADER_BYTES, from + length);
+    BlockReader in = new BlockReader(bytes, from + HEADER_BYTES, from + length, mostExpandedBytes);
     Batch batch = Batch.of(rows, types.stream().map(t -> ColumnCodec.read(t, rows, in)).toList());
     in.requireEnd();
     return batch;

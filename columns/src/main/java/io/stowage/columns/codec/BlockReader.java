@@ -2,6 +2,7 @@ package io.stowage.columns.codec;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
 
 /** A position in a block, which trusts nothing that it reads. */
 final class BlockReader {
@@ -9,7 +10,11 @@ final class BlockReader {
   private final int end;
   private int position;
 
-  BlockReader(byte[] bytes, int from, int to) {
+  /** How many more bytes the block may expand to. */
+  private long room;
+
+  BlockReader(byte[] bytes, int from, int to, long room) {
+    this.room = room;
     this.bytes = bytes;
     this.position = from;
     this.end = to;
@@ -37,6 +42,14 @@ final class BlockReader {
     int start = position;
     position += within(count, 0, end - position);
     return start;
+  }
+
+  /** To be called before memory is taken for what the block claims to hold. */
+  void expandBy(long count) {
+    room -= count;
+    if (room < 0) {
+      throw WorkLimits.current().exceededBy("a block of rows, once it is unpacked,");
+    }
   }
 
   boolean readFlag() {

@@ -34,6 +34,7 @@ final class ColumnCodec {
   }
 
   static Vector read(DataType type, int rows, BlockReader in) {
+    in.expandBy((long) rows * Math.max(type.width(), Long.BYTES));
     if (!in.readFlag()) {
       return readValues(type, rows, in);
     }

@@ -85,6 +85,7 @@ final class TextCodec {
   private static byte[] readBytes(int length, BlockReader in) {
     int stored = in.readCount(length);
     int at = in.take(stored);
+    in.expandBy(length);
     if (stored == length) {
       return Arrays.copyOfRange(in.bytes(), at, at + length);
     }

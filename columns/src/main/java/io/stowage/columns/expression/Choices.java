@@ -44,11 +44,16 @@ final class Choices {
 
   /** GREATEST or LEAST: the value that comes first in a direction with NULLs last. */
   static Node first(List<Node> candidates, Direction direction) {
-    return scope ->
-        candidates.stream()
-            .map(candidate -> candidate.evaluate(scope))
-            .reduce((a, b) -> first(a, b, direction))
-            .orElseThrow();
+    return scope -> {
+      long mark = scope.budget().mark();
+      Vector best = candidates.getFirst().evaluate(scope);
+      for (Node candidate : candidates.subList(1, candidates.size())) {
+        best = first(best, candidate.evaluate(scope), direction).compact();
+        scope.budget().releaseTo(mark);
+        scope.budget().charge(best);
+      }
+      return best;
+    };
   }
 
   private static Vector first(Vector a, Vector b, Direction direction) {
@@ -66,10 +71,12 @@ final class Choices {
     private final Scope scope;
     private final List<Vector> patches = new ArrayList<>();
     private final int[] positionOfRow;
+    private final long mark;
     private int length;
 
     Patchwork(Scope scope) {
       this.scope = scope;
+      mark = scope.budget().mark();
       positionOfRow = new int[scope.rows()];
     }
 
@@ -79,7 +86,7 @@ final class Choices {
       }
       Vector patch =
           node instanceof Constant constant
-              ? constant.single()
+              ? constant.single(scope)
               : node.evaluate(scope.narrow(rows, count));
       int step = patch.size() == 1 ? 0 : 1;
       for (int i = 0; i < count; i++) {
@@ -107,7 +114,12 @@ final class Choices {
     Vector finish() {
       return patches.size() == 1 && length == scope.rows()
           ? patches.getFirst()
-          : Vector.concat(patches).gather(positionOfRow, positionOfRow.length);
+          : replacingPatches(Vector.concat(patches).gather(positionOfRow, positionOfRow.length));
+    }
+
+    private Vector replacingPatches(Vector whole) {
+      scope.budget().releaseTo(mark);
+      return scope.budget().charge(whole);
     }
   }
 }

@@ -47,6 +47,7 @@ final class Compiler {
           ScalarFunction.IN);
 
   private final List<Column> inputs;
+  private final EvaluationBudget budget;
 
   /** Whether a call may be computed ahead for every value that its column can have. */
   private final boolean tabulates;
@@ -54,11 +55,16 @@ final class Compiler {
   private final Map<Call, Integer> occurrences = new HashMap<>();
   private final Map<Expr, Node> compiled = new HashMap<>();
 
-  Compiler(List<? extends Expr> expressions, List<Column> inputs) {
-    this(expressions, inputs, true);
+  Compiler(List<? extends Expr> expressions, List<Column> inputs, EvaluationBudget budget) {
+    this(expressions, inputs, budget, true);
   }
 
-  private Compiler(List<? extends Expr> expressions, List<Column> inputs, boolean tabulates) {
+  private Compiler(
+      List<? extends Expr> expressions,
+      List<Column> inputs,
+      EvaluationBudget budget,
+      boolean tabulates) {
+    this.budget = budget;
     this.inputs = inputs;
     this.tabulates = tabulates;
     expressions.forEach(this::countOccurrences);
@@ -75,6 +81,7 @@ final class Compiler {
             case Call call -> sparingly(call);
           };
       compiled.put(expr, node);
+      budget.countNode();
     }
     return node;
   }
@@ -209,11 +216,12 @@ final class Compiler {
 
   private Node perEntry(Call call, Column text) {
     return new PerEntry(
-        position(text), new Compiler(List.of(call), List.of(text), false).node(call));
+        position(text), new Compiler(List.of(call), List.of(text), budget, false).node(call));
   }
 
   private Node perDay(Call call, Column date) {
-    return new PerDay(position(date), new Compiler(List.of(call), List.of(date), false).node(call));
+    return new PerDay(
+        position(date), new Compiler(List.of(call), List.of(date), budget, false).node(call));
   }
 
   /** The one column that a call reads, if that is a DATE and the call needs the calendar. */

@@ -18,9 +18,12 @@ final class Constant implements Node {
   }
 
   /** The value, as one row. */
-  Vector single() {
+  Vector single(Scope scope) {
     if (single == null) {
-      single = node.evaluate(new Scope(Batch.of(1))).compact();
+      long mark = scope.budget().mark();
+      Vector value = node.evaluate(scope.over(Batch.of(1))).compact();
+      scope.budget().releaseTo(mark);
+      single = scope.budget().keepConstant(value);
     }
     return single;
   }
@@ -28,8 +31,8 @@ final class Constant implements Node {
   @Override
   public Vector evaluate(Scope scope) {
     if (repeated == null || repeated.size() < scope.rows()) {
-      repeated = single().repeat(0, scope.rows());
+      repeated = single(scope).repeat(0, scope.rows());
     }
-    return repeated.head(scope.rows());
+    return scope.budget().admit(repeated.head(scope.rows()));
   }
 }

@@ -12,7 +12,7 @@ interface Node {
   record Input(int position) implements Node {
     @Override
     public Vector evaluate(Scope scope) {
-      return scope.input().column(position);
+      return scope.budget().admit(scope.input().column(position));
     }
   }
 

@@ -3,7 +3,6 @@ package io.stowage.columns.expression;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.error.StowageException;
 
 /**
  * An expression of one DATE column, computed once for each day of a range. As in {@link PerEntry},
@@ -36,9 +35,9 @@ final class PerDay implements Node {
   public Vector evaluate(Scope scope) {
     LongVector dates = (LongVector) scope.input().column(position);
     int[] rows = new int[dates.size()];
-    return locate(dates, rows) || (cover(dates) && locate(dates, rows))
-        ? results.gather(rows, rows.length)
-        : node.evaluate(new Scope(Batch.of(dates.size(), dates)));
+    return locate(dates, rows) || (cover(dates, scope) && locate(dates, rows))
+        ? scope.budget().charge(results.gather(rows, rows.length))
+        : node.evaluate(scope.over(Batch.of(dates.size(), dates)));
   }
 
   /** Finds each date's row of the results, if all have one. */
@@ -54,7 +53,7 @@ final class PerDay implements Node {
     return outside >= 0;
   }
 
-  private boolean cover(LongVector dates) {
+  private boolean cover(LongVector dates, Scope scope) {
     long min = Integer.MAX_VALUE;
     long max = Integer.MIN_VALUE;
     for (int row = 0; row < dates.size(); row++) {
@@ -66,24 +65,26 @@ final class PerDay implements Node {
     long margin = (max - min) / MARGIN;
     long days = max - min + 1 + 2 * margin;
     rowsSinceTry += dates.size();
-    if (min > max || days > Math.min(rowsSinceTry, MOST_DAYS)) {
+    if (min > max
+        || days > Math.min(rowsSinceTry, MOST_DAYS)
+        || !scope.budget().allowsTable(days)) {
       return false;
     }
     rowsSinceTry = 0;
-    return tryEvery(min - margin, (int) days);
+    return tryEvery(min - margin, (int) days, scope);
   }
 
-  private boolean tryEvery(long first, int days) {
+  private boolean tryEvery(long first, int days, Scope scope) {
     boolean[] nulls = new boolean[days + 1];
     nulls[days] = true;
     Vector every = LongVector.generate(days + 1, day -> first + day).withNulls(nulls);
-    try {
-      results = node.evaluate(new Scope(Batch.of(days + 1, every)));
-      firstDay = first;
-      return true;
-    } catch (StowageException _) {
+    Vector table = scope.tryTable(node, every);
+    if (table == null) {
       rowsSinceTry = Long.MIN_VALUE;
       return false;
     }
+    results = table;
+    firstDay = first;
+    return true;
   }
 }

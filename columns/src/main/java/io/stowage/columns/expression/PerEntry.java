@@ -4,7 +4,6 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.error.StowageException;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,7 +37,7 @@ final class PerEntry implements Node {
   public Vector evaluate(Scope scope) {
     Scope.Values values = lookUp(scope);
     return values.vector == results
-        ? values.vector.gather(values.positions, scope.rows())
+        ? scope.budget().charge(values.vector.gather(values.positions, scope.rows()))
         : values.vector;
   }
 
@@ -46,10 +45,10 @@ final class PerEntry implements Node {
   Scope.Values lookUp(Scope scope) {
     TextVector text = (TextVector) scope.input().column(position);
     int[] codes = text.codes();
-    Vector known = codes == null ? null : resultsFor(text.entries(), text.size());
+    Vector known = codes == null ? null : resultsFor(text.entries(), scope);
     if (codes == null || known == null) {
       return new Scope.Values(
-          node.evaluate(new Scope(Batch.of(text.size(), text))), Selections.all(text.size()));
+          node.evaluate(scope.over(Batch.of(text.size(), text))), Selections.all(text.size()));
     }
     if (text.nulls() == null) {
       return new Scope.Values(known, codes);
@@ -61,29 +60,26 @@ final class PerEntry implements Node {
     return new Scope.Values(known, resultOfRow);
   }
 
-  private @Nullable Vector resultsFor(TextEntries entries, int rows) {
+  private @Nullable Vector resultsFor(TextEntries entries, Scope scope) {
     if (entries != dictionary) {
       dictionary = entries;
       results = null;
-      rowsUntilWorthIt = entries.count() <= MAX_ENTRIES ? entries.count() : Long.MAX_VALUE;
+      boolean small = entries.count() <= MAX_ENTRIES && scope.budget().allowsTable(entries.count());
+      rowsUntilWorthIt = small ? entries.count() : Long.MAX_VALUE;
     }
-    rowsUntilWorthIt -= rows;
+    rowsUntilWorthIt -= scope.rows();
     if (rowsUntilWorthIt < 0) {
       rowsUntilWorthIt = Long.MAX_VALUE;
-      results = tryEvery(entries);
+      results = tryEvery(entries, scope);
     }
     return results;
   }
 
-  private @Nullable Vector tryEvery(TextEntries entries) {
+  private @Nullable Vector tryEvery(TextEntries entries, Scope scope) {
     int[] rows = Selections.copyOfAll(entries.count() + 1);
     rows[entries.count()] = -1;
     Vector every =
         new TextVector(entries, null, null, entries.count()).gatherOrNull(rows, rows.length);
-    try {
-      return node.evaluate(new Scope(Batch.of(rows.length, every)));
-    } catch (StowageException _) {
-      return null;
-    }
+    return scope.tryTable(node, every);
   }
 }

@@ -12,12 +12,13 @@ import java.util.List;
 public final class Projection {
   private final List<DataType> computedTypes = new ArrayList<>();
   private final List<Node> computed = new ArrayList<>();
+  private final EvaluationBudget budget = new EvaluationBudget();
 
   /** Each output's place among the input's columns followed by the computed ones. */
   private final int[] positions;
 
   private Projection(List<? extends Expr> expressions, List<Column> inputs) {
-    Compiler compiler = new Compiler(expressions, inputs);
+    Compiler compiler = new Compiler(expressions, inputs, budget);
     positions = new int[expressions.size()];
     for (int e = 0; e < positions.length; e++) {
       Node node = compiler.node(expressions.get(e));
@@ -36,10 +37,27 @@ public final class Projection {
     return new Projection(expressions, inputs);
   }
 
-  /** One column for each expression. Those that only pass an input on stay lazy. */
+  /** As {@link #apply(Batch, int)}, from the first row. */
   public Batch apply(Batch input) {
-    Batch results = input.rows() == 0 ? Batch.allNull(computedTypes, 0) : compute(new Scope(input));
-    return input.beside(results).project(positions);
+    return apply(input, 0);
+  }
+
+  /**
+   * One column for each expression; those that only pass an input on stay lazy. It covers the
+   * input's rows from {@code from} on, as far as their results fit in memory together. That is at
+   * least one row, and ordinarily all of them.
+   */
+  public Batch apply(Batch input, int from) {
+    if (input.rows() == 0 || computed.isEmpty()) {
+      Batch rest = input.slice(from, input.rows());
+      return rest.beside(Batch.allNull(computedTypes, rest.rows())).project(positions);
+    }
+    return budget.evaluateFirst(
+        input.rows() - from,
+        count -> {
+          Batch rows = input.slice(from, from + count);
+          return rows.beside(compute(new Scope(rows, budget))).project(positions);
+        });
   }
 
   private Batch compute(Scope scope) {

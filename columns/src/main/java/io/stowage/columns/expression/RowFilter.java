@@ -3,20 +3,27 @@ package io.stowage.columns.expression;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import java.util.Arrays;
 import java.util.List;
 
 /** Finds the rows for which a predicate is true. It keeps caches, so it belongs to one thread. */
 public final class RowFilter {
   private final Condition condition;
+  private final EvaluationBudget budget = new EvaluationBudget();
   private int[] scratch = new int[0];
 
-  private RowFilter(Condition condition) {
-    this.condition = condition;
+  /**
+   * The rows that have passed. They are kept apart, since an evaluation may be abandoned halfway.
+   */
+  private int[] passed = new int[0];
+
+  private RowFilter(Expr predicate, List<Column> inputs) {
+    condition = new Compiler(List.of(predicate), inputs, budget).condition(predicate, true);
   }
 
   /** For batches whose columns are {@code inputs}. */
   public static RowFilter compile(Expr predicate, List<Column> inputs) {
-    return new RowFilter(new Compiler(List.of(predicate), inputs).condition(predicate, true));
+    return new RowFilter(predicate, inputs);
   }
 
   /**
@@ -25,13 +32,17 @@ public final class RowFilter {
    * @param rows with room for every row
    */
   public int select(Batch input, int[] rows) {
-    int count = input.rows();
-    return count == 0 ? 0 : condition.select(new Scope(input), Selections.all(count), count, rows);
+    return select(input, Selections.all(input.rows()), input.rows(), rows);
   }
 
   /** Keeps those of some ascending rows, at least one, that pass. Returns how many they are. */
   public int narrow(Batch input, int[] rows, int count) {
-    return condition.select(new Scope(input), rows, count, rows);
+    if (passed.length < count) {
+      passed = new int[count];
+    }
+    int kept = select(input, rows, count, passed);
+    System.arraycopy(passed, 0, rows, 0, kept);
+    return kept;
   }
 
   /** The rows that pass, lazily. */
@@ -41,5 +52,38 @@ public final class RowFilter {
     }
     int count = select(input, scratch);
     return count == input.rows() ? input : input.select(scratch, count);
+  }
+
+  /** How far a step got among the rows to be tried, and how many have passed so far. */
+  private record Progress(int tried, int kept) {}
+
+  private int select(Batch input, int[] rows, int count, int[] kept) {
+    Progress progress = new Progress(0, 0);
+    while (progress.tried() < count) {
+      Progress before = progress;
+      int left = count - before.tried();
+      // The whole input is the scope if it fits, so that its columns are read where they lie.
+      progress =
+          budget.evaluateFirst(
+              before.tried() == 0 ? input.rows() : left,
+              fitting ->
+                  fitting == input.rows()
+                      ? new Progress(
+                          count, condition.select(new Scope(input, budget), rows, count, kept))
+                      : selectPart(input, rows, before, Math.min(fitting, left), kept));
+    }
+    return progress.kept();
+  }
+
+  private Progress selectPart(Batch input, int[] rows, Progress before, int count, int[] kept) {
+    int[] part = Arrays.copyOfRange(rows, before.tried(), before.tried() + count);
+    int[] positions = new int[count];
+    int hits =
+        condition.select(
+            new Scope(input.select(part, count), budget), Selections.all(count), count, positions);
+    for (int i = 0; i < hits; i++) {
+      kept[before.kept() + i] = part[positions[i]];
+    }
+    return new Progress(before.tried() + count, before.kept() + hits);
   }
 }

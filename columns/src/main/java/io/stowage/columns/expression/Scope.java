@@ -1,7 +1,9 @@
 package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextOverflowException;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.StowageException;
 import java.util.IdentityHashMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -9,15 +11,17 @@ import org.jspecify.annotations.Nullable;
 /** The rows that an expression is evaluated for, and the shared results known for them. */
 final class Scope {
   private final Batch input;
+  private final EvaluationBudget budget;
   private final @Nullable Scope parent;
   private final int[] rowsOfParent;
   private final IdentityHashMap<Node, Vector> known = new IdentityHashMap<>(4);
 
-  Scope(Batch input) {
-    this(input, null, new int[0]);
+  Scope(Batch input, EvaluationBudget budget) {
+    this(input, budget, null, new int[0]);
   }
 
-  private Scope(Batch input, @Nullable Scope parent, int[] rowsOfParent) {
+  private Scope(Batch input, EvaluationBudget budget, @Nullable Scope parent, int[] rowsOfParent) {
+    this.budget = budget;
     this.input = input;
     this.parent = parent;
     this.rowsOfParent = rowsOfParent;
@@ -38,13 +42,22 @@ final class Scope {
     return input;
   }
 
+  EvaluationBudget budget() {
+    return budget;
+  }
+
+  /** Unrelated rows, under the same budget. */
+  Scope over(Batch other) {
+    return new Scope(other, budget);
+  }
+
   int rows() {
     return input.rows();
   }
 
   /** Some ascending rows. They must not change while the new scope is in use. */
   Scope narrow(int[] rows, int count) {
-    return count == rows() ? this : new Scope(input.select(rows, count), this, rows);
+    return count == rows() ? this : new Scope(input.select(rows, count), budget, this, rows);
   }
 
   /** A node's values for some rows. What needs no computing is read where it lies. */
@@ -54,9 +67,27 @@ final class Scope {
         : new Values(node.evaluate(narrow(rows, count)), Selections.all(count));
   }
 
+  /**
+   * Computes a node ahead for all the values that its only input may have. There is no result if it
+   * would be too large to keep, or if some value raises an error.
+   */
+  @Nullable Vector tryTable(Node node, Vector every) {
+    long mark = budget.mark();
+    try {
+      Vector results = node.evaluate(over(Batch.of(every.size(), every)));
+      return budget.allowsTable(results) ? results : null;
+    } catch (StowageException | TextOverflowException _) {
+      return null;
+    } finally {
+      budget.releaseTo(mark);
+    }
+  }
+
   /** Evaluates a node, unless that has been done for these rows or for more. */
   Vector once(Node node) {
+    long mark = budget.mark();
     Vector vector = recall(node).orElseGet(() -> node.evaluate(this));
+    budget.share(mark);
     known.put(node, vector);
     return vector;
   }

@@ -29,6 +29,13 @@ final class StrictCall implements Node {
 
   @Override
   public Vector evaluate(Scope scope) {
+    long mark = scope.budget().mark();
+    Vector result = compute(scope);
+    scope.budget().releaseTo(mark);
+    return scope.budget().charge(result);
+  }
+
+  private Vector compute(Scope scope) {
     int size = scope.rows();
     Vector[] values = new Vector[arguments.size()];
     boolean[] nulls = null;
@@ -37,20 +44,21 @@ final class StrictCall implements Node {
       nulls = Nulls.either(nulls, value.nulls(), size);
       values[a] = value.withNulls(null);
     }
+    long room = scope.budget().textRoom();
     if (nulls == null) {
-      return kernel.apply(new Arguments(values));
+      return kernel.apply(new Arguments(values, room));
     }
     if (speculating) {
       try {
-        return kernel.apply(new Arguments(values)).withNulls(nulls);
+        return kernel.apply(new Arguments(values, room)).withNulls(nulls);
       } catch (StowageException _) {
         speculating = false;
       }
     }
-    return applyToPresent(values, nulls, size);
+    return applyToPresent(values, nulls, size, room);
   }
 
-  private Vector applyToPresent(Vector[] values, boolean[] nulls, int size) {
+  private Vector applyToPresent(Vector[] values, boolean[] nulls, int size, long room) {
     int[] present = new int[size];
     int[] resultOfRow = new int[size];
     int count = 0;
@@ -66,6 +74,6 @@ final class StrictCall implements Node {
     for (int a = 0; a < values.length; a++) {
       values[a] = values[a].gather(present, count);
     }
-    return kernel.apply(new Arguments(values)).gatherOrNull(resultOfRow, size);
+    return kernel.apply(new Arguments(values, room)).gatherOrNull(resultOfRow, size);
   }
 }

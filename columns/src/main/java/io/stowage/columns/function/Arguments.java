@@ -3,6 +3,7 @@ package io.stowage.columns.function;
 import io.stowage.columns.text.Utf8;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 
@@ -10,12 +11,21 @@ import io.stowage.columns.vector.Vector;
 public final class Arguments {
   private final Vector[] vectors;
 
-  public Arguments(Vector... vectors) {
+  private final long textRoom;
+
+  /** {@code textRoom} is how many bytes of text the result may have, in all its rows together. */
+  public Arguments(Vector[] vectors, long textRoom) {
+    this.textRoom = textRoom;
     this.vectors = vectors;
   }
 
   public Vector vector(int argument) {
     return vectors[argument];
+  }
+
+  /** A builder for the result of a function that can make text much longer than its arguments. */
+  TextBuilder newText() {
+    return new TextBuilder(rows(), 8L * rows(), textRoom);
   }
 
   int count() {

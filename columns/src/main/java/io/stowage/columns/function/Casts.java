@@ -10,6 +10,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
@@ -100,6 +101,7 @@ final class Casts {
     }
     VectorBuilder out = VectorBuilder.of(type, text.size());
     for (int row = 0; row < text.size(); row++) {
+      WorkLimits.checkCancelled();
       out.append(ValueText.parse(type, text.string(row)));
     }
     return out.build();

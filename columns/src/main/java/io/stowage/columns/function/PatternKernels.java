@@ -7,6 +7,7 @@ import io.stowage.columns.time.TimePattern;
 import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.model.limit.WorkLimits;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -32,10 +33,9 @@ final class PatternKernels {
 
   static Kernel regexReplace() {
     LastPattern<Regex> patterns = new LastPattern<>(3, Regex::new);
-    return TextKernels.giving(
-        (in, row) ->
-            Utf8.of(
-                patterns.at(in, row).replace(in.texts(0).string(row), in.texts(2).string(row))));
+    return TextKernels.writing(
+        (in, row, out) ->
+            patterns.at(in, row).replace(in.texts(0).string(row), in.texts(2).string(row), out));
   }
 
   static Kernel regexGroup() {
@@ -76,6 +76,7 @@ final class PatternKernels {
       if (!samePattern || !sameOptions || compiled == null) {
         // If compiling fails, the pattern before must not stand in for this one.
         compiled = null;
+        WorkLimits.checkCancelled();
         compiled = compiler.apply(pattern.text, options.text);
       }
       return compiled;

@@ -35,7 +35,7 @@ final class TextKernels {
 
   static Kernel writing(Writer writer) {
     return in -> {
-      TextBuilder out = new TextBuilder(in.rows(), 8L * in.rows());
+      TextBuilder out = in.newText();
       for (int row = 0; row < in.rows(); row++) {
         writer.write(in, row, out);
         out.endRow();

@@ -16,9 +16,17 @@ import java.util.List;
  * twice, and a prefix, a suffix or an infix costs one comparison or one search.
  */
 public final class LikePattern {
+  /** Each wildcard becomes some objects, which take a hundred times its one byte. */
+  private static final int MOST_WILDCARDS = 10_000;
+
+  /** The JVM's search cannot be cancelled, and may read the clue again at every position. */
+  private static final int LONGEST_CLUE = 32;
+
   private final Segment[] segments;
 
-  /** The longest literal between two {@code %}, one character for each byte; or empty. */
+  /**
+   * The start of the longest literal between two {@code %}, one character for each byte; or empty.
+   */
   private final String clue;
 
   /** The escape is one character, or empty for none. */
@@ -31,12 +39,20 @@ public final class LikePattern {
     List<Utf8> literals = new ArrayList<>();
     StringBuilder literal = new StringBuilder();
     boolean escaped = false;
-    for (int code : pattern.codePoints().toArray()) {
+    int wildcards = 0;
+    for (int at = 0; at < pattern.length(); ) {
+      int code = pattern.codePointAt(at);
+      at += Character.charCount(code);
       if (!escaped && code == escapeCode) {
         escaped = true;
       } else if (escaped || (code != '%' && code != '_')) {
         literal.appendCodePoint(code);
         escaped = false;
+      } else if (++wildcards > MOST_WILDCARDS) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "a LIKE pattern may have %d wildcards at most; use a simpler one"
+                .formatted(MOST_WILDCARDS));
       } else {
         literals.add(Utf8.of(literal.toString()));
         literal.setLength(0);
@@ -57,7 +73,10 @@ public final class LikePattern {
             .limit(cut.size() - 1L)
             .skip(1)
             .flatMap(segment -> Arrays.stream(segment.literals))
-            .map(part -> bytewise(part.bytes, part.from, part.to))
+            .map(
+                part ->
+                    bytewise(
+                        part.bytes, part.from, part.from + Math.min(part.octets(), LONGEST_CLUE)))
             .max(Comparator.comparingInt(String::length))
             .orElse("");
   }
@@ -126,6 +145,7 @@ public final class LikePattern {
     int endOfFirstMatch(Utf8 text, int from) {
       int start = text.find(literals[0], from);
       while (start >= 0) {
+        Utf8.beforeReading(characters);
         int end = endOfRest(text, start);
         if (end >= 0 || start == text.to) {
           return end;

@@ -11,10 +11,6 @@ import java.util.HexFormat;
 
 /** Functions that make new text. Those that take a builder add to its unfinished row. */
 public final class Rewriting {
-  /**
-   * One call makes no value longer than this, so that a typing slip cannot fill a worker's heap.
-   */
-  private static final int MAX_LENGTH = 1 << 26;
 
   private static final int CASE_BIT = 'a' - 'A';
 
@@ -53,16 +49,7 @@ public final class Rewriting {
   }
 
   public static void repeat(Utf8 text, long count, TextBuilder out) {
-    if (text.octets() == 0) {
-      return;
-    }
-    if (count > MAX_LENGTH / text.octets()) {
-      throw new StowageException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED, "requested length too large: the limit is 64 MB");
-    }
-    for (long i = 0; i < count; i++) {
-      text.writeTo(out);
-    }
+    out.extendRepeatedly(text.bytes, text.from, text.to, count);
   }
 
   public static void replace(Utf8 text, Utf8 old, Utf8 replacement, TextBuilder out) {

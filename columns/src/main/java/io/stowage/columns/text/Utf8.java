@@ -3,6 +3,7 @@ package io.stowage.columns.text;
 import io.stowage.columns.compare.ValueOrder;
 import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextVector;
+import io.stowage.model.limit.WorkLimits;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -14,6 +15,9 @@ public final class Utf8 {
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final long LOW_BITS = 0x0101_0101_0101_0101L;
   static final long HIGH_BITS = 0x8080_8080_8080_8080L;
+
+  /** A step of a loop that reads more bytes than this looks for a cancellation first. */
+  private static final int LONG_STEP = 256;
 
   final byte[] bytes;
   final int from;
@@ -106,6 +110,7 @@ public final class Utf8 {
   }
 
   boolean hasAt(int position, Utf8 part) {
+    beforeReading(part.octets());
     return part.octets() <= to - position
         && ValueOrder.equal(
             bytes, position, position + part.octets(), part.bytes, part.from, part.to);
@@ -120,6 +125,7 @@ public final class Utf8 {
     if (span < 0) {
       return position;
     }
+    beforeReading(to - position);
     long first = LOW_BITS * (part.bytes[part.from] & 0xFF);
     long last = LOW_BITS * (part.bytes[part.to - 1] & 0xFF);
     int at = position;
@@ -139,6 +145,15 @@ public final class Utf8 {
       }
     }
     return -1;
+  }
+
+  /**
+   * A search, or a loop of searches, can take the product of two lengths, and so hours for one row.
+   */
+  static void beforeReading(int count) {
+    if (count > LONG_STEP) {
+      WorkLimits.checkCancelled();
+    }
   }
 
   private boolean isAsciiWord(int position) {

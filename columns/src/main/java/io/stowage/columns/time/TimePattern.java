@@ -1,5 +1,7 @@
 package io.stowage.columns.time;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.time.DayOfWeek;
 import java.time.Month;
 import java.util.ArrayList;
@@ -30,9 +32,17 @@ public final class TimePattern {
   /** Full names are padded to the longest: "September" and "Wednesday". */
   private static final int NAME_WIDTH = 9;
 
+  private static final int LONGEST_PATTERN = 10_000;
+
   private final List<LongFunction<String>> parts = new ArrayList<>();
 
   public TimePattern(String pattern) {
+    if (pattern.length() > LONGEST_PATTERN) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a pattern of to_char may have %d characters at most; use a shorter one"
+              .formatted(LONGEST_PATTERN));
+    }
     Matcher token = TOKEN.matcher(pattern);
     while (token.find()) {
       boolean padded = token.group("bare") == null;

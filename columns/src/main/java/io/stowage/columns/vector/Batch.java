@@ -3,9 +3,12 @@ package io.stowage.columns.vector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Measure;
 import io.stowage.model.type.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
@@ -19,6 +22,9 @@ import java.util.stream.IntStream;
 public final class Batch {
   /** What producers aim for. Consumers must take batches of any size. */
   public static final int TARGET_ROWS = 4096;
+
+  /** What a batch of several rows may take once it is written out: see {@link BatchSlices}. */
+  public static final int TARGET_BYTES = 1 << 20;
 
   private final int rows;
   private final LazyColumn[] columns;
@@ -52,8 +58,14 @@ public final class Batch {
     return builder.build();
   }
 
+  /** Columns of one type share a vector, so many of them take no more memory than one. */
   public static Batch allNull(List<DataType> types, int rows) {
-    return of(rows, types.stream().map(type -> Vector.allNull(type, rows)).toList());
+    Map<DataType, Vector> shared = new HashMap<>();
+    List<Vector> vectors = new ArrayList<>();
+    for (DataType type : types) {
+      vectors.add(shared.computeIfAbsent(type, _ -> Vector.allNull(type, rows)));
+    }
+    return of(rows, vectors);
   }
 
   /** The rows of one or more batches of the same types, in order. */
@@ -161,6 +173,37 @@ public final class Batch {
       bytes += column.retainedBytes();
     }
     return bytes;
+  }
+
+  /**
+   * At least what the rows would take if every value were written out, with no dictionary and no
+   * sharing. It is exact if that is above {@link #TARGET_BYTES}; an ordinary batch is sized without
+   * a look at each row. Nothing is gathered.
+   */
+  public long expandedBytes() {
+    long fixed = (long) rows * fixedBytesPerRow();
+    long bound = fixed;
+    for (LazyColumn column : columns) {
+      bound += column.textBound();
+    }
+    return bound <= TARGET_BYTES ? bound : fixed + Arrays.stream(textLengths()).sum();
+  }
+
+  int fixedBytesPerRow() {
+    int bytes = 0;
+    for (LazyColumn column : columns) {
+      bytes += column.fixedBytesPerRow();
+    }
+    return bytes;
+  }
+
+  /** The text that each row has in all columns together. */
+  long[] textLengths() {
+    long[] lengths = new long[rows];
+    for (LazyColumn column : columns) {
+      column.addTextLengths(lengths);
+    }
+    return lengths;
   }
 
   /** What the rows weigh in the fixed measure behind the byte bound. */

@@ -96,6 +96,33 @@ final class LazyColumn {
     return (long) (rows.length - Nulls.count(source.nulls(), rows)) * type.width();
   }
 
+  /** What each row takes apart from its text: a value, or the offset of one. */
+  int fixedBytesPerRow() {
+    return switch (source) {
+      case LongVector _, DoubleVector _ -> Long.BYTES;
+      case WideVector _ -> 2 * Long.BYTES;
+      case TextVector _ -> Integer.BYTES;
+    };
+  }
+
+  /** At least the length of all its text, found without gathering it. */
+  long textBound() {
+    if (!(source instanceof TextVector text)) {
+      return 0;
+    }
+    return rows == null ? text.lengthBound() : (long) rows.length * text.longestBound();
+  }
+
+  /** Adds the length of each row's text to its total, without gathering it. */
+  void addTextLengths(long[] totals) {
+    if (source instanceof TextVector text) {
+      for (int i = 0; i < totals.length; i++) {
+        int row = rows == null ? i : rows[i];
+        totals[i] += row < 0 || text.isNull(row) ? 0 : text.length(row);
+      }
+    }
+  }
+
   long retainedBytes() {
     Vector vector = gathered;
     return rows == null

@@ -9,6 +9,10 @@ public final class TextBuilder extends VectorBuilder {
   /** How many bytes may be set aside for rows that have not come yet. */
   private static final int LONGEST_GUESS = 1 << 18;
 
+  /** Likewise, as a multiple of the bytes that have come. */
+  private static final int BOLDEST_GUESS = 16;
+
+  private final long byteLimit;
   private byte[] bytes;
   private int[] offsets;
   private int used;
@@ -18,7 +22,13 @@ public final class TextBuilder extends VectorBuilder {
   }
 
   public TextBuilder(int capacity, long byteCapacity) {
+    this(capacity, byteCapacity, Long.MAX_VALUE);
+  }
+
+  /** A builder that throws {@link TextOverflowException} rather than grow beyond a limit. */
+  public TextBuilder(int capacity, long byteCapacity, long byteLimit) {
     super(capacity);
+    this.byteLimit = byteLimit;
     bytes = new byte[grown(0, byteCapacity)];
     offsets = new int[capacity + 1];
   }
@@ -37,10 +47,33 @@ public final class TextBuilder extends VectorBuilder {
   public void extend(byte[] source, int from, int to) {
     int length = to - from;
     if (length > bytes.length - used) {
-      bytes = Arrays.copyOf(bytes, grown(bytes.length, (long) used + length));
+      growTo((long) used + length);
     }
     System.arraycopy(source, from, bytes, used, length);
     used += length;
+  }
+
+  /** Adds bytes to the unfinished row so many times. */
+  public void extendRepeatedly(byte[] source, int from, int to, long times) {
+    long total = (long) (to - from) * Math.clamp(times, 0, Integer.MAX_VALUE);
+    if (total == 0) {
+      return;
+    }
+    if (total > bytes.length - used) {
+      growTo(used + total);
+    }
+    System.arraycopy(source, from, bytes, used, to - from);
+    for (long done = (long) to - from; done < total; done *= 2) {
+      System.arraycopy(bytes, used, bytes, used + (int) done, (int) Math.min(done, total - done));
+    }
+    used += (int) total;
+  }
+
+  private void growTo(long needed) {
+    if (needed > byteLimit) {
+      throw new TextOverflowException();
+    }
+    bytes = Arrays.copyOf(bytes, (int) Math.min(grown(bytes.length, needed), byteLimit));
   }
 
   public void endRow() {
@@ -106,12 +139,8 @@ public final class TextBuilder extends VectorBuilder {
     if (needed > bytes.length) {
       // Rows yet to come will be about as long as those so far.
       long expected = needed * (offsets.length - 1) / (size + count);
-      bytes =
-          Arrays.copyOf(
-              bytes,
-              grown(
-                  bytes.length,
-                  Math.clamp(expected + expected / 16, needed, Math.max(needed, LONGEST_GUESS))));
+      long most = Math.max(needed, Math.min(BOLDEST_GUESS * needed, LONGEST_GUESS));
+      growTo(Math.clamp(expected + expected / 16, needed, most));
     }
     copyPlaced(text, rows, from, count);
     used = (int) needed;

@@ -17,6 +17,9 @@ public final class TextEntries {
   private final int count;
   private volatile long @Nullable [] words;
 
+  // Negative until it is known. Racing readers may each compute it, which is harmless.
+  private int longest = -1;
+
   public TextEntries(byte[] bytes, int[] offsets, int count) {
     Objects.checkIndex(count, offsets.length);
     this.bytes = bytes;
@@ -45,6 +48,19 @@ public final class TextEntries {
         known[e] = KeyHash.word(bytes, offsets[e], offsets[e + 1]);
       }
       words = known;
+    }
+    return known;
+  }
+
+  /** The length of the longest entry, computed on first use. */
+  int longest() {
+    int known = longest;
+    if (known < 0) {
+      known = 0;
+      for (int e = 0; e < count; e++) {
+        known = Math.max(known, offsets[e + 1] - offsets[e]);
+      }
+      longest = known;
     }
     return known;
   }

@@ -70,6 +70,18 @@ public final class TextVector extends Vector {
     return codes == null || nulls() != null ? lengthOfPresent() : lengthOf(offsets, codes, size());
   }
 
+  /** At least {@link #totalLength}, found without a look at each row. */
+  public long lengthBound() {
+    return codes == null
+        ? (long) entries.offsets()[size()] - entries.offsets()[0]
+        : (long) size() * entries.longest();
+  }
+
+  /** No row is longer than this. */
+  public int longestBound() {
+    return entries.longest();
+  }
+
   private long lengthOfPresent() {
     long total = 0;
     for (int row = 0; row < size(); row++) {

@@ -100,7 +100,7 @@ final class Life {
   private Step attempt(Settings settings) {
     Work work;
     try {
-      work = office.prepare(order, input, now, settings, tally);
+      work = cancellation.polled(() -> office.prepare(order, input, now, settings, tally));
     } catch (Unavailable e) {
       // Before it waits, the job must be on record, where its key may have an outcome already.
       return new Step.Settled(docket.submit().orElseThrow(() -> e));
@@ -134,7 +134,7 @@ final class Life {
     Site site = office.site(order.terms().engine(), begun.attempt(), begun.inputs(), tally);
     boolean delivering = false;
     try {
-      Harvest harvest = cancellation.during(() -> work.body().run(site));
+      Harvest harvest = cancellation.polled(() -> cancellation.during(() -> work.body().run(site)));
       if (harvest.change().isPresent()) {
         return new Publishing(office, docket, site, tally, cancellation)
             .publish(harvest.change().get(), Delivery.atHand(harvest.answer()));

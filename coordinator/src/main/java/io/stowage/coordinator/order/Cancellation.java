@@ -2,8 +2,10 @@ package io.stowage.coordinator.order;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +68,14 @@ public final class Cancellation {
     } finally {
       dismiss();
     }
+  }
+
+  /**
+   * Runs work that computes, such as planning. It ends with QUERY_CANCELED at its next {@link
+   * WorkLimits#checkCancelled}.
+   */
+  public <T> T polled(Supplier<T> work) {
+    return new WorkLimits(WorkLimits.MAX_ROW_BYTES, this::check).apply(work);
   }
 
   public void sleep(Duration time) {

@@ -56,6 +56,11 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
 
   public abstract long bytes();
 
+  /** No result or state is longer than this, or not by much. */
+  int widestResult() {
+    return Long.BYTES;
+  }
+
   abstract void addRows(Vector values, int[] groups);
 
   /** Brings the states of these rows' groups into the cache. */

@@ -2,11 +2,16 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.BoundedBatches;
 import io.stowage.execution.operator.Columns;
+import io.stowage.execution.operator.Operator;
 import io.stowage.model.expr.Column;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.plan.Aggregate;
+import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The accumulators of all of an aggregate's calls, fed with rows, states or a mix of both. */
 final class Accumulators {
@@ -30,7 +35,26 @@ final class Accumulators {
             aggregate.states().map(Aggregate.States::columns).orElse(List.of()), columns);
   }
 
+  /** An aggregate's input, in batches whose keys and states would take about a batch's bytes. */
+  static Operator bounded(Aggregate aggregate, Operator input) {
+    Stream<Column> texts =
+        aggregate.calls().stream()
+            .filter(call -> call.output().type().equals(DataType.TEXT))
+            .flatMap(call -> call.argument().stream());
+    List<Column> copied = Stream.concat(aggregate.keys().stream(), texts).toList();
+    return new BoundedBatches(
+        input, input.positionsOf(copied), (long) Long.BYTES * aggregate.calls().size());
+  }
+
+  /**
+   * Makes room for so many groups. A group cannot spill in parts, so none may outgrow a row by
+   * much.
+   */
   void grow(int groups) {
+    WorkLimits limits = WorkLimits.current();
+    if (weightBound(groups) > 2L * limits.rowBytes() * Math.max(groups, 1)) {
+      throw limits.exceededBy("a group's row of aggregates");
+    }
     accumulators.forEach(accumulator -> accumulator.grow(groups));
   }
 
@@ -101,6 +125,11 @@ final class Accumulators {
 
   long bytes() {
     return accumulators.stream().mapToLong(Accumulator::bytes).sum();
+  }
+
+  /** See {@link Accumulator#widestResult}. */
+  long widestResults() {
+    return accumulators.stream().mapToLong(Accumulator::widestResult).sum();
   }
 
   /** See {@link Accumulator#weightBound}. */

@@ -22,8 +22,13 @@ import org.jspecify.annotations.Nullable;
  * split by key, and the table starts afresh. Each file is aggregated in the same way at the end.
  */
 final class Aggregation implements Resource {
-  /** Fewer groups are kept whatever the pool says: splitting them would free next to nothing. */
+  /**
+   * Fewer groups, in fewer bytes, are kept whatever the pool says: splitting them would free next
+   * to nothing.
+   */
   private static final int FEWEST_TO_SPILL = 256;
+
+  private static final int SMALL_BYTES = 4 * Batch.TARGET_BYTES;
 
   /** 32^8 files would part any keys but those whose 64-bit hashes are equal. */
   private static final int DEEPEST = 8;
@@ -100,7 +105,8 @@ final class Aggregation implements Resource {
     if (needed <= GroupTable.LARGEST_BYTES && memory.tryResize(needed)) {
       return;
     }
-    if (groups.size() < FEWEST_TO_SPILL || depth == DEEPEST) {
+    boolean small = groups.size() < FEWEST_TO_SPILL && needed < SMALL_BYTES;
+    if (small || groups.size() < 2 || depth == DEEPEST) {
       memory.resize(needed);
       return;
     }

@@ -126,6 +126,7 @@ final class Buckets implements Resource {
     if (buckets.isEmpty()) {
       return false;
     }
+    context.checkCancelled();
     takeLast().forEach(table);
     return true;
   }

@@ -108,6 +108,7 @@ final class GroupKeys {
   }
 
   long bytesWith(int rows) {
-    return table.bytesWith(rows) + firstRows.retainedBytes();
+    // A builder doubles when it is full.
+    return table.bytesWith(rows) + 2 * firstRows.retainedBytes();
   }
 }

@@ -31,6 +31,7 @@ final class Groups {
   void add(Batch batch) {
     if (keys.length == 0) {
       openOnlyGroup();
+      accumulators.grow(1);
       accumulators.addRuns(batch, new int[] {0, batch.rows()}, 1);
     } else {
       accumulators.add(batch, groupsOf(batch.project(keys)));
@@ -50,7 +51,8 @@ final class Groups {
 
   /** Where a batch of groups that starts at {@code from} ends. */
   int endOfBatch(int from) {
-    return Math.min(from + Batch.TARGET_ROWS, size());
+    long rowBytes = 1 + (long) Long.BYTES * keys.length + accumulators.widestResults();
+    return Math.min(from + Math.clamp(Batch.TARGET_BYTES / rowBytes, 1, Batch.TARGET_ROWS), size());
   }
 
   Batch keys(int from, int to) {

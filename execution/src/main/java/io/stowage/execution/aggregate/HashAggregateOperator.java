@@ -19,7 +19,7 @@ public final class HashAggregateOperator extends Pipe {
   private boolean loaded;
 
   public HashAggregateOperator(TaskContext context, HashAggregate plan, Operator input) {
-    super(new Coalesce(input));
+    super(Accumulators.bounded(plan.aggregate(), new Coalesce(input)));
     columns = plan.columns(List.of(input.columns()));
     aggregation = new Aggregation(context, plan.aggregate(), input.columns());
     buckets = new Buckets(context, plan.aggregate().telling(), input.columns(), aggregation::add);

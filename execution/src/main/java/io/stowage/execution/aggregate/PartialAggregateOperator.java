@@ -43,7 +43,7 @@ public final class PartialAggregateOperator extends Pipe {
   private int pauseInTrials = FIRST_PAUSE_IN_TRIALS;
 
   public PartialAggregateOperator(TaskContext context, PartialAggregate plan, Operator input) {
-    super(input);
+    super(Accumulators.bounded(plan.aggregate(), input));
     aggregate = plan.aggregate();
     columns = plan.columns(List.of(input.columns()));
     inputs = input.positionsOf(aggregate.inputs());

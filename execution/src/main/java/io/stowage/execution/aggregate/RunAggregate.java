@@ -29,7 +29,7 @@ final class RunAggregate extends Pipe {
   private int[] groups = new int[0];
 
   RunAggregate(TaskContext context, Aggregate aggregate, Operator input) {
-    super(input);
+    super(Accumulators.bounded(aggregate, input));
     columns = aggregate.columns(List.of(input.columns()));
     keys = input.positionsOf(aggregate.keys());
     telling = input.positionsOf(aggregate.telling());

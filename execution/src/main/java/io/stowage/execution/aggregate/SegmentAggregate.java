@@ -45,7 +45,7 @@ final class SegmentAggregate extends Pipe {
   private long[] zeros = new long[0];
 
   SegmentAggregate(TaskContext context, StreamAggregate plan, Operator input) {
-    super(new Coalesce(input));
+    super(Accumulators.bounded(plan.aggregate(), new Coalesce(input)));
     Aggregate aggregate = plan.aggregate();
     List<Column> dependent =
         Stream.concat(aggregate.dependent().stream(), plan.segment().stream()).distinct().toList();

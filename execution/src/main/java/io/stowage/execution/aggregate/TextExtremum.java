@@ -10,15 +10,28 @@ import org.jspecify.annotations.Nullable;
 
 /** MIN or MAX of text. UTF-8 sorts by code point when its bytes are compared unsigned. */
 final class TextExtremum extends Accumulator {
-  private static final int HEAP_BYTES_PER_GROUP = 32;
+  private static final int HEAP_BYTES_PER_GROUP = 56;
 
   private final boolean greatest;
-  private byte[] @Nullable [] best = new byte[0][];
+  private @Nullable Text[] best = new Text[0];
 
   /** The first bytes of each best text, which turn most rows away without a look at it. */
   private long[] heads = new long[0];
 
+  /** The length of all texts that some group holds, each counted once. */
   private long totalLength;
+
+  private int longest;
+
+  /** Groups that are combined share a text, as the thousand frames of a window may. */
+  private static final class Text {
+    final byte[] bytes;
+    int holders;
+
+    Text(byte[] bytes) {
+      this.bytes = bytes;
+    }
+  }
 
   TextExtremum(boolean greatest) {
     this.greatest = greatest;
@@ -48,18 +61,16 @@ final class TextExtremum extends Accumulator {
 
   @Override
   public void combine(int into, int from) {
-    byte[] text = best[from];
-    if (text != null) {
-      offer(into, text, 0, text.length);
+    Text text = best[from];
+    if (text != null && beats(into, heads[from], text.bytes, 0, text.bytes.length)) {
+      hold(into, text, heads[from]);
     }
   }
 
   @Override
   public void reset(int from, int to) {
     for (int group = from; group < to; group++) {
-      byte[] text = best[group];
-      totalLength -= text == null ? 0 : text.length;
-      best[group] = null;
+      drop(group);
     }
   }
 
@@ -67,11 +78,11 @@ final class TextExtremum extends Accumulator {
   public Vector results(int from, int to) {
     TextBuilder results = new TextBuilder(to - from);
     for (int group = from; group < to; group++) {
-      byte[] text = best[group];
+      Text text = best[group];
       if (text == null) {
         results.appendNull();
       } else {
-        results.append(text, 0, text.length);
+        results.append(text.bytes, 0, text.bytes.length);
       }
     }
     return results.build();
@@ -100,19 +111,39 @@ final class TextExtremum extends Accumulator {
 
   private void offer(int group, byte[] bytes, int from, int to) {
     long head = ValueOrder.head(bytes, from, to);
-    byte[] held = best[group];
-    if (held != null) {
-      int order =
-          head != heads[group]
-              ? Long.compareUnsigned(head, heads[group])
-              : ValueOrder.compare(bytes, from, to, held, 0, held.length);
-      if (greatest ? order <= 0 : order >= 0) {
-        return;
-      }
-      totalLength -= held.length;
+    if (beats(group, head, bytes, from, to)) {
+      hold(group, new Text(Arrays.copyOfRange(bytes, from, to)), head);
     }
-    best[group] = Arrays.copyOfRange(bytes, from, to);
+  }
+
+  private boolean beats(int group, long head, byte[] bytes, int from, int to) {
+    Text held = best[group];
+    if (held == null) {
+      return true;
+    }
+    int order =
+        head != heads[group]
+            ? Long.compareUnsigned(head, heads[group])
+            : ValueOrder.compare(bytes, from, to, held.bytes, 0, held.bytes.length);
+    return greatest ? order > 0 : order < 0;
+  }
+
+  private void hold(int group, Text text, long head) {
+    drop(group);
+    best[group] = text;
     heads[group] = head;
-    totalLength += to - from;
+    totalLength += text.holders++ == 0 ? text.bytes.length : 0;
+    longest = Math.max(longest, text.bytes.length);
+  }
+
+  private void drop(int group) {
+    Text text = best[group];
+    best[group] = null;
+    totalLength -= text != null && --text.holders == 0 ? text.bytes.length : 0;
+  }
+
+  @Override
+  int widestResult() {
+    return Integer.BYTES + longest;
   }
 }

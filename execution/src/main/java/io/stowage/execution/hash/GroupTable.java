@@ -22,6 +22,12 @@ public final class GroupTable {
   /** While it fits the cache, a sparser hash table is faster: it has fewer collisions. */
   private static final int SPARSE_UP_TO_KEYS = 1 << 15;
 
+  /**
+   * Packing anew first unpacks every key. For so many, that takes no more than the index gives up.
+   */
+  private static final int FEW_KEYS = 3;
+
+  private final int keyCount;
   private final Lanes lanes;
   private Packing packing = new Packing(new Range[0], new int[0], false);
   private Index index = new DirectIndex(0);
@@ -35,6 +41,7 @@ public final class GroupTable {
   private int size;
 
   public GroupTable(List<DataType> types) {
+    keyCount = types.size();
     lanes = Lanes.of(types);
   }
 
@@ -79,9 +86,18 @@ public final class GroupTable {
     return index.bytes() + lanes.bytes() + (long) Long.BYTES * stored.length * stored[0].length;
   }
 
-  /** About what {@link #bytes} will be after inserting this many rows. */
+  /** About the most memory that it takes while this many rows are inserted. */
   public long bytesWith(int rows) {
-    return bytes() + (index.holds(size + rows) ? 0 : index.bytes());
+    long unpacked = (long) Long.BYTES * size * Math.max(0, keyCount - FEW_KEYS);
+    long grown =
+        size + rows > stored[0].length && stored.length > 1
+            ? (long) Long.BYTES * stored.length * size
+            : 0;
+    return bytes()
+        + (index.holds(size + rows) ? 0 : index.bytes())
+        + lanes.growthBytes()
+        + unpacked
+        + grown;
   }
 
   private boolean pack(long[][] values, int rows) {

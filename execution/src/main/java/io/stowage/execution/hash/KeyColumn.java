@@ -28,4 +28,9 @@ sealed interface KeyColumn permits NumberKey, TextKey {
   default void clear() {}
 
   long bytes();
+
+  /** What encoding one more batch could take beside {@link #bytes}, while an array is copied. */
+  default long growthBytes() {
+    return 0;
+  }
 }

@@ -69,4 +69,13 @@ final class Lanes {
     }
     return bytes;
   }
+
+  /** See {@link KeyColumn#growthBytes}. */
+  long growthBytes() {
+    long bytes = 0;
+    for (KeyColumn column : columns) {
+      bytes += column.growthBytes();
+    }
+    return bytes;
+  }
 }

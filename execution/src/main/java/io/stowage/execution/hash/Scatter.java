@@ -4,6 +4,7 @@ import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.route.Split;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
@@ -23,6 +24,9 @@ public final class Scatter {
   private static final long LARGEST_BLOCK_BYTES = 128 << 10;
   private static final int BLOCK_ROWS = Batch.TARGET_ROWS / 2;
 
+  /** However small the pool is, a block has room for a part of one batch. */
+  private static final long SMALLEST_BLOCK_BYTES = Batch.TARGET_BYTES / PARTS;
+
   private final List<DataType> types;
   private final int[] keys;
   private final int salt;
@@ -30,8 +34,8 @@ public final class Scatter {
   private final ObjIntConsumer<Batch> receiver;
   private final @Nullable BatchBuilder[] blocks = new BatchBuilder[PARTS];
 
-  /** The rows of a block: as many of the first batch's as take half of its bytes. */
-  private int capacity;
+  /** The rows of each block: as many as take half of its bytes, by the batch that began it. */
+  private final int[] capacities = new int[PARTS];
 
   /** Rows that one salt has put together, another parts again. */
   public Scatter(
@@ -59,17 +63,17 @@ public final class Scatter {
   }
 
   public void add(Batch batch) {
-    if (capacity == 0) {
-      capacity =
-          Math.clamp(
-              blockBytes / 2 * batch.rows() / bytesOf(batch),
-              Batch.TARGET_ROWS / PARTS,
-              BLOCK_ROWS);
-    }
+    BatchSlices.of(batch).forEachRemaining(this::deal);
+  }
+
+  private void deal(Batch batch) {
+    long rowBytes = Math.ceilDiv(bytesOf(batch), batch.rows());
+    int fewestRows = Math.clamp(SMALLEST_BLOCK_BYTES / rowBytes, 1, Batch.TARGET_ROWS / PARTS);
+    int capacity = Math.clamp(blockBytes / 2 / rowBytes, fewestRows, BLOCK_ROWS);
     Split split = Split.of(partsOf(RowHashes.of(batch.project(keys))), PARTS);
     for (int part = 0; part < PARTS; part++) {
       for (int from = split.start(part); from < split.end(part); ) {
-        from = append(part, batch, split.rows(), from, split.end(part));
+        from = append(part, capacity, batch, split.rows(), from, split.end(part));
       }
     }
   }
@@ -90,12 +94,14 @@ public final class Scatter {
   }
 
   /** Appends as many rows as the part's block has room for, and returns where they end. */
-  private int append(int part, Batch batch, int[] rows, int from, int to) {
+  private int append(int part, int newCapacity, Batch batch, int[] rows, int from, int to) {
     BatchBuilder block = blocks[part];
     if (block == null) {
-      block = new BatchBuilder(types, capacity);
+      block = new BatchBuilder(types, newCapacity);
       blocks[part] = block;
+      capacities[part] = newCapacity;
     }
+    int capacity = capacities[part];
     int end = Math.min(to, from + capacity - block.rows());
     block.appendRows(batch, rows, from, end);
     if (block.rows() == capacity || block.retainedBytes() > blockBytes) {
@@ -108,7 +114,9 @@ public final class Scatter {
     BatchBuilder block = blocks[part];
     blocks[part] = null;
     if (block != null) {
-      receiver.accept(block.build(), part);
+      // A block that is not full has room that its receiver has not counted on.
+      receiver.accept(
+          block.rows() == capacities[part] ? block.build() : block.build().compact(), part);
     }
   }
 }

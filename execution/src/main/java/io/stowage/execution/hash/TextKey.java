@@ -124,4 +124,9 @@ final class TextKey implements KeyColumn {
   public long bytes() {
     return table.bytes() + (long) Integer.BYTES * known.length;
   }
+
+  @Override
+  public long growthBytes() {
+    return table.growthBytes();
+  }
 }

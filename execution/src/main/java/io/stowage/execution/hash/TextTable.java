@@ -1,6 +1,7 @@
 package io.stowage.execution.hash;
 
 import io.stowage.columns.compare.ValueOrder;
+import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.layout.KeyHash;
@@ -131,6 +132,13 @@ final class TextTable {
       entries = new TextEntries(bytes, offsets, count);
     }
     return entries;
+  }
+
+  /** The array that another batch of strings could make it take, beside the one that it has. */
+  long growthBytes() {
+    return bytes.length - offsets[count] > Batch.TARGET_BYTES
+        ? 0
+        : bytes.length + bytes.length / 2L;
   }
 
   long bytes() {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** Joins small batches into larger ones, keeping their order. Large ones pass without a copy. */
 public final class Coalesce extends Pipe {
   private static final int SMALL_ROWS = Batch.TARGET_ROWS / 8;
-  private static final int ENOUGH_BYTES = 1 << 20;
+  private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
 
   private @Nullable Batch waiting;
 
@@ -20,24 +20,28 @@ public final class Coalesce extends Pipe {
   public @Nullable Batch next() {
     Batch first = waiting != null ? waiting : input.next();
     waiting = null;
-    if (first == null || first.rows() >= SMALL_ROWS) {
+    if (first == null || isLarge(first)) {
       return first;
     }
     List<Batch> parts = new ArrayList<>();
     int rows = 0;
     long bytes = 0;
     for (Batch batch = first; batch != null; batch = input.next()) {
-      if (batch.rows() >= SMALL_ROWS) {
+      if (isLarge(batch)) {
         waiting = batch;
         break;
       }
       parts.add(batch.compact());
       rows += batch.rows();
-      bytes += parts.getLast().retainedBytes();
-      if (rows >= Batch.TARGET_ROWS / 2 || bytes >= ENOUGH_BYTES) {
+      bytes += Math.max(parts.getLast().retainedBytes(), parts.getLast().expandedBytes());
+      if (rows >= Batch.TARGET_ROWS / 2 || bytes >= Batch.TARGET_BYTES - SMALL_BYTES) {
         break;
       }
     }
     return Batch.concat(parts);
+  }
+
+  private static boolean isLarge(Batch batch) {
+    return batch.rows() >= SMALL_ROWS || batch.expandedBytes() >= SMALL_BYTES;
   }
 }

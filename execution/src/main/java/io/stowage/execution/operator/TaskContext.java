@@ -2,6 +2,7 @@ package io.stowage.execution.operator;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.Reservation;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Counters;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -60,9 +61,13 @@ public final class TaskContext implements Resource {
     resources.remove(resource);
   }
 
-  /** To be called in every loop that can run long without pulling from an input. */
+  /**
+   * To be called in every loop that can run long without pulling from an input. A context that
+   * tasks share is never cancelled itself, but the task that works in it may be.
+   */
   public void checkCancelled() {
     cancellation.check();
+    WorkLimits.checkCancelled();
   }
 
   public void countScanned(long rows) {

@@ -8,15 +8,21 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Project;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Computes each batch's new columns from its old ones. */
 public final class ProjectOperator extends Pipe {
   private final List<Column> columns;
-  private final UnaryOperator<Batch> projection;
+  private final Step projection;
+  private Batch batch = Batch.of(0);
+  private int position;
 
-  private ProjectOperator(List<Column> columns, UnaryOperator<Batch> projection, Operator input) {
+  /** Computes the new columns for at least one of a batch's rows, from a given one on. */
+  private interface Step {
+    Batch apply(Batch batch, int from);
+  }
+
+  private ProjectOperator(List<Column> columns, Step projection, Operator input) {
     super(input);
     this.columns = columns;
     this.projection = projection;
@@ -30,7 +36,7 @@ public final class ProjectOperator extends Pipe {
 
   /** The input's columns at {@code positions}, under the names {@code columns}. */
   public static Operator picking(List<Column> columns, int[] positions, Operator input) {
-    return new ProjectOperator(columns, batch -> batch.project(positions), input);
+    return new ProjectOperator(columns, (batch, _) -> batch.project(positions), input);
   }
 
   /** Some of the input's columns, perhaps repeated. */
@@ -45,7 +51,20 @@ public final class ProjectOperator extends Pipe {
 
   @Override
   public @Nullable Batch next() {
-    Batch batch = input.next();
-    return batch == null ? null : projection.apply(batch);
+    if (position == batch.rows()) {
+      Batch next = input.next();
+      if (next == null) {
+        return null;
+      }
+      batch = next;
+      position = 0;
+    }
+    Batch results = projection.apply(batch, position);
+    position += results.rows();
+    if (position == batch.rows()) {
+      batch = Batch.of(0);
+      position = 0;
+    }
+    return results;
   }
 }

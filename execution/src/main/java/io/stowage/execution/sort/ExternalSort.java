@@ -141,7 +141,8 @@ final class ExternalSort implements Resource {
   }
 
   private Operator merge(List<SpillFile> files, int batchRows) {
-    return new RunMerge(ordering, files.stream().map(SpillFile::drain).toList(), memory, batchRows);
+    return new RunMerge(
+        context, ordering, files.stream().map(SpillFile::drain).toList(), memory, batchRows);
   }
 
   /** Blocks are small where memory is, so that a merge can still hold one of each of many runs. */

@@ -69,7 +69,7 @@ public final class MergeOperator implements Operator {
 
   private Operator mergeFirst(int count) {
     List<Operator> first = Stream.generate(runs::removeFirst).limit(count).toList();
-    return new RunMerge(ordering, first, memory, Batch.TARGET_ROWS);
+    return new RunMerge(context, ordering, first, memory, Batch.TARGET_ROWS);
   }
 
   private Operator buffer(Operator merge) {

@@ -1,6 +1,7 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSlices;
 import java.util.Arrays;
 
 /** The rows of one large batch in a given order, a few at a time. */
@@ -20,10 +21,12 @@ final class Permuted {
     return position < order.length;
   }
 
+  /** At least one row, and fewer than asked for if they are wide. */
   Batch next(int maxRows) {
     int count = Math.min(maxRows, order.length - position);
     int[] chosen = Arrays.copyOfRange(order, position, position + count);
-    position += count;
-    return batch.select(chosen, count);
+    Batch rows = BatchSlices.of(batch.select(chosen, count)).next();
+    position += rows.rows();
+    return rows;
   }
 }

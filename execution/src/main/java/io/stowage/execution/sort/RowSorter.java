@@ -1,6 +1,7 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.Direction;
 import java.util.Arrays;
 import java.util.List;
@@ -19,6 +20,8 @@ final class RowSorter {
 
   /** Picking out single bits is slower than subtracting, so it has to save at least this many. */
   private static final int BITS_WORTH_PICKING = 8;
+
+  private static final int ROWS_BETWEEN_CANCEL_CHECKS = 64;
 
   private final KeyDigits[] keys;
   private final int[] rows;
@@ -87,6 +90,9 @@ final class RowSorter {
     Arrays.fill(words, from, to, 0);
     int used = 0;
     while (key < keys.length && used < room) {
+      if (to - from > ROWS_BETWEEN_CANCEL_CHECKS) {
+        WorkLimits.checkCancelled();
+      }
       boolean more = keys[key].load(depth, rows, from, to, scratch);
       used += packDigit(from, to, room - used);
       if (used > room) {

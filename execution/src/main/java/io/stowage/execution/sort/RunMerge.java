@@ -6,10 +6,15 @@ import io.stowage.columns.vector.BatchBuilder;
 import io.stowage.execution.memory.Reservation;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
+import io.stowage.execution.operator.Pipe;
 import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
 import io.stowage.model.type.DataType;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,11 +23,20 @@ import org.jspecify.annotations.Nullable;
  * that ends first sets a bound, and a binary search finds each run's stretch up to it. If only one
  * run has such rows, they are passed on as they are. Otherwise the stretches are copied together
  * and radix sorted, which costs the same for two runs as for sixty.
+ *
+ * <p>How wide the rows are shows only as they are read. If the current batches outgrow memory, half
+ * of the open runs are first merged into a file, which then stands for them.
  */
 final class RunMerge implements Operator {
   /** A run that proves to be one batch smaller than this sets no bound: it is not worth a round. */
   private static final int SHORT_RUN_ROWS = 256;
 
+  /**
+   * Current batches of this size in all are held without asking, so that a merge makes progress.
+   */
+  private static final int ALWAYS_HELD_BYTES = 4 * Batch.TARGET_BYTES;
+
+  private final TaskContext context;
   private final Ordering ordering;
   private final List<Column> columns;
   private final List<DataType> types;
@@ -32,11 +46,17 @@ final class RunMerge implements Operator {
   private final int batchRows;
   private Permuted round = Permuted.NONE;
 
-  RunMerge(Ordering ordering, List<Operator> inputs, Reservation memory, int batchRows) {
+  RunMerge(
+      TaskContext context,
+      Ordering ordering,
+      List<Operator> inputs,
+      Reservation memory,
+      int batchRows) {
+    this.context = context;
     this.ordering = ordering;
     this.columns = inputs.getFirst().columns();
     this.types = Columns.types(columns);
-    this.inputs = inputs;
+    this.inputs = new ArrayList<>(inputs);
     this.memory = memory;
     this.batchRows = batchRows;
     inputs.forEach(input -> heads.add(new Head(input)));
@@ -58,7 +78,7 @@ final class RunMerge implements Operator {
       return round.next(batchRows);
     }
     round = Permuted.NONE;
-    heads.removeIf(head -> !head.fill());
+    fillHeads();
     if (heads.isEmpty()) {
       memory.close();
       return null;
@@ -81,6 +101,39 @@ final class RunMerge implements Operator {
     round = Permuted.NONE;
     memory.close();
     Resource.closeAll(inputs);
+  }
+
+  private void fillHeads() {
+    context.checkCancelled();
+    int open = 0;
+    long bytes = 0;
+    while (open < heads.size()) {
+      if (!heads.get(open).fill()) {
+        heads.remove(open);
+        continue;
+      }
+      bytes += heads.get(open++).bytes;
+      if (open > 2 && bytes > ALWAYS_HELD_BYTES && !memory.tryResize(2 * bytes)) {
+        mergeToFile(Math.max(2, open / 2));
+        open = 0;
+        bytes = 0;
+      }
+    }
+  }
+
+  /** Replaces the first runs by one at the end, which holds no memory until it is reached. */
+  private void mergeToFile(int count) {
+    List<Operator> first = heads.subList(0, count).stream().map(Head::rest).toList();
+    heads.subList(0, count).clear();
+    memory.resize(heads.stream().mapToLong(head -> head.bytes).sum());
+    SpillFile file = new SpillFile(context, columns);
+    try (Operator merge = new RunMerge(context, ordering, first, context.reserve(), batchRows)) {
+      for (Batch batch = merge.next(); batch != null; batch = merge.next()) {
+        file.append(batch);
+      }
+    }
+    inputs.add(file.drain());
+    heads.add(new Head(inputs.getLast()));
   }
 
   /** Marks what each run adds to this round, and returns the runs that add anything. */
@@ -140,6 +193,9 @@ final class RunMerge implements Operator {
     private int position;
     private int end;
 
+    /** What the batch, and any that was read ahead, would take written out. */
+    private long bytes;
+
     Head(Operator run) {
       this.run = run;
     }
@@ -161,7 +217,17 @@ final class RunMerge implements Operator {
       }
       batch = next;
       position = 0;
+      bytes = batch.expandedBytes() + (following == null ? 0 : following.expandedBytes());
       return true;
+    }
+
+    /** The rows that are still to be merged. */
+    Operator rest() {
+      Deque<Batch> inHand = new ArrayDeque<>(List.of(batch.slice(position, batch.rows())));
+      if (following != null) {
+        inHand.add(following);
+      }
+      return new Remainder(inHand, run);
     }
 
     int last() {
@@ -172,6 +238,21 @@ final class RunMerge implements Operator {
       Batch stretch = batch.slice(position, end);
       position = end;
       return stretch;
+    }
+  }
+
+  /** Some batches that were read already, and then the rest of their run. */
+  private static final class Remainder extends Pipe {
+    private final Deque<Batch> inHand;
+
+    Remainder(Deque<Batch> inHand, Operator run) {
+      super(run);
+      this.inHand = inHand;
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      return inHand.isEmpty() ? input.next() : inHand.removeFirst();
     }
   }
 }

@@ -3,14 +3,38 @@ package io.stowage.execution.task;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.storage.read.TableReader;
 import io.stowage.storage.store.FileStore;
 import java.nio.file.Path;
 
-/** What all tasks on one worker run with. */
-public record Facilities(MemoryPool memory, Path spillFolder, FileStore store, TableReader reader) {
-  public Facilities(MemoryPool memory, Path spillFolder, FileStore store) {
-    this(memory, spillFolder, store, new TableReader(store));
+/**
+ * What all tasks on one worker run with.
+ *
+ * @param rowBytes the most text that one row may hold here
+ */
+public record Facilities(
+    MemoryPool memory, Path spillFolder, FileStore store, TableReader reader, int rowBytes) {
+  /**
+   * A task has a few copies of a row in hand that no reservation counts: read, computed, encoded.
+   */
+  private static final int ROWS_PER_TASK_SHARE = 10;
+
+  private static final int MEGABYTE = 1 << 20;
+
+  /** For a worker that runs so many tasks at once. */
+  public Facilities(MemoryPool memory, Path spillFolder, FileStore store, int cores) {
+    this(memory, spillFolder, store, new TableReader(store), rowBytes(memory, cores));
+  }
+
+  private static int rowBytes(MemoryPool memory, int cores) {
+    long megabytes = memory.capacity() / cores / ROWS_PER_TASK_SHARE / MEGABYTE;
+    return MEGABYTE * Math.clamp(megabytes, 2, WorkLimits.MAX_ROW_BYTES / MEGABYTE);
+  }
+
+  /** The limits of a task's thread. */
+  public WorkLimits limits(Cancellation cancellation) {
+    return new WorkLimits(rowBytes, cancellation::check);
   }
 
   TaskContext newContext(Cancellation cancellation) {

@@ -1,6 +1,8 @@
 package io.stowage.execution.task;
 
+import io.stowage.columns.text.Utf8;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.execution.operator.Columns;
 import io.stowage.model.expr.Column;
 import io.stowage.model.stage.Stage;
@@ -20,12 +22,24 @@ final class KeySample {
   /** The sample is picked from at least this many times its size, which evens out its gaps. */
   private static final int SURPLUS = 2;
 
+  /** The sample is thinned likewise when its values take this much memory. */
+  private static final int MOST_BYTES = 4 << 20;
+
+  private static final int BYTES_PER_VALUE = 64;
+
+  /**
+   * Longer text is cut. Its start still serves as a range's bound, but it is not found to be a hot
+   * key.
+   */
+  private static final int LONGEST_TEXT = 256;
+
   private final int size;
   private final int[] positions;
   private final List<DataType> types;
   private List<List<Value>> kept = new ArrayList<>();
   private long stride = 1;
   private long seen;
+  private long keptBytes;
 
   KeySample(Stage.Sampling sampling, List<Column> columns) {
     this.size = sampling.rows();
@@ -39,14 +53,42 @@ final class KeySample {
     }
     long end = seen + batch.rows();
     while (end / stride >= 2L * SURPLUS * size) {
-      stride *= 2;
-      kept = pick(Math.ceilDiv(kept.size(), 2), i -> 2 * i);
+      thin();
     }
     Batch keys = batch.project(positions);
-    for (long row = kept.size() * stride; row < end; row += stride) {
-      kept.add(keys.row((int) (row - seen), types));
+    for (long row = kept.size() * stride; row < end; row = kept.size() * stride) {
+      kept.add(valuesOf(keys, (int) (row - seen)));
+      keptBytes += bytesOf(kept.getLast());
+      if (keptBytes > MOST_BYTES) {
+        thin();
+      }
     }
     seen = end;
+  }
+
+  private void thin() {
+    stride *= 2;
+    kept = pick(Math.ceilDiv(kept.size(), 2), i -> 2 * i);
+    keptBytes = kept.stream().mapToLong(KeySample::bytesOf).sum();
+  }
+
+  private List<Value> valuesOf(Batch keys, int row) {
+    return IntStream.range(0, keys.width())
+        .mapToObj(
+            c ->
+                keys.column(c) instanceof TextVector text && !text.isNull(row)
+                    ? new Value.Text(Utf8.at(text, row).take(LONGEST_TEXT).toString())
+                    : keys.column(c).value(row, types.get(c)))
+        .toList();
+  }
+
+  private static long bytesOf(List<Value> row) {
+    return row.stream()
+        .mapToLong(
+            value ->
+                BYTES_PER_VALUE
+                    + (value instanceof Value.Text(String text) ? 2L * text.length() : 0))
+        .sum();
   }
 
   List<List<Value>> keys() {

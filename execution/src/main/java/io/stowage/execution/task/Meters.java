@@ -1,6 +1,7 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.BoundedBatches;
 import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.operator.Pipe;
@@ -12,7 +13,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts what each node of one task returns. Between two nodes is also where a task is cancelled.
+ * Counts what each node of one task returns. Between two nodes is also where batches are cut to
+ * size, and where a task is cancelled.
  */
 final class Meters {
   private final Measure[] measures;
@@ -26,7 +28,7 @@ final class Meters {
 
   Operator meter(Node node, Operator operator) {
     List<DataType> types = operator.types();
-    return new Pipe(operator) {
+    return new Pipe(new BoundedBatches(operator)) {
       @Override
       public @Nullable Batch next() {
         links.cancellation().check();

@@ -36,6 +36,10 @@ public final class StageRunner implements Resource {
 
   /** Runs a task to its end. However that comes, its memory and spill files have been released. */
   public TaskResult run(Task task, TaskLinks links) {
+    return facilities.limits(links.cancellation()).apply(() -> compute(task, links));
+  }
+
+  private TaskResult compute(Task task, TaskLinks links) {
     Meters meters = new Meters(root.end(), links);
     Leaves leaves = new Leaves(stage, task, facilities.reader(), links.inputs());
     try (TaskContext context = facilities.newContext(links.cancellation());

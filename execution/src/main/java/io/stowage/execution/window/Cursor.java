@@ -3,6 +3,7 @@ package io.stowage.execution.window;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,18 +45,20 @@ final class Cursor {
   }
 
   /** The values at rows that never descend, with a NULL for each negative row. */
-  Vector gather(long[] rows, int count, DataType type) {
+  Vector gather(long[] rows, int from, int to, DataType type) {
     List<Vector> parts = new ArrayList<>();
-    int[] chosen = new int[count];
-    for (int i = 0; i < count; ) {
+    int[] chosen = new int[to - from];
+    for (int i = from; i < to; ) {
       int taken = 0;
-      for (; i < count && rows[i] < end; i++) {
+      for (; i < to && rows[i] < end; i++) {
         chosen[taken++] = rows[i] < 0 ? -1 : (int) (rows[i] - start);
       }
       if (taken > 0) {
-        parts.add(end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken));
+        Vector part = end == 0 ? Vector.allNull(type, taken) : vector.gatherOrNull(chosen, taken);
+        // Text would keep its whole page alive, and every row may come from another page.
+        parts.add(i < to ? part.compact() : part);
       }
-      if (i < count) {
+      if (i < to) {
         turnTo(rows[i]);
       }
     }
@@ -63,6 +66,7 @@ final class Cursor {
   }
 
   private void turnTo(long row) {
+    WorkLimits.checkCancelled();
     Pages.Page page = Objects.requireNonNull(pages.at(row));
     vector = column.apply(pages.load(page));
     start = page.start();

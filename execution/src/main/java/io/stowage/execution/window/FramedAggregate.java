@@ -13,22 +13,26 @@ final class FramedAggregate implements WindowFunction {
   }
 
   @Override
-  public Vector evaluate(Current page) {
+  public Values evaluate(Current page) {
     frames.advance(page);
+    return this::between;
+  }
+
+  private Vector between(int first, int end) {
     long[] from = frames.from();
     long[] to = frames.to();
-    int[] resultOf = new int[page.rows()];
+    int[] resultOf = new int[end - first];
     int results = 0;
-    for (int i = 0; i < resultOf.length; i++) {
-      if (i == 0 || from[i] != from[i - 1] || to[i] != to[i - 1]) {
+    for (int i = first; i < end; i++) {
+      if (i == first || from[i] != from[i - 1] || to[i] != to[i - 1]) {
         state.slideTo(from[i], to[i]);
         state.noteResult();
         results++;
       }
-      resultOf[i] = results - 1;
+      resultOf[i - first] = results - 1;
     }
     Vector distinct = state.takeResults();
-    return results == page.rows() ? distinct : distinct.gather(resultOf, page.rows());
+    return results == resultOf.length ? distinct : distinct.gather(resultOf, resultOf.length);
   }
 
   @Override

@@ -1,6 +1,5 @@
 package io.stowage.execution.window;
 
-import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.Columns;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
@@ -21,7 +20,7 @@ final class NthValue implements WindowFunction {
   }
 
   @Override
-  public Vector evaluate(Current page) {
+  public Values evaluate(Current page) {
     frames.advance(page);
     long[] from = frames.from();
     long[] to = frames.to();
@@ -31,12 +30,12 @@ final class NthValue implements WindowFunction {
       long row = position < 0 ? to[i] - 1 : from[i] + position - 1;
       rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
     }
-    Vector values = argument.gather(rows, rows.length, call.output().type());
+
     long last = rows[rows.length - 1];
     // Once it has been found, the n-th row of a frame without a start stays in the cursor's hands.
     boolean settled = call.frame().start().isEmpty() && position > 0 && last >= 0;
     firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, from[rows.length - 1]);
-    return values;
+    return (first, end) -> argument.gather(rows, first, end, call.output().type());
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
 import io.stowage.execution.memory.Reservation;
 import io.stowage.execution.operator.KeyChanges;
 import io.stowage.execution.operator.Operator;
@@ -12,6 +13,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
@@ -74,8 +76,12 @@ final class Pages implements Resource {
   private final NavigableMap<Long, Page> pages = new TreeMap<>();
   private int pagesOnDisk;
   private long rowsRead;
+  private final int[] texts;
+  private int longestText;
 
-  Pages(TaskContext context, Window plan, Operator input) {
+  /** It watches the length of the {@code texts} among the input's columns. */
+  Pages(TaskContext context, Window plan, Operator input, List<Column> texts) {
+    this.texts = input.positionsOf(texts);
     this.input = input;
     this.partitions = new KeyChanges(input.positionsOf(plan.keys()));
     this.peers =
@@ -95,6 +101,11 @@ final class Pages implements Resource {
       append(batch);
     }
     return Objects.requireNonNull(pages.floorEntry(row), "the row was discarded").getValue();
+  }
+
+  /** No watched text that has been read is longer than this. */
+  int longestText() {
+    return longestText;
   }
 
   Batch load(Page page) {
@@ -124,6 +135,9 @@ final class Pages implements Resource {
 
   private void append(Batch batch) {
     int rows = batch.rows();
+    for (int position : texts) {
+      longestText = Math.max(longestText, ((TextVector) batch.column(position)).longestBound());
+    }
     boolean[] newPartition = partitions.changes(batch);
     boolean[] newPeers = peers.changes(batch);
     long[] marks = new long[rows];

@@ -15,14 +15,15 @@ final class Ranks implements WindowFunction {
   }
 
   @Override
-  public Vector evaluate(Current page) {
-    return switch (kind) {
-      case ROW_NUMBER -> rowNumbers(page);
-      case RANK -> ranks(page);
-      case DENSE_RANK -> denseRanks(page);
-      case PERCENT_RANK -> percentRanks(page);
-      case CUME_DIST -> cumulativeShares(page);
-    };
+  public Values evaluate(Current page) {
+    return Values.of(
+        switch (kind) {
+          case ROW_NUMBER -> rowNumbers(page);
+          case RANK -> ranks(page);
+          case DENSE_RANK -> denseRanks(page);
+          case PERCENT_RANK -> percentRanks(page);
+          case CUME_DIST -> cumulativeShares(page);
+        });
   }
 
   /** NTILE: the first tiles take one row more than the others. */

@@ -25,7 +25,7 @@ final class ShiftedValue implements WindowFunction {
   }
 
   @Override
-  public Vector evaluate(Current page) {
+  public Values evaluate(Current page) {
     long[] starts = page.partitions().starts();
     long[] ends = page.partitions().ends(Math.max(offset, 0));
     long[] rows = new long[page.rows()];
@@ -34,10 +34,16 @@ final class ShiftedValue implements WindowFunction {
       rows[i] = row >= starts[i] && row < ends[i] ? row : -1;
     }
     firstRowNeeded = Math.max(page.end() + offset, starts[rows.length - 1]);
-    Vector shifted = argument.gather(rows, rows.length, call.output().type());
-    return call.fallback() instanceof Literal literal && literal.value() instanceof Value.Null
-        ? shifted
-        : withFallback(shifted, rows, Columns.vector(call.fallback(), columns, page.batch()));
+    return (from, to) -> {
+      Vector shifted = argument.gather(rows, from, to, call.output().type());
+      return call.fallback() instanceof Literal literal && literal.value() instanceof Value.Null
+          ? shifted
+          : withFallback(
+              shifted,
+              rows,
+              from,
+              Columns.vector(call.fallback(), columns, page.batch().slice(from, to)));
+    };
   }
 
   @Override
@@ -45,10 +51,10 @@ final class ShiftedValue implements WindowFunction {
     return firstRowNeeded;
   }
 
-  private static Vector withFallback(Vector shifted, long[] rows, Vector fallback) {
-    int[] chosen = new int[rows.length];
+  private static Vector withFallback(Vector shifted, long[] rows, int from, Vector fallback) {
+    int[] chosen = new int[shifted.size()];
     for (int i = 0; i < chosen.length; i++) {
-      chosen[i] = rows[i] < 0 ? chosen.length + i : i;
+      chosen[i] = rows[from + i] < 0 ? chosen.length + i : i;
     }
     return Vector.concat(List.of(shifted, fallback)).gather(chosen, chosen.length);
   }

@@ -5,6 +5,7 @@ import io.stowage.execution.aggregate.Accumulator;
 import io.stowage.execution.aggregate.CallInput;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.WindowCall;
+import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -28,7 +29,13 @@ final class SlidingState {
   private static final int AFTER_FOLDED = AFTER_FRONT + 1;
   private static final int BLOCKS = AFTER_FOLDED + 1;
 
+  /** Growth is reported in steps of this size. */
+  private static final int REPORTED_BYTES = 64 << 10;
+
   private final Accumulator states;
+  private final Runnable onGrowth;
+  private long reportedBytes;
+  private final boolean isText;
   private final boolean rowsLeave;
   private final Cursor entering;
   private final Cursor leaving;
@@ -50,9 +57,12 @@ final class SlidingState {
   /** {@link #AFTER_FOLDED} covers the blocks from {@link #folded} up to this. */
   private int summed;
 
-  SlidingState(WindowCall.Framed call, Pages pages, List<Column> columns) {
+  /** {@code onGrowth} is told when {@link #bytes} has risen, and may end the task. */
+  SlidingState(WindowCall.Framed call, Pages pages, List<Column> columns, Runnable onGrowth) {
+    this.onGrowth = onGrowth;
     CallInput argument = new CallInput(call.aggregate(), columns);
     this.states = Accumulator.of(call.aggregate());
+    this.isText = call.output().type().equals(DataType.TEXT);
     this.rowsLeave = call.frame().start().isPresent();
     this.entering = new Cursor(pages, argument::read);
     this.leaving = new Cursor(pages, argument::read);
@@ -127,6 +137,7 @@ final class SlidingState {
       states.addRange(entering.vector(), first, first + count, BLOCKS + block);
     }
     high += count;
+    reportGrowth();
   }
 
   private void buildFront(long from) {
@@ -134,12 +145,21 @@ final class SlidingState {
     int first = frontOf(from);
     int last = frontOf(middle - 1);
     states.reset(first, last + 1);
-    for (int group = first; group <= last; group++) {
+    // From the back, so that only texts which beat all later ones are copied.
+    for (int group = last; group >= first; group--) {
+      if (group < last) {
+        states.combine(group, group + 1);
+      }
       int row = leaving.seek(from + group - first);
       states.addRange(leaving.vector(), row, row + 1, group);
+      reportGrowth();
     }
-    for (int group = last; group > first; group--) {
-      states.combine(group - 1, group);
+  }
+
+  private void reportGrowth() {
+    if (isText && Math.abs(states.bytes() - reportedBytes) > REPORTED_BYTES) {
+      reportedBytes = states.bytes();
+      onGrowth.run();
     }
   }
 

@@ -4,8 +4,20 @@ import io.stowage.columns.vector.Vector;
 
 /** Computes one window call, page after page. */
 interface WindowFunction {
-  /** A value for each row of the page. */
-  Vector evaluate(Current page);
+  /**
+   * The values of a page's rows. They are asked for in stretches, each starting where the last
+   * ended.
+   */
+  interface Values {
+    Vector between(int from, int to);
+
+    static Values of(Vector all) {
+      return (from, to) -> from == 0 ? all.head(to) : all.slice(from, to);
+    }
+  }
+
+  /** Reads as far ahead as the page's values need. Text is not copied until it is asked for. */
+  Values evaluate(Current page);
 
   /** The memory that it holds beside pages. */
   default long bytes() {

@@ -8,6 +8,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.Operator;
 import io.stowage.execution.sample.Sample;
 import io.stowage.execution.sample.Scratch;
+import io.stowage.execution.sample.Streams;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Limit;
@@ -61,6 +62,34 @@ class SortTest {
       Sample merged = Sample.drain(new MergeOperator(scratch.context(), order, runs));
       assertThat(merged.rows()).isSortedAccordingTo(sample.comparator(order));
       assertThat(merged.counts()).isEqualTo(sample.counts());
+    }
+  }
+
+  @Test
+  void mergesRunsThatTurnWideWithoutHoldingABatchOfEach() {
+    int count = 40;
+    List<Column> columns =
+        List.of(Sample.column(0, DataType.BIGINT), Sample.column(1, DataType.TEXT));
+    Vector narrow = Vector.constant(DataType.TEXT, new Value.Text(""), 1);
+    Vector wide = Vector.constant(DataType.TEXT, new Value.Text("x".repeat(500_000)), 1);
+    List<Operator> runs = new ArrayList<>();
+    for (long run = 0; run < count; run++) {
+      List<Batch> batches = new ArrayList<>();
+      for (int row = 0; row < 5; row++) {
+        batches.add(Batch.of(1, LongVector.of((long) row * count + run), row < 3 ? narrow : wide));
+      }
+      runs.add(Operator.of(columns, batches));
+    }
+    try (Scratch scratch = new Scratch(20 << 20)) {
+      List<Long> keys = new ArrayList<>();
+      Streams.drain(
+          new MergeOperator(
+              scratch.context(), List.of(SortKey.ascending(columns.getFirst())), runs),
+          batch ->
+              Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.rows())
+                  .forEach(keys::add));
+      assertThat(keys).isEqualTo(LongStream.range(0, 5L * count).boxed().toList());
+      assertThat(scratch.pool().peak()).isLessThan(count * 500_000L);
     }
   }
 

@@ -97,7 +97,8 @@ class StageRunnerTest {
         new Facilities(
             new MemoryPool(1 << 20),
             folder.resolve("spill"),
-            FileStore.in(folder.resolve("store")));
+            FileStore.in(folder.resolve("store")),
+            1);
   }
 
   @AfterEach

@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 public class StowageException extends RuntimeException {
   private static final long serialVersionUID = 1;
 
+  /** A message may quote a value of many megabytes, and is sent between nodes and stored. */
+  private static final int LONGEST_MESSAGE = 8192;
+
   private final SqlState state;
 
   public StowageException(SqlState state, String message) {
@@ -13,11 +16,22 @@ public class StowageException extends RuntimeException {
   }
 
   public StowageException(SqlState state, String message, @Nullable Throwable cause) {
-    super(message, cause);
+    super(abbreviated(message), cause);
     this.state = state;
   }
 
   public SqlState state() {
     return state;
+  }
+
+  /** Keeps both ends: the start says what happened, and the end what to do. */
+  private static String abbreviated(String message) {
+    if (message.length() <= LONGEST_MESSAGE) {
+      return message;
+    }
+    int kept = LONGEST_MESSAGE / 8;
+    return message.substring(0, message.offsetByCodePoints(0, kept))
+        + " ... "
+        + message.substring(message.offsetByCodePoints(message.length(), -kept));
   }
 }

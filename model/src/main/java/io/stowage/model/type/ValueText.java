@@ -7,10 +7,19 @@ import java.util.Locale;
 
 /** Values as text, the way PostgreSQL reads and writes them. NULL has no text: callers mark it. */
 public final class ValueText {
+  /** Reading a number takes time that grows with the square of its length. */
+  private static final int LONGEST_SPELLING = 2000;
+
   private ValueText() {}
 
   /** Reads {@code text} as PostgreSQL's input function for {@code type} does, with its errors. */
   public static Value parse(DataType type, String text) {
+    if (text.length() > LONGEST_SPELLING && type.kind() != DataType.Kind.TEXT) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a text of %d characters is too long to read as %s; the limit is %d"
+              .formatted(text.length(), type, LONGEST_SPELLING));
+    }
     return switch (type.kind()) {
       case BOOLEAN -> Value.of(parseBoolean(text));
       case SMALLINT, INTEGER, BIGINT -> new Value.Whole(NumberText.parseInteger(type, text));

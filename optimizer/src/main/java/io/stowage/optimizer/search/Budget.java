@@ -1,5 +1,7 @@
 package io.stowage.optimizer.search;
 
+import io.stowage.model.limit.WorkLimits;
+
 /**
  * How long the search may go on improving a plan. It counts recipes and reads no clock: the join
  * order, and with it the byte bound, must not depend on how busy the coordinator was.
@@ -25,6 +27,7 @@ public final class Budget {
   }
 
   void spend() {
+    WorkLimits.checkCancelled();
     spent++;
   }
 

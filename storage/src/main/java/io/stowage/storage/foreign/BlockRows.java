@@ -11,6 +11,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -25,8 +26,11 @@ import org.jspecify.annotations.Nullable;
  * column is held to the rules that its text would have met.
  */
 public final class BlockRows implements ForeignRows {
-  /** A constant takes no room in a block, but must have some once it is read. */
-  private static final int MOST_VALUES = 1 << 23;
+  /**
+   * A block may unpack to this much beside one row of the largest size. A constant takes no room in
+   * a block, and text may be compressed 255 times.
+   */
+  private static final int MOST_UNPACKED_BYTES = 4 * Batch.TARGET_BYTES;
 
   private final byte[] bytes;
   private final List<Field> fields;
@@ -37,7 +41,10 @@ public final class BlockRows implements ForeignRows {
   public BlockRows(byte[] bytes, List<Field> fields) {
     this.bytes = bytes;
     this.fields = List.copyOf(fields);
-    this.codec = new BlockCodec(fields.stream().map(Field::type).toList());
+    this.codec =
+        new BlockCodec(
+            fields.stream().map(Field::type).toList(),
+            (long) MOST_UNPACKED_BYTES + WorkLimits.current().rowBytes());
   }
 
   @Override
@@ -62,13 +69,15 @@ public final class BlockRows implements ForeignRows {
   private Batch decode() {
     try {
       int length = BlockCodec.length(bytes, position);
-      long values = (long) BlockCodec.rows(bytes, position) * fields.size();
-      if (length > bytes.length - position || values > MOST_VALUES) {
-        throw new StowageException(SqlState.DATA_CORRUPTED, "a block is unfinished, or too large");
+      if (length > bytes.length - position) {
+        throw new StowageException(SqlState.DATA_CORRUPTED, "a block is unfinished");
       }
       position += length;
       return codec.decode(bytes, position - length, length);
     } catch (StowageException e) {
+      if (e.state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw e;
+      }
       throw new StowageException(
           SqlState.BAD_COPY_FILE_FORMAT,
           "the input is not blocks of these columns' types: " + e.getMessage(),

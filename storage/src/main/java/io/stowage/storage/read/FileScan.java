@@ -2,6 +2,7 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Source;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.Bounds;
@@ -48,15 +49,18 @@ public final class FileScan implements AutoCloseable {
     spec.check(file.file(), index);
     this.types = index.stamp().types();
     this.groups = stretch.of(index.groups()).iterator();
+    int readAhead =
+        Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
     this.windows =
         spec.scan().fields().stream()
-            .map(_ -> small ? metadata : new Window(file, READ_AHEAD_BYTES))
+            .map(_ -> small ? metadata : new Window(file, readAhead))
             .toList();
   }
 
   /** The next rows, at least one, with the scan's columns; or null at the end. */
   public @Nullable Batch next() {
     while (true) {
+      WorkLimits.checkCancelled();
       Batch batch;
       if (current != null && current.advance()) {
         scannedRows += current.pageRows();

@@ -2,6 +2,7 @@ package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.type.DataType;
 import java.util.List;
@@ -12,13 +13,13 @@ import org.jspecify.annotations.Nullable;
 final class PageCutter {
   private static final int PAGE_ROWS = Batch.TARGET_ROWS;
 
-  /** Only a page of one row has much more text than this. */
-  private static final int PAGE_BYTES = 1 << 20;
+  /** Only a page of one row takes more than this, in all its fields together, once it is read. */
+  private static final int PAGE_BYTES = Batch.TARGET_BYTES;
 
   private final List<DataType> types;
   private final Consumer<Batch> pages;
   private @Nullable BatchBuilder pending;
-  private long pendingText;
+  private long pendingBytes;
 
   PageCutter(List<DataType> types, Consumer<Batch> pages) {
     this.types = types;
@@ -27,35 +28,32 @@ final class PageCutter {
 
   void add(Batch batch) {
     for (int from = 0; from < batch.rows(); from += PAGE_ROWS) {
-      addPiece(batch.slice(from, Math.min(batch.rows(), from + PAGE_ROWS)));
+      BatchSlices.of(batch.slice(from, Math.min(batch.rows(), from + PAGE_ROWS)))
+          .forEachRemaining(this::addPiece);
     }
   }
 
   private void addPiece(Batch piece) {
     int rows = piece.rows();
-    long text = textBytes(piece);
-    if (text > PAGE_BYTES && rows > 1) {
-      addPiece(piece.slice(0, rows / 2));
-      addPiece(piece.slice(rows / 2, rows));
-      return;
-    }
-    if (pending != null && (pending.rows() + rows > PAGE_ROWS || pendingText + text > PAGE_BYTES)) {
+    long bytes = bytesOf(piece);
+    if (pending != null
+        && (pending.rows() + rows > PAGE_ROWS || pendingBytes + bytes > PAGE_BYTES)) {
       flush();
     }
-    if (pending == null && (rows > PAGE_ROWS / 2 || text > PAGE_BYTES / 2)) {
+    if (pending == null && (rows > PAGE_ROWS / 2 || bytes > PAGE_BYTES / 2)) {
       pages.accept(piece);
       return;
     }
     pending = pending == null ? new BatchBuilder(types, rows) : pending;
     pending.appendRange(piece, 0, rows);
-    pendingText += text;
+    pendingBytes += bytes;
   }
 
   void flush() {
     if (pending != null) {
       Batch page = pending.build();
       pending = null;
-      pendingText = 0;
+      pendingBytes = 0;
       pages.accept(page);
     }
   }
@@ -64,10 +62,14 @@ final class PageCutter {
     return pending == null ? 0 : pending.retainedBytes();
   }
 
-  private static long textBytes(Batch batch) {
+  /** Exactly, since an estimate that is too high would leave small pages in the file for good. */
+  private static long bytesOf(Batch batch) {
     long bytes = 0;
     for (int c = 0; c < batch.width(); c++) {
-      bytes += batch.column(c) instanceof TextVector text ? text.totalLength() : 0;
+      bytes +=
+          batch.column(c) instanceof TextVector text
+              ? text.totalLength() + (long) Integer.BYTES * text.size()
+              : (long) Long.BYTES * batch.rows();
     }
     return bytes;
   }

@@ -1,6 +1,7 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.FileId;
@@ -110,6 +111,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private void append(Batch rows, int destination) {
+    WorkLimits.checkCancelled();
     OpenRun run = open.computeIfAbsent(destination, this::startRun);
     retainedBytes -= run.retainedBytes();
     run.write(rows);
@@ -143,6 +145,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private void finishRun(int destination) {
+    WorkLimits.checkCancelled();
     OpenRun run = Objects.requireNonNull(open.get(destination));
     retainedBytes -= run.retainedBytes();
     WrittenFile written = run.finish();

@@ -1,5 +1,6 @@
 package io.stowage.worker.core;
 
+import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Resource;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -21,7 +22,7 @@ final class Attempt implements Resource {
   private final Pending runs = new Pending();
   private final List<FileId> loaded = new ArrayList<>();
   private volatile Instant heardOf;
-  private volatile boolean closed;
+  private final Cancellation cancellation = new Cancellation();
 
   Attempt(long number, Holdings holdings, FileStore store, Instant now) {
     this.number = number;
@@ -38,6 +39,11 @@ final class Attempt implements Resource {
     return holdings;
   }
 
+  /** Is cancelled when the attempt ends. */
+  Cancellation cancellation() {
+    return cancellation;
+  }
+
   void renew(Instant now) {
     heardOf = now;
   }
@@ -49,7 +55,7 @@ final class Attempt implements Resource {
   /** Fails the result of a run if the attempt ends first, which stops its tasks. */
   <R> CompletableFuture<R> watch(CompletableFuture<R> result) {
     var _ = runs.add(result);
-    if (closed) {
+    if (cancellation.isCancelled()) {
       result.completeExceptionally(ended(number));
     }
     return result;
@@ -58,7 +64,7 @@ final class Attempt implements Resource {
   /** Takes over files that live only as long as the attempt. */
   synchronized void keep(List<DataFile> files) {
     files.forEach(file -> loaded.add(file.id()));
-    if (closed) {
+    if (cancellation.isCancelled()) {
       deleteLoaded();
       throw ended(number);
     }
@@ -71,7 +77,7 @@ final class Attempt implements Resource {
 
   @Override
   public void close() {
-    closed = true;
+    cancellation.cancel();
     runs.failAll(ended(number));
     holdings.close();
     deleteLoaded();

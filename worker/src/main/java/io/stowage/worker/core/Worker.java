@@ -100,7 +100,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
         new Workshop(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
-            new Facilities(memory, scratch, store),
+            new Facilities(memory, scratch, store, equipment.cores()),
             space,
             new Slots(self + "-task", equipment.cores()),
             new Replicator(self, store, courier, clock),
@@ -136,7 +136,12 @@ public final class Worker implements WorkerLink, AutoCloseable {
         () -> {
           Attempt attempt = attempts.join(number);
           return CompletableFuture.supplyAsync(
-                  () -> keep(attempt, ChunkLoad.run(store, number, task, fields, chunk)),
+                  () ->
+                      keep(
+                          attempt,
+                          shop.facilities()
+                              .limits(attempt.cancellation())
+                              .apply(() -> ChunkLoad.run(store, number, task, fields, chunk))),
                   shop.slots().of(number))
               .exceptionally(failure -> new TaskOutcome.Failed(shop.faultOf(failure)));
         });

@@ -5,6 +5,7 @@ import io.stowage.columns.route.Router;
 import io.stowage.columns.route.Split;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.columns.vector.Vector;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
@@ -63,14 +64,16 @@ final class Arranger {
     }
     Arrangement.Route route = arrangement.route().orElseThrow();
     Router router = Router.of(route.cuts());
-    long rowsAtOnce = Math.min(all.rows(), byteLimit / 2 / (1 + all.bytes() / (1 + all.rows())));
+    // A NULL weighs nothing, but takes its place in a builder.
+    long rowBytes = Math.max((long) Long.BYTES * types.size(), 1 + all.bytes() / (1 + all.rows()));
+    long rowsAtOnce = Math.min(all.rows(), byteLimit / 2 / rowBytes);
     int share =
         (int)
             Math.min(
                 rowsAtOnce / unfinished.length,
                 Batch.TARGET_ROWS + Batch.TARGET_ROWS / unfinished.length);
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-      if (deal(batch, split(batch, route, router), share + share / 8 + 1) > byteLimit) {
+      if (deal(batch, split(batch, route, router), share + share / 8 + 1, byteLimit) > byteLimit) {
         finishAll();
       }
     }
@@ -91,7 +94,7 @@ final class Arranger {
   }
 
   /** Returns what the unfinished blocks weigh. A new one starts with room for so many rows. */
-  private long deal(Batch batch, Split split, int capacity) {
+  private long deal(Batch batch, Split split, int capacity, long byteLimit) {
     long bytes = 0;
     for (int partition = 0; partition < unfinished.length; partition++) {
       BatchBuilder block = unfinished[partition];
@@ -102,7 +105,7 @@ final class Arranger {
         }
         block.appendRows(batch, split.rows(), split.start(partition), split.end(partition));
       }
-      if (block != null && block.rows() >= Batch.TARGET_ROWS) {
+      if (block != null && (block.rows() >= Batch.TARGET_ROWS || bytes > byteLimit)) {
         finish(partition);
       } else if (block != null) {
         bytes += block.retainedBytes();
@@ -126,13 +129,8 @@ final class Arranger {
   }
 
   private void emit(int partition, Batch batch) {
-    Measure measure = batch.measure(types);
-    int rows = batch.rows();
-    if (rows > 1 && measure.bytes() > HeldPiece.BATCH_BYTES) {
-      emit(partition, batch.slice(0, rows / 2));
-      emit(partition, batch.slice(rows / 2, rows));
-    } else {
-      result.add(partition, codec.encode(batch), measure);
-    }
+    BatchSlices.of(batch)
+        .forEachRemaining(
+            slice -> result.add(partition, codec.encode(slice), slice.measure(types)));
   }
 }

@@ -2,6 +2,7 @@ package io.stowage.worker.held;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.execution.operator.Resource;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Measure;
@@ -19,8 +20,6 @@ import java.util.stream.IntStream;
  * first refusal of memory on, the rest as blocks. Its task appends; afterwards any thread may read.
  */
 public final class HeldPiece implements Resource {
-  /** Batches are halved down to this weight, so that each fits a message whatever its texts. */
-  static final long BATCH_BYTES = 1 << 20;
 
   /** A page is batches that follow each other, until they weigh this much. */
   private static final long PAGE_BYTES = 1 << 18;
@@ -48,14 +47,14 @@ public final class HeldPiece implements Resource {
     return types;
   }
 
+  /** Keeps the rows in batches that each fit a message, whatever their texts. */
   public void append(Batch batch) {
+    BatchSlices.of(batch).forEachRemaining(this::keep);
+  }
+
+  private void keep(Batch batch) {
     int rows = batch.rows();
     Measure weight = batch.measure(types);
-    if (rows > 1 && weight.bytes() > BATCH_BYTES) {
-      append(batch.slice(0, rows / 2));
-      append(batch.slice(rows / 2, rows));
-      return;
-    }
     // A NULL weighs nothing, but a client is still sent its length.
     paginate(weight.bytes() + (long) Integer.BYTES * rows * types.size());
     measure = measure.plus(weight);

@@ -23,6 +23,11 @@ public final class Slots implements AutoCloseable {
   private static final long IDLE_SECONDS = 20;
   private static final long CLOSING_SECONDS = 10;
 
+  /**
+   * Enough for the deepest plan and the largest regular expression. Only what is used takes memory.
+   */
+  private static final long STACK_BYTES = 16 << 20;
+
   private final ThreadPoolExecutor jobs;
   private final ThreadPoolExecutor sideQueries;
   private final AtomicLong arrivals = new AtomicLong();
@@ -40,7 +45,7 @@ public final class Slots implements AutoCloseable {
             IDLE_SECONDS,
             TimeUnit.SECONDS,
             new PriorityBlockingQueue<>(),
-            Thread.ofPlatform().name(name + "-", 0).daemon().factory(),
+            Thread.ofPlatform().name(name + "-", 0).stackSize(STACK_BYTES).daemon().factory(),
             (_, _) -> {
               throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping");
             });

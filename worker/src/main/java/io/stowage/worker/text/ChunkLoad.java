@@ -1,9 +1,11 @@
 package io.stowage.worker.text;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSlices;
 import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Spread;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.stage.Stage;
@@ -42,8 +44,9 @@ public final class ChunkLoad {
         TableWriter writer = new TableWriter(store, shape, List.of(ONLY), attempt, task)) {
       Measure measure = Measure.ZERO;
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        WorkLimits.checkCancelled();
         measure = measure.plus(batch.measure(types));
-        writer.write(batch);
+        BatchSlices.of(batch).forEachRemaining(writer::write);
       }
       Written written = writer.finish();
       List<DataFile> files = written.files().stream().map(WrittenFile::file).toList();

@@ -6,16 +6,14 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.LocalDate;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Computes calls on literals, with the kernels that the workers would use. */
 public final class Constants {
@@ -27,8 +25,10 @@ public final class Constants {
   /** A literal is sent to every worker with every stage that holds it. */
   private static final int LONGEST_TEXT = 1024;
 
-  private static final Set<ScalarFunction> MAKE_LONG_TEXT =
-      EnumSet.of(ScalarFunction.REPEAT, ScalarFunction.LPAD, ScalarFunction.RPAD);
+  /**
+   * A call that needs more text than this, as an argument or on the way, is left to the workers.
+   */
+  private static final int MOST_TEXT_TO_FOLD = 16 << 10;
 
   private Constants() {}
 
@@ -37,16 +37,13 @@ public final class Constants {
    * fails if a row ever reaches it.
    */
   static Optional<Literal> fold(Call call) {
-    if (MAKE_LONG_TEXT.contains(call.function())
-        && ((Literal) call.argument(1)).value() instanceof Value.Whole(long count)
-        && count > LONGEST_TEXT) {
-      return Optional.empty();
-    }
     try {
-      Value value = compute(call).value();
+      Value value =
+          WorkLimits.current().withRowBytes(MOST_TEXT_TO_FOLD).apply(() -> compute(call)).value();
       boolean bulky = value instanceof Value.Text(String text) && text.length() > LONGEST_TEXT;
       return bulky ? Optional.empty() : Optional.of(new Literal(value, call.type()));
     } catch (StowageException _) {
+      WorkLimits.checkCancelled();
       return Optional.empty();
     }
   }

@@ -1,0 +1,51 @@
+package io.stowage.execution.operator;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchSlices;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Passes its input on in {@linkplain BatchSlices slices} of a bounded size. */
+public final class BoundedBatches extends Pipe {
+  private final Function<Batch, BatchSlices> slicer;
+  private Iterator<Batch> slices = Collections.emptyIterator();
+
+  public BoundedBatches(Operator input) {
+    super(input);
+    slicer = BatchSlices::of;
+  }
+
+  /**
+   * For an operator that makes more of a row than the row is, as a hundred aggregates of one column
+   * do.
+   *
+   * @param copied the positions of the columns that it copies, each as often as it does
+   * @param extraBytesPerRow what else it takes for each row
+   */
+  public BoundedBatches(Operator input, int[] copied, long extraBytesPerRow) {
+    super(input);
+    slicer = batch -> BatchSlices.of(batch, batch.project(copied), extraBytesPerRow);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (!slices.hasNext()) {
+      // Lets go of the last batch before the next one is made.
+      slices = Collections.emptyIterator();
+      Batch batch = input.next();
+      if (batch == null) {
+        return null;
+      }
+      slices = slicer.apply(batch);
+    }
+    return slices.next();
+  }
+
+  @Override
+  public void close() {
+    slices = Collections.emptyIterator();
+    input.close();
+  }
+}

@@ -4,6 +4,7 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.Movement;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Bytes;
 import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.Destination;
@@ -105,8 +106,13 @@ record Pretence(Stage stage, Task task) {
 
   private List<DataFile> files(Measure output) {
     List<DataFile> files = new ArrayList<>();
-    int count = task.destinations().size();
-    for (Destination to : task.destinations()) {
+    List<Destination> parts =
+        task.destinations().stream()
+            .flatMap(
+                to -> to.parts(((TableWrite) stage.plan().operator()).layout().spread()).stream())
+            .toList();
+    int count = parts.size();
+    for (Destination to : parts) {
       WorkerId second = (to.copies().isEmpty() ? to.spares() : to.copies()).getFirst();
       files.add(
           new DataFile(

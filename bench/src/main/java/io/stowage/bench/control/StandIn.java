@@ -63,7 +63,7 @@ final class StandIn implements WorkerLink, Shelf {
       remember(
           new Writer(stage.attempt(), task.id()),
           report.files().stream()
-              .map(file -> place(file, task.destinations().get(file.id().sequence()).copies()))
+              .map(file -> place(file, task.destinations().getFirst().copies()))
               .toList());
     }
     return new TaskOutcome.Done(report);

@@ -27,6 +27,12 @@ record Sample(List<Column> keys, List<Weighted> rows, long total) {
   private static final int ROWS_PER_PARTITION = 32;
   private static final int FEWEST_PER_TASK = 4;
 
+  /** Each range is a task, which reads from every sender. More would be asked for in vain. */
+  private static final int MOST_RANGES = 10_000;
+
+  /** In all keys of all rows. */
+  private static final int MOST_VALUES = 1 << 18;
+
   record Weighted(List<Value> values, double weight) {}
 
   /** What to sample of rows that this exchange will route. */
@@ -36,6 +42,7 @@ record Sample(List<Column> keys, List<Weighted> rows, long total) {
         Math.max(
             ROWS,
             movement.scheme().isOpen() ? ROWS_PER_PARTITION * movement.scheme().partitions() : 0);
+    rows = Math.min(rows, MOST_VALUES / Math.max(1, keys.size()));
     return keys.isEmpty()
         ? Optional.empty()
         : Optional.of(
@@ -75,7 +82,7 @@ record Sample(List<Column> keys, List<Weighted> rows, long total) {
     rows.forEach(
         row ->
             weights.merge(routing.pointOf(valuesOf(open.keys(), row)), row.weight(), Double::sum));
-    int partitions = open.scheme().partitions();
+    int partitions = Math.min(open.scheme().partitions(), MOST_RANGES);
     List<Point> bounds = new ArrayList<>();
     double before = 0;
     for (Map.Entry<Point, Double> key : weights.entrySet()) {

@@ -39,11 +39,13 @@ public final class Summaries {
             summaries.stream()
                 .map(summary -> new DistinctSketch(summary.distinctValues()))
                 .toList());
+    // The last fields of a very wide table have no sketches.
+    long mostInOne = parts.stream().mapToLong(FieldStatistics::distinct).max().orElse(0);
     long nulls = parts.stream().mapToLong(FieldStatistics::nulls).sum();
     return new FieldStatistics(
         nulls,
         parts.stream().mapToLong(FieldStatistics::bytes).sum(),
-        Math.min(rows - nulls, distinct.estimate()),
+        Math.min(rows - nulls, Math.max(distinct.estimate(), mostInOne)),
         known(parts.stream().map(FieldStatistics::min)).min(Value::compare).orElse(Value.NULL),
         known(parts.stream().map(FieldStatistics::max)).max(Value::compare).orElse(Value.NULL),
         heavy(parts, rows));

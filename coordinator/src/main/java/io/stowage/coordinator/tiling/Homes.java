@@ -8,7 +8,6 @@ import io.stowage.catalog.placement.Topology;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.KeyHash;
-import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.plan.PhysicalPlan;
@@ -20,7 +19,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Where an attempt's tasks had best run, and where the files that they write belong. */
@@ -74,16 +72,11 @@ public final class Homes {
         Interval own = slots.get(index).interval();
         List<WorkerId> home =
             placement.binds(spread.slices()) ? of(spread.slices(), own) : near(writer);
-        Scheme cuts = spread.scheme();
-        yield cuts.partitionsOf(own)
-            .mapToObj(
-                cut ->
-                    copier.destination(overlap(own, cuts.interval(cut), cuts.routing()), 0, home))
-            .toList();
+        yield List.of(copier.destination(own, 0, 1, home));
       }
-      case Spread.Replicated _ -> List.of(copier.destination(Interval.ALL, 0, up));
+      case Spread.Replicated _ -> List.of(copier.destination(Interval.ALL, 0, 1, up));
       case Spread.Unpartitioned _ when write.write().spread().isEmpty() ->
-          List.of(copier.destination(Interval.ALL, index, near(writer)));
+          List.of(copier.destination(Interval.ALL, index, 1, near(writer)));
       case Spread.Unpartitioned(int partitions) -> {
         List<WorkerId> home =
             partitions == 1
@@ -91,9 +84,7 @@ public final class Homes {
                 : near(writer);
         int first = (int) ((long) index * partitions / slots.size());
         int end = Math.max(first + 1, (int) ((index + 1L) * partitions / slots.size()));
-        yield IntStream.range(first, end)
-            .mapToObj(partition -> copier.destination(Interval.ALL, partition, home))
-            .toList();
+        yield List.of(copier.destination(Interval.ALL, first, end - first, home));
       }
     };
   }
@@ -112,12 +103,6 @@ public final class Homes {
     return interval.from().map(scheme::partitionOf).orElse(0);
   }
 
-  private static Interval overlap(Interval a, Interval b, Routing routing) {
-    return new Interval(
-        Stream.concat(a.from().stream(), b.from().stream()).max(routing::compare),
-        Stream.concat(a.to().stream(), b.to().stream()).min(routing::compare));
-  }
-
   /** Chooses who gets copies of one writer's files. Only another machine makes a second copy. */
   private final class Copier {
     private final WorkerId writer;
@@ -128,7 +113,7 @@ public final class Homes {
       this.usable = usable;
     }
 
-    Destination destination(Interval interval, int partition, List<WorkerId> home) {
+    Destination destination(Interval interval, int partition, int partitions, List<WorkerId> home) {
       Optional<String> own = machineOf(writer);
       List<WorkerId> copies =
           home.stream().filter(usable).filter(worker -> !machineOf(worker).equals(own)).toList();
@@ -140,7 +125,7 @@ public final class Homes {
             SqlState.INSUFFICIENT_RESOURCES,
             "an output needs copies on two machines, but only one can be reached; start another and try again");
       }
-      return new Destination(interval, partition, copies, spares);
+      return new Destination(interval, partition, partitions, copies, spares);
     }
 
     private Optional<String> machineOf(WorkerId id) {

@@ -1,6 +1,7 @@
 package io.stowage.model.layout;
 
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The points from {@code from}, inclusive, up to {@code to}. An empty end is open. */
 public record Interval(Optional<Point> from, Optional<Point> to) {
@@ -21,5 +22,12 @@ public record Interval(Optional<Point> from, Optional<Point> to) {
 
   private boolean startsBeforeEndOf(Interval other, Routing routing) {
     return from.isEmpty() || other.to.isEmpty() || routing.compare(from.get(), other.to.get()) < 0;
+  }
+
+  /** The points that are in both. They must overlap. */
+  public Interval intersect(Interval other, Routing routing) {
+    return new Interval(
+        Stream.concat(from.stream(), other.from.stream()).max(routing::compare),
+        Stream.concat(to.stream(), other.to.stream()).min(routing::compare));
   }
 }

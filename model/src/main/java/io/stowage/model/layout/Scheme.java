@@ -1,14 +1,15 @@
 package io.stowage.model.layout;
 
 import io.stowage.model.type.DataType;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,24 +27,19 @@ public final class Scheme {
   private final int partitions;
   private final int hashCode;
 
-  /** A hash scheme's bounds again, in a form that is quick to compare. */
-  private final long[] hashBounds;
-
   private Scheme(Routing routing, List<Point> bounds, int partitions) {
     this.routing = routing;
-    this.bounds = List.copyOf(bounds);
+    this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
     this.partitions = partitions;
-    this.hashBounds =
-        routing instanceof Routing.Hash
-            ? bounds.stream().mapToLong(Point::hash).toArray()
-            : new long[0];
+
     int middle = bounds.isEmpty() ? 0 : bounds.get(bounds.size() / 2).hashCode();
     this.hashCode = Objects.hash(routing, partitions, middle);
   }
 
   /** A scheme with these bounds, which must ascend strictly. */
   public static Scheme of(Routing routing, List<Point> bounds) {
-    for (int i = 1; i < bounds.size(); i++) {
+    boolean even = bounds instanceof HashBounds hashes && hashes.isEven();
+    for (int i = 1; i < bounds.size() && !even; i++) {
       if (routing.compare(bounds.get(i - 1), bounds.get(i)) >= 0) {
         throw new IllegalArgumentException("bounds must ascend, but bound " + i + " does not");
       }
@@ -62,23 +58,12 @@ public final class Scheme {
   }
 
   public static List<Point> evenHashBounds(int partitions) {
-    return IntStream.range(1, partitions)
-        .mapToObj(i -> Point.ofHash(evenHashBound(i, partitions)))
-        .toList();
-  }
-
-  /** That fraction of the way through the 2^64 hashes, rounded down. */
-  private static long evenHashBound(int numerator, int denominator) {
-    long quotient = Long.divideUnsigned(-1, denominator);
-    long remainder = Long.remainderUnsigned(-1, denominator) + 1;
-    return Long.MIN_VALUE + numerator * quotient + numerator * remainder / denominator;
+    return HashBounds.even(partitions);
   }
 
   /** Whether it is a hash scheme whose bounds follow from their number. */
   public boolean isEvenHash() {
-    return routing instanceof Routing.Hash
-        && IntStream.range(1, partitions)
-            .allMatch(i -> hashBounds[i - 1] == evenHashBound(i, partitions));
+    return bounds instanceof HashBounds hashes && hashes.isEven();
   }
 
   public Routing routing() {
@@ -135,10 +120,17 @@ public final class Scheme {
     if (points.stream().allMatch(this::hasBound)) {
       return this;
     }
-    TreeSet<Point> all = new TreeSet<>(routing::compare);
-    all.addAll(bounds);
-    all.addAll(points);
-    return new Scheme(routing, List.copyOf(all), all.size() + 1);
+    return through(routing, Stream.concat(bounds.stream(), points.stream()));
+  }
+
+  /** The scheme that is cut at these points, which may repeat and come in any order. */
+  public static Scheme through(Routing routing, Stream<Point> points) {
+    List<Point> bounds =
+        routing instanceof Routing.Hash
+            ? HashBounds.of(points.mapToLong(Point::hash).sorted().distinct().toArray())
+            : List.copyOf(
+                points.collect(Collectors.toCollection(() -> new TreeSet<>(routing::compare))));
+    return new Scheme(routing, bounds, bounds.size() + 1);
   }
 
   private boolean hasBound(Point point) {
@@ -151,8 +143,8 @@ public final class Scheme {
   }
 
   private int search(Point point) {
-    return routing instanceof Routing.Hash
-        ? Arrays.binarySearch(hashBounds, point.hash())
+    return bounds instanceof HashBounds hashes
+        ? hashes.search(point.hash())
         : Collections.binarySearch(bounds, point, routing::compare);
   }
 
@@ -168,9 +160,7 @@ public final class Scheme {
         && hashCode == that.hashCode
         && partitions == that.partitions
         && routing.equals(that.routing)
-        && (routing instanceof Routing.Hash
-            ? Arrays.equals(hashBounds, that.hashBounds)
-            : bounds.equals(that.bounds));
+        && bounds.equals(that.bounds);
   }
 
   @Override

@@ -25,7 +25,7 @@ public record TaskReport(
     List<DataFile> files,
     List<FieldSummary> summaries) {
   public TaskReport {
-    nodes = List.copyOf(nodes);
+    nodes = NodeMeasures.copyOf(nodes);
     sample = List.copyOf(sample);
     files = List.copyOf(files);
     summaries = List.copyOf(summaries);

@@ -9,6 +9,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.stage.Bytes;
 import io.stowage.model.stage.Counters;
 import io.stowage.model.stage.FieldSummary;
+import io.stowage.model.stage.NodeMeasures;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -69,10 +70,13 @@ public final class OutcomeWire {
   }
 
   private static StageProto.TaskReport encode(TaskReport report) {
+    NodeMeasures nodes = NodeMeasures.copyOf(report.nodes());
     var message =
         StageProto.TaskReport.newBuilder()
             .setTask(report.task())
-            .addAllNodes(each(report.nodes(), ValueWire::encode))
+            .setNodeCount(nodes.size())
+            .addAllNodeNumbers(nodes.numbers())
+            .addAllNodes(each(nodes.numbers(), node -> ValueWire.encode(nodes.get(node))))
             .setCounters(encode(report.counters()))
             .setFingerprint(report.fingerprint())
             .addAllSample(each(report.sample(), TermEncoder::row))
@@ -90,7 +94,10 @@ public final class OutcomeWire {
   private static TaskReport decode(StageProto.TaskReport message) {
     return new TaskReport(
         message.getTask(),
-        each(message.getNodesList(), ValueWire::decode),
+        new NodeMeasures(
+            message.getNodeCount(),
+            message.getNodeNumbersList(),
+            each(message.getNodesList(), ValueWire::decode)),
         decode(message.getCounters()),
         message.getFingerprint(),
         each(message.getSampleList(), TermDecoder::row),

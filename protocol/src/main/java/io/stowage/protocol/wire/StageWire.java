@@ -198,6 +198,7 @@ public final class StageWire {
     return StageProto.Destination.newBuilder()
         .setInterval(LayoutWire.encode(to.interval()))
         .setPartition(to.partition())
+        .setFurtherPartitions(to.partitions() - 1)
         .addAllCopies(workers.of(to.copies()))
         .addAllSpares(workers.of(to.spares()))
         .build();
@@ -207,6 +208,7 @@ public final class StageWire {
     return new Destination(
         LayoutWire.decode(message.getInterval()),
         message.getPartition(),
+        1 + message.getFurtherPartitions(),
         each(message.getCopiesList(), workers::get),
         each(message.getSparesList(), workers::get));
   }

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads one field's pages of one row group, in any order, and nothing before it is asked to. */
 final class ChunkReader {
+  /** About the heap that the place and the bounds of a page take. */
+  private static final int PAGE_ENTRY_BYTES = 192;
+
   private final Form form;
   private final Chunk chunk;
   private final Window window;
@@ -41,7 +44,8 @@ final class ChunkReader {
   }
 
   long retainedBytes() {
-    return dictionary == null ? 0 : dictionary.retainedBytes();
+    return (long) PAGE_ENTRY_BYTES * chunk.pages().size()
+        + (dictionary == null ? 0 : dictionary.retainedBytes());
   }
 
   private Vector decode(Page page) {

@@ -1,9 +1,12 @@
 package io.stowage.storage.read;
 
 import io.stowage.model.table.FileId;
+import io.stowage.model.type.Value;
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.encoding.Words;
+import io.stowage.storage.format.Bounds;
 import io.stowage.storage.format.FileIndex;
+import io.stowage.storage.format.RowGroup;
 import io.stowage.storage.store.OpenFile;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
@@ -16,6 +19,8 @@ final class IndexCache {
 
   /** About the heap that one field's bounds take in one row group. */
   private static final int BOUNDS_BYTES = 128;
+
+  private static final int STRING_BYTES = 40;
 
   private final long capacity;
   private final SequencedMap<Key, FileIndex> indexes = new LinkedHashMap<>(16, 0.75f, true);
@@ -50,8 +55,19 @@ final class IndexCache {
     }
   }
 
-  private static long weightOf(FileIndex index) {
-    return (index.groups().size() + 1L) * (index.stamp().types().size() + 2) * BOUNDS_BYTES;
+  /** About the heap that an index takes. */
+  static long weightOf(FileIndex index) {
+    long bytes = (index.groups().size() + 1L) * (index.stamp().types().size() + 2) * BOUNDS_BYTES;
+    for (RowGroup group : index.groups()) {
+      for (Bounds bounds : group.fields()) {
+        bytes += weightOf(bounds.min()) + weightOf(bounds.max());
+      }
+    }
+    return bytes;
+  }
+
+  private static long weightOf(Value bound) {
+    return bound instanceof Value.Text(String text) ? STRING_BYTES + text.length() : 0;
   }
 
   private static FileIndex load(OpenFile file, Window window) {

@@ -9,9 +9,12 @@ import io.stowage.storage.store.OpenFile;
 /** Opens scans of the files in one store. Safe for many threads, which share its cache. */
 public final class TableReader {
   private static final long INDEX_CACHE_BYTES = 16 << 20;
+  private static final int CACHES_PER_HEAP = 32;
 
   private final FileStore store;
-  private final IndexCache indexes = new IndexCache(INDEX_CACHE_BYTES);
+  private final IndexCache indexes =
+      new IndexCache(
+          Math.min(INDEX_CACHE_BYTES, Runtime.getRuntime().maxMemory() / CACHES_PER_HEAP));
 
   public TableReader(FileStore store) {
     this.store = store;

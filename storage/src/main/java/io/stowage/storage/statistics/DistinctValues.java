@@ -15,12 +15,10 @@ import java.util.Arrays;
 final class DistinctValues {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
-  private static final int STRIDE = 1024;
+  private static final int STRIDE = 256;
 
   /** For each bucket, the least of the hashes' other bits: the one with most leading zeros. */
   private final long[] least = new long[BUCKETS];
-
-  private long[] hashes = new long[0];
 
   DistinctValues() {
     Arrays.fill(least, Long.MAX_VALUE);
@@ -28,11 +26,10 @@ final class DistinctValues {
 
   /** Adds a vector without NULLs. */
   void add(Vector present) {
+    long[] hashes = new long[Math.min(STRIDE, present.size())];
     for (int from = 0; from < present.size(); from += STRIDE) {
       int count = Math.min(STRIDE, present.size() - from);
-      if (hashes.length < count) {
-        hashes = new long[count];
-      }
+
       fillWords(present, from, count, hashes);
       mix(hashes, count);
       register(hashes, count, least);

@@ -1,22 +1,40 @@
 package io.stowage.storage.statistics;
 
 import io.stowage.columns.vector.Vector;
+import io.stowage.model.stage.Bytes;
 import io.stowage.model.stage.DistinctSketch;
 import io.stowage.model.stage.FieldSummary;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.Bounds;
+import java.util.List;
+import java.util.stream.IntStream;
 
 /** Sums up one field over all the files that a task writes. */
 public final class FieldCollector implements FieldObserver {
+  /**
+   * Later fields have no sample, and report no sketch. Each task would keep 20 KB, and send 1 KB,
+   * for each.
+   */
+  private static final int DETAILED_FIELDS = 128;
+
   private final DataType type;
   private final DistinctValues distinct = new DistinctValues();
   private final ValueSample sample;
+  private final boolean detailed;
   private Bounds all = Bounds.EMPTY;
   private long bytes;
   private boolean tied;
 
-  public FieldCollector(DataType type) {
+  /** The collectors of a table's fields. */
+  public static List<FieldCollector> of(List<DataType> types) {
+    return IntStream.range(0, types.size())
+        .mapToObj(field -> new FieldCollector(types.get(field), field < DETAILED_FIELDS))
+        .toList();
+  }
+
+  private FieldCollector(DataType type, boolean detailed) {
+    this.detailed = detailed;
     this.type = type;
     this.sample = new ValueSample(type);
   }
@@ -25,7 +43,9 @@ public final class FieldCollector implements FieldObserver {
   public void page(Vector present, Bounds bounds) {
     all = all.plus(bounds);
     bytes += present.weight(type);
-    sample.add(present);
+    if (detailed) {
+      sample.add(present);
+    }
   }
 
   @Override
@@ -44,7 +64,7 @@ public final class FieldCollector implements FieldObserver {
     return new FieldSummary(
         new FieldStatistics(
             all.nulls(), bytes, estimate, all.min(), all.max(), sample.heavy(all.values())),
-        sketch.ranks(),
+        detailed ? sketch.ranks() : Bytes.adopt(new byte[0]),
         tied);
   }
 }

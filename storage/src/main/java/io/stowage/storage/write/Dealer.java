@@ -10,7 +10,10 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.Spread;
 import io.stowage.model.stage.Destination;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
@@ -35,12 +38,11 @@ sealed interface Dealer {
     private final int[] destinationOf;
 
     ByRouting(Spread.Partitioned spread, List<Destination> destinations) {
-      List<Point> ends =
+      Stream<Point> ends =
           destinations.stream()
               .map(Destination::interval)
-              .flatMap(interval -> Stream.concat(interval.from().stream(), interval.to().stream()))
-              .toList();
-      Scheme cuts = Scheme.of(spread.scheme().routing(), List.of()).cutAt(ends);
+              .flatMap(interval -> Stream.concat(interval.from().stream(), interval.to().stream()));
+      Scheme cuts = Scheme.through(spread.scheme().routing(), ends);
       keys = spread.keys().stream().mapToInt(Integer::intValue).toArray();
       router = Router.of(cuts);
       destinationOf = new int[cuts.partitions()];
@@ -89,8 +91,14 @@ sealed interface Dealer {
 
     private final long[] rows;
 
+    /** The destinations that have rows, which are the first ones. The emptiest is at the head. */
+    private final Queue<Integer> started;
+
     ToEmptiest(int destinations) {
       rows = new long[destinations];
+      started =
+          new PriorityQueue<>(
+              Comparator.<Integer>comparingLong(d -> rows[d]).thenComparingInt(d -> d));
     }
 
     @Override
@@ -98,24 +106,17 @@ sealed interface Dealer {
       int evenShare = Math.max(1, batch.rows() / rows.length);
       int from = 0;
       while (from < batch.rows()) {
-        int emptiest = emptiest();
+        int emptiest = started.size() < rows.length ? started.size() : started.remove();
         int count =
             Math.min(
                 batch.rows() - from,
                 Math.clamp(rows[emptiest] / GROWTH_DIVISOR, evenShare, batch.rows()));
         rows[emptiest] += count;
+        started.add(emptiest);
         destination.accept(
             count == batch.rows() ? batch : batch.slice(from, from + count), emptiest);
         from += count;
       }
-    }
-
-    private int emptiest() {
-      int emptiest = 0;
-      for (int d = 1; d < rows.length; d++) {
-        emptiest = rows[d] < rows[emptiest] ? d : emptiest;
-      }
-      return emptiest;
     }
   }
 }

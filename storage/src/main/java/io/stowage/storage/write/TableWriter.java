@@ -1,6 +1,9 @@
 package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Spread;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.stage.Stage;
@@ -26,6 +29,9 @@ import java.util.TreeMap;
 public final class TableWriter implements AutoCloseable {
   /** What all open files may hold together, between batches. */
   public static final long MEMORY_LIMIT = 32 << 20;
+
+  /** A table may have more partitions than this, but one job cannot fill many more. */
+  private static final int MOST_FILLED_PARTITIONS = 50_000;
 
   private final FileStore store;
   private final Stage.Shape shape;
@@ -53,12 +59,16 @@ public final class TableWriter implements AutoCloseable {
       FileStore store, Stage.Shape shape, List<Destination> destinations, long attempt, int task) {
     this.store = store;
     this.shape = shape;
-    this.destinations = List.copyOf(destinations);
+    Spread spread = shape.layout().spread();
+    this.destinations =
+        destinations.size() == 1
+            ? destinations.getFirst().parts(spread)
+            : destinations.stream().flatMap(each -> each.parts(spread).stream()).toList();
     this.attempt = attempt;
     this.task = task;
     this.stamp = Stamp.of(shape);
-    this.dealer = Dealer.of(shape.layout().spread(), destinations);
-    this.collectors = stamp.types().stream().map(FieldCollector::new).toList();
+    this.dealer = Dealer.of(spread, this.destinations);
+    this.collectors = FieldCollector.of(stamp.types());
   }
 
   /**
@@ -134,7 +144,24 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
+  /**
+   * The tasks of a job do not talk, so each is held to its share of the limit, with room for
+   * chance.
+   */
+  private void requireFewPartitions() {
+    long share =
+        (long) MOST_FILLED_PARTITIONS * destinations.size() / shape.layout().spread().partitions();
+    if (shape.layout().spread().partitions() > MOST_FILLED_PARTITIONS
+        && open.size() + complete.size() > share + share / 8 + 64) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "one job may put rows into about %d partitions, each with a file of its own; use fewer partitions"
+              .formatted(MOST_FILLED_PARTITIONS));
+    }
+  }
+
   private OpenRun startRun(int position) {
+    requireFewPartitions();
     FileId id = new FileId(attempt, task, sequence++);
     Destination destination = destinations.get(position);
     NewFile file = store.create(id);

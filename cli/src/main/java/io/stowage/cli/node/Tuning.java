@@ -15,12 +15,17 @@ record Tuning(Role role, int cores, Budget budget) {
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
   List<String> flags() {
-    List<String> always =
-        List.of(
-            "-XX:+ExitOnOutOfMemoryError",
-            "-XX:ActiveProcessorCount=" + cores,
-            "-Xmx" + budget.heap());
-    return Stream.of(always, compilers(), collector()).flatMap(List::stream).toList();
+    List<String> always = List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + budget.heap());
+    return Stream.of(always, whenHeapIsFull(), compilers(), collector())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /**
+   * A worker fails the task instead, since a task shares no state that it could leave half changed.
+   */
+  private List<String> whenHeapIsFull() {
+    return role == Role.WORKER ? List.of() : List.of("-XX:+ExitOnOutOfMemoryError");
   }
 
   /** The optimizing compiler pays for itself on kernels, and only late on wide, lukewarm code. */

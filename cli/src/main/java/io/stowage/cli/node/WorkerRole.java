@@ -15,6 +15,7 @@ record WorkerRole(WorkerNode worker) implements Service {
   private static final int TRIES_BEFORE_TELLING = 25;
 
   static Service start(NodeSpec node, Secrets secrets) throws InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(WorkerRole::uncaught);
     return new WorkerRole(
         WorkerNode.start(
             new WorkerConfig(
@@ -38,6 +39,21 @@ record WorkerRole(WorkerNode worker) implements Service {
   @Override
   public void close() {
     worker.close();
+  }
+
+  /**
+   * An error in a task or a call is caught, and fails only that. One that ends a thread would leave
+   * a worker that seems alive and lacks a part, so the process ends too.
+   */
+  private static void uncaught(Thread thread, Throwable failure) {
+    try {
+      System.getLogger(WorkerRole.class.getName())
+          .log(System.Logger.Level.ERROR, "thread " + thread.getName() + " has ended", failure);
+    } finally {
+      if (failure instanceof Error) {
+        Runtime.getRuntime().halt(1);
+      }
+    }
   }
 
   /** Waits for as long as it takes: nodes may be started in any order. */

@@ -20,7 +20,15 @@ public final class Causes {
       if (cause instanceof CancellationException) {
         return new StowageException(SqlState.QUERY_CANCELED, "the call was cancelled", cause);
       }
+      if (cause instanceof StackOverflowError) {
+        return new StowageException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the statement is nested too deeply to run; break it into several jobs",
+            cause);
+      }
       if (cause instanceof OutOfMemoryError) {
+        System.getLogger(Causes.class.getName())
+            .log(System.Logger.Level.ERROR, "ran out of memory", cause);
         return new StowageException(
             SqlState.OUT_OF_MEMORY, "a worker ran out of memory; give it a larger heap", cause);
       }

@@ -6,6 +6,7 @@ import io.stowage.bench.control.Headroom;
 import io.stowage.bench.control.Latency;
 import io.stowage.bench.faults.Faults;
 import io.stowage.bench.freight.Freight;
+import io.stowage.bench.hostile.Hostile;
 import io.stowage.bench.kernels.KernelBenchmarks;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.Skew;
@@ -28,6 +29,7 @@ import picocli.CommandLine.ScopeType;
       Arrivals.class,
       Refer.class,
       Faults.class,
+      Hostile.class,
       Headroom.class,
       Latency.class,
       KernelBenchmarks.class

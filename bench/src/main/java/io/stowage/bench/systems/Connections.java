@@ -15,7 +15,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** As many connections as there were ever callers at once, spread over the coordinators. */
-final class Connections implements AutoCloseable {
+public final class Connections implements AutoCloseable {
   /**
    * A frozen coordinator closes no socket. Giving up on a long job by mistake is harmless: sent
    * again under its key, it waits for its first run.
@@ -29,19 +29,19 @@ final class Connections implements AutoCloseable {
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
   private final AtomicInteger opened = new AtomicInteger();
 
-  interface Use<T, E extends Exception> {
+  public interface Use<T, E extends Exception> {
     T apply(Connection connection) throws SQLException, E;
   }
 
   /** Runs {@code setUp} on each new connection. Fails at once if no coordinator answers. */
-  Connections(List<URI> coordinators, String setUp) throws SQLException {
+  public Connections(List<URI> coordinators, String setUp) throws SQLException {
     this.coordinators = List.copyOf(coordinators);
     this.setUp = setUp;
     idle.add(openAny());
   }
 
   /** A connection on which something failed is not used again: its coordinator may be gone. */
-  <T, E extends Exception> T borrow(Use<T, E> use) throws SQLException, E {
+  public <T, E extends Exception> T borrow(Use<T, E> use) throws SQLException, E {
     Connection connection = idle.poll();
     if (connection == null) {
       connection = openAny();

@@ -1,0 +1,181 @@
+package io.stowage.bench.hostile;
+
+import io.stowage.bench.systems.Connections;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import org.postgresql.PGConnection;
+
+/** Sends hostile statements, one at a time, and judges how each ends. */
+final class HostileClient implements AutoCloseable {
+  /** A limit was met: the statement is too large or too complex. */
+  private static final Set<String> LIMITS = Set.of("54000", "54001", "54011");
+
+  private static final String CANCELLED = "57014";
+  private static final Duration PATIENCE = Duration.ofSeconds(40);
+
+  /** What a statement may do, other than succeed. Running out of time is always allowed. */
+  enum Leeway {
+    NONE,
+    /** Fail because it exceeds a documented limit. */
+    LIMIT,
+    /** Fail with any error that blames the statement, and not the cluster. */
+    ERROR
+  }
+
+  private interface Call {
+    String on(Connection connection) throws SQLException, IOException;
+  }
+
+  private final Connections connections;
+  private final Findings findings;
+  private final Consumer<String> trace;
+
+  HostileClient(List<URI> coordinators, Findings findings, Consumer<String> trace)
+      throws SQLException {
+    this.connections = new Connections(coordinators, "SET planner = 'aware'");
+    this.findings = findings;
+    this.trace = trace;
+  }
+
+  /** The first row, if the statement succeeds. The other rows are read and dropped. */
+  Optional<String> run(String sql, Leeway leeway) {
+    return judge(sql, leeway, PATIENCE, connection -> execute(connection, sql));
+  }
+
+  /** Runs a query, and requires this first row if it succeeds. */
+  void expect(String sql, Leeway leeway, String row) {
+    run(sql, leeway)
+        .filter(answer -> !answer.equals(row))
+        .ifPresent(
+            answer -> findings.problem("wrong answer, %s for %s".formatted(answer, row), sql));
+  }
+
+  /** Runs a statement that would take hours, until its timeout ends it. */
+  void abandon(String sql, Duration timeout) {
+    var _ = judge(sql, Leeway.LIMIT, timeout, connection -> execute(connection, sql));
+  }
+
+  void bind(String sql, List<String> parameters) {
+    var _ =
+        judge(
+            sql,
+            Leeway.ERROR,
+            PATIENCE,
+            connection -> {
+              try (PreparedStatement statement = connection.prepareStatement(sql)) {
+                for (int i = 0; i < parameters.size(); i++) {
+                  statement.setString(i + 1, parameters.get(i));
+                }
+                return firstRow(statement, statement.execute());
+              }
+            });
+  }
+
+  void copyIn(String sql, byte[] input, Leeway leeway) {
+    var _ =
+        judge(
+            sql,
+            leeway,
+            PATIENCE,
+            connection ->
+                Long.toString(
+                    connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyIn(sql, new ByteArrayInputStream(input))));
+  }
+
+  void copyOut(String sql, Leeway leeway) {
+    var _ =
+        judge(
+            sql,
+            leeway,
+            PATIENCE,
+            connection ->
+                Long.toString(
+                    connection
+                        .unwrap(PGConnection.class)
+                        .getCopyAPI()
+                        .copyOut(sql, OutputStream.nullOutputStream())));
+  }
+
+  private Optional<String> judge(String sql, Leeway leeway, Duration timeout, Call call) {
+    long start = System.nanoTime();
+    trace.accept("sending " + Findings.abbreviated(sql));
+    String outcome = "succeeded";
+    try {
+      return Optional.of(
+          connections.borrow(
+              connection -> {
+                execute(connection, "SET statement_timeout = " + timeout.toMillis());
+                return call.on(connection);
+              }));
+    } catch (SQLException | IOException e) {
+      String state =
+          e instanceof SQLException known
+              ? Objects.requireNonNullElse(known.getSQLState(), "08000")
+              : "08000";
+      outcome = state;
+      if (!allows(leeway, state)) {
+        findings.problem(state + " " + e.getMessage(), sql);
+      }
+      return Optional.empty();
+    } finally {
+      findings.count(outcome);
+      trace.accept(
+          "%s after %d ms: %s"
+              .formatted(
+                  outcome,
+                  Duration.ofNanos(System.nanoTime() - start).toMillis(),
+                  Findings.abbreviated(sql)));
+    }
+  }
+
+  private static boolean allows(Leeway leeway, String state) {
+    return state.equals(CANCELLED)
+        || switch (leeway) {
+          case NONE -> false;
+          case LIMIT -> LIMITS.contains(state);
+          case ERROR -> state.matches("(0A|22|42|54)...");
+        };
+  }
+
+  private static String execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setEscapeProcessing(false);
+      return firstRow(statement, statement.execute(sql));
+    }
+  }
+
+  private static String firstRow(Statement statement, boolean hasRows) throws SQLException {
+    StringJoiner row = new StringJoiner("|");
+    if (hasRows) {
+      try (ResultSet result = statement.getResultSet()) {
+        int columns = result.next() ? result.getMetaData().getColumnCount() : 0;
+        for (int column = 1; column <= columns; column++) {
+          row.add(result.getString(column));
+        }
+      }
+    }
+    return row.toString();
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connections.close();
+  }
+}

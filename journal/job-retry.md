@@ -11,9 +11,13 @@ each is pinned by a test in the coordinator's `job` package that forces the race
 | No usable worker, or only one machine | Run again after a pause that doubles, with jitter | 15 s of pauses |
 | A receipt no longer counts | Copy that file again, and commit again | 3 times, then as above |
 | The catalog's answer was lost | Send the same request again | 3 times, then 40003 |
-| A fault of our own, such as a rejected plan | Log it as a bug, and run the naive plan | once |
+| A fault of our own, such as a rejected plan | Log it as a bug, run the naive plan, and say so in `system.jobs.fallback` | once |
 
 A lost race needs no pause, because it is lost only to a job that was published.
+
+At first a fallback showed only in the coordinator's log. Its answer is right, so a benchmark could have timed the naive plan under
+the name of the aware one, and a test could have passed over a bug. Now the benchmarks, the simulation, the fault checker and the tests
+of whole clusters fail if any job has a `fallback`.
 
 ## Starvation
 We first worried about INSERTs, but they only conflict with a new layout. It is the rewrite that starves: ALTER must find its table

@@ -16,6 +16,7 @@ import io.stowage.bench.night.RecordedChecksums;
 import io.stowage.bench.reference.Scratch;
 import io.stowage.bench.spark.SparkOnLoopback;
 import io.stowage.bench.systems.DuckDbOnParquet;
+import io.stowage.bench.systems.FallbackCheck;
 import io.stowage.bench.systems.LocalCluster;
 import io.stowage.bench.systems.StowageOverJdbc;
 import io.stowage.bench.systems.SystemUnderTest;
@@ -96,7 +97,7 @@ final class Lineup implements AutoCloseable {
   }
 
   private ClusterMeter meter(StowageOverJdbc stowage, Consumer<String> progress)
-      throws IOException {
+      throws IOException, SQLException {
     return new ClusterMeter(
         stowage,
         cluster().links(),
@@ -105,9 +106,10 @@ final class Lineup implements AutoCloseable {
         progress);
   }
 
-  private Cluster cluster() throws IOException {
+  private Cluster cluster() throws IOException, SQLException {
     if (cluster == null) {
       cluster = machines.namesRunningCluster() ? runningCluster() : temporaryCluster();
+      own(new FallbackCheck(cluster.coordinators()));
     }
     return cluster;
   }
@@ -146,7 +148,7 @@ final class Lineup implements AutoCloseable {
         status.processes(node -> node.role().equals("worker")));
   }
 
-  private List<ProcessHandle> processes(SystemUnderTest system) throws IOException {
+  private List<ProcessHandle> processes(SystemUnderTest system) throws IOException, SQLException {
     return switch (system) {
       case StowageOverJdbc _ -> cluster().nodes();
       case SparkOnLoopback spark -> spark.processes();

@@ -27,6 +27,8 @@ public final class RealCluster implements AutoCloseable {
   private static final List<String> MODEST =
       List.of("--worker-cores", "2", "--worker-memory", "512m");
 
+  private static final String CONNECTION_REFUSED = "08001";
+
   private final Scratch scratch = Scratch.in(Path.of(System.getProperty("java.io.tmpdir")));
   private final LocalCluster local = new LocalCluster(Program.STOWAGE, folder());
   private final List<URI> urls;
@@ -90,8 +92,13 @@ public final class RealCluster implements AutoCloseable {
 
   /** Each row as its values' text, with bars between. */
   public List<String> rows(String query) throws SQLException {
-    try (Connection connection = connect();
-        Statement statement = connection.createStatement();
+    try (Connection connection = connect()) {
+      return rows(connection, query);
+    }
+  }
+
+  private static List<String> rows(Connection connection, String query) throws SQLException {
+    try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(query)) {
       List<String> rows = new ArrayList<>();
       while (result.next()) {
@@ -107,8 +114,23 @@ public final class RealCluster implements AutoCloseable {
 
   @Override
   public void close() throws IOException {
-    try (scratch) {
-      local.close();
+    try (scratch;
+        local) {
+      assertThat(fallbacks()).as("jobs that ran the naive plan after an internal error").isEmpty();
     }
+  }
+
+  /** A cluster that a test has left without a coordinator cannot be asked. */
+  private List<String> fallbacks() throws IOException {
+    for (URI url : urls) {
+      try (Connection connection = connect(url)) {
+        return rows(connection, "SELECT id, fallback FROM system.jobs WHERE fallback IS NOT NULL");
+      } catch (SQLException e) {
+        if (!CONNECTION_REFUSED.equals(e.getSQLState())) {
+          throw new IOException("system.jobs could not be read", e);
+        }
+      }
+    }
+    return List.of();
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.bench.arrivals;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import io.stowage.bench.night.Loading;
 import io.stowage.bench.night.Outcome.Verdict;
+import io.stowage.bench.systems.FallbackCheck;
 import io.stowage.bench.systems.StowageOverJdbc;
 import java.io.IOException;
 import java.net.URI;
@@ -72,7 +73,8 @@ public final class Arrivals implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     References references = References.read(referencesFile);
-    try (StowageOverJdbc admin = new StowageOverJdbc(urls, "aware");
+    try (var _ = new FallbackCheck(urls);
+        StowageOverJdbc admin = new StowageOverJdbc(urls, "aware");
         Staff staff = Staff.hire(admin, urls, users)) {
       if (!noLoad) {
         Loading.loadAll(references.tables(), admin::load);

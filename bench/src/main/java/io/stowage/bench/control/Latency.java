@@ -2,6 +2,7 @@ package io.stowage.bench.control;
 
 import io.stowage.bench.night.Figures;
 import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.systems.FallbackCheck;
 import io.stowage.bench.systems.LocalCluster;
 import io.stowage.bench.systems.StowageOverJdbc;
 import io.stowage.bench.systems.SystemUnderTest;
@@ -44,7 +45,8 @@ public final class Latency implements Callable<Integer> {
     try (Scratch scratch = premises.scratch();
         LocalCluster cluster = premises.cluster(scratch)) {
       cluster.start(List.of("--workers", Integer.toString(workers), "--worker-memory", "1g"));
-      try (SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
+      try (var _ = new FallbackCheck(cluster.urls());
+          SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
         system.run(
             Rush.job(
                 "depots",

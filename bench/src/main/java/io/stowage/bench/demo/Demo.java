@@ -5,6 +5,7 @@ import io.stowage.bench.night.Answers;
 import io.stowage.bench.night.Night;
 import io.stowage.bench.night.Outcome;
 import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.systems.FallbackCheck;
 import io.stowage.bench.systems.LocalCluster;
 import io.stowage.bench.systems.StowageOverJdbc;
 import io.stowage.bench.systems.SystemUnderTest;
@@ -74,7 +75,8 @@ public final class Demo implements Callable<Integer> {
   /** Blind goes second, so that whatever warming up is left to do works in its favour. */
   private Savings compare(Freight freight, List<URI> urls, Answers answers)
       throws SQLException, IOException, InterruptedException {
-    try (SystemUnderTest aware = new Narrated(new StowageOverJdbc(urls, "aware"), this::say);
+    try (var _ = new FallbackCheck(urls);
+        SystemUnderTest aware = new Narrated(new StowageOverJdbc(urls, "aware"), this::say);
         SystemUnderTest blind = new Narrated(new StowageOverJdbc(urls, "blind"), this::say)) {
       Night first = new Night(aware, answers, CONCURRENCY, this::say);
       first.load(freight.tables());

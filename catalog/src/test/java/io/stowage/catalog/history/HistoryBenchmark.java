@@ -134,7 +134,8 @@ final class HistoryBenchmark {
         large(),
         0,
         0,
-        600);
+        600,
+        Optional.empty());
   }
 
   private long large() {

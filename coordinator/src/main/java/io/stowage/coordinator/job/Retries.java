@@ -114,6 +114,6 @@ final class Retries {
       throw fault;
     }
     settings = settings.with(Planner.NAIVE);
-    tally.retried();
+    tally.fellBack("the naive plan was run after an internal error: " + fault.getMessage());
   }
 }

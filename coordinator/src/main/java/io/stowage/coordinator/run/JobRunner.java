@@ -251,6 +251,7 @@ public final class JobRunner {
         last.output().rows(),
         replanner.changes(),
         dispatcher.retries(),
-        dispatcher.workers());
+        dispatcher.workers(),
+        Optional.empty());
   }
 }

@@ -72,7 +72,8 @@ final class JobsTable {
               text("coordinator", job -> job.owner().name()),
               new SystemTable.Attribute<>(
                   new Field("submitted_at", DataType.TIMESTAMP),
-                  job -> new Value.Whole(job.submittedAt() * MICROS_PER_MILLI))),
+                  job -> new Value.Whole(job.submittedAt() * MICROS_PER_MILLI)),
+              nullableText("fallback", job -> job.figures().fallback())),
           JobsTable::jobs,
           Optional.of("id"));
 

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.work;
 
+import com.google.common.base.Ascii;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.job.Figures;
@@ -8,12 +9,16 @@ import io.stowage.model.stage.Counters;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** Adds up a job's figures over all its attempts. */
 public final class Tally {
+  /** The catalog keeps the reason for a fallback, and the coordinator's log has all of it. */
+  private static final int LONGEST_REASON = 500;
+
   private final LongSupplier nanoClock;
   private final long arrivedAt;
   private final Duration parsing;
@@ -23,6 +28,7 @@ public final class Tally {
   private long retryBytes;
   private int replans;
   private int retries;
+  private Optional<String> fallback = Optional.empty();
 
   /** Of the latest attempt alone, as the bytes of earlier ones are outside the byte bound. */
   private final List<Figures> runs = new ArrayList<>();
@@ -110,6 +116,12 @@ public final class Tally {
     runs.clear();
   }
 
+  /** An attempt met an internal error, and the next one will use the naive planner. */
+  public void fellBack(String reason) {
+    fallback = Optional.of(Ascii.truncate(reason, LONGEST_REASON, "..."));
+    retried();
+  }
+
   /** The figures of a job that sends no rows. */
   public Figures figures() {
     return figures(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
@@ -131,7 +143,8 @@ public final class Tally {
         outputRows,
         replans,
         retries,
-        runs.stream().mapToInt(Figures::workers).max().orElse(0));
+        runs.stream().mapToInt(Figures::workers).max().orElse(0),
+        fallback);
   }
 
   private Counters counters() {

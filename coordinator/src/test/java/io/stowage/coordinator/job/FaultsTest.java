@@ -168,6 +168,8 @@ class FaultsTest extends OnCluster {
             });
     client.run("CREATE TABLE u AS SELECT k FROM t GROUP BY k");
     assertThat(client.lastJob("retries, exchanges, output_rows")).isEqualTo("1|1|1000");
+    plantedFallbacks =
+        "the naive plan was run after an internal error: a rejection planted by the test";
   }
 
   @Test

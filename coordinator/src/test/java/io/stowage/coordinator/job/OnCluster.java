@@ -16,6 +16,9 @@ abstract class OnCluster {
   TestCluster cluster;
   Client client;
 
+  /** The naive plan hides an internal error from the client, so any other fallback fails a test. */
+  String plantedFallbacks = "";
+
   @BeforeEach
   void start(@TempDir Path folder) {
     cluster = new TestCluster(folder, 4);
@@ -24,7 +27,9 @@ abstract class OnCluster {
 
   @AfterEach
   void stop() {
-    cluster.close();
+    try (TestCluster stopping = cluster) {
+      assertThat(stopping.fallbacks()).as("system.jobs.fallback").isEqualTo(plantedFallbacks);
+    }
   }
 
   void makeT(String layout) {

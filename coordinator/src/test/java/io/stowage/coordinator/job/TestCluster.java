@@ -32,6 +32,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * A catalog, production workers and any number of coordinators, in one process and without sockets.
@@ -152,6 +153,14 @@ public final class TestCluster implements AutoCloseable {
 
   Manifest manifest(String table) {
     return catalog.call(new Query.ReadManifest(table)).orElseThrow();
+  }
+
+  /** Why jobs fell back to the naive plan, a line for each. */
+  String fallbacks() {
+    return catalog
+        .allJobs()
+        .flatMap(job -> job.figures().fallback().stream())
+        .collect(Collectors.joining("\n"));
   }
 
   /** Kills a worker, and has the catalog know it. */

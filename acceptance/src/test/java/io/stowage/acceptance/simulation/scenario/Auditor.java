@@ -4,6 +4,7 @@ import com.google.common.hash.Hashing;
 import io.stowage.acceptance.simulation.catalog.Group;
 import io.stowage.acceptance.simulation.machine.Disk;
 import io.stowage.acceptance.simulation.machine.World;
+import io.stowage.catalog.job.Figures;
 import io.stowage.catalog.job.Intent;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobFilter;
@@ -55,6 +56,7 @@ final class Auditor implements Group.Observer {
   @Override
   public void applied(Command<?> command, Object reply) {
     world.note(() -> Summary.of(command, reply));
+    checkNoFallback(command);
     switch (command) {
       case JobCommand.Submit submit when reply instanceof Admission.Recorded recorded -> {
         checkKey(recorded.job());
@@ -130,6 +132,18 @@ final class Auditor implements Group.Observer {
                     != file.checksum())
         .map(file -> "a damaged copy was never replaced: " + file.id() + " on " + host.id())
         .findFirst();
+  }
+
+  private void checkNoFallback(Command<?> command) {
+    Figures figures =
+        switch (command) {
+          case JobCommand.Commit commit -> commit.figures();
+          case JobCommand.Finish finish -> finish.figures();
+          case JobCommand.Abort abort -> abort.figures();
+          default -> Figures.NONE;
+        };
+    world.check(
+        figures.fallback().isEmpty(), "a job fell back to the naive plan", figures.fallback());
   }
 
   private void checkKey(Job job) {

@@ -37,6 +37,9 @@ record Accounts(History history, Verdict verdict) {
         }
       }
     }
+    for (Event.Fallback fallback : history.all(Event.Fallback.class)) {
+      verdict.require(Rule.NO_FALLBACK, false, "job %d: %s", fallback.job(), fallback.reason());
+    }
     for (Event.DiskUse use : history.all(Event.DiskUse.class)) {
       verdict.require(
           Rule.NO_GARBAGE,

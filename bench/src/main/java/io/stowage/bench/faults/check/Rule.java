@@ -11,6 +11,7 @@ public enum Rule {
   BYTE_BOUND("4: no job shuffles more than its naive run"),
   HONEST_ERRORS("5: a job fails only for a cause, and with a clear error"),
   QUICK_PLANNING("planning takes under 3 s"),
+  NO_FALLBACK("every job runs with the planner that was asked for"),
   NO_GARBAGE("disk use returns to the live tables' size"),
   SOUND_RUN("every fault fired, no node died unasked, and the run reached its end");
 

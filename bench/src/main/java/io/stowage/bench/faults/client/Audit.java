@@ -111,11 +111,12 @@ public final class Audit implements AutoCloseable {
 
   public void recordJobs() throws IOException, InterruptedException {
     Clients clients = client.clients();
+    String ofThisRun = "(job_key IS NULL OR job_key LIKE '%s%%')".formatted(clients.keyPrefix());
     String jobs =
         """
       SELECT id, job_key, state, coordinator, planning_ms, shuffled_bytes, naive_bytes, replans, retries
-      FROM system.jobs WHERE job_key IS NULL OR job_key LIKE '%s%%'"""
-            .formatted(clients.keyPrefix());
+      FROM system.jobs WHERE %s"""
+            .formatted(ofThisRun);
     for (List<@Nullable Object> row : client.lookUp(jobs).values()) {
       clients
           .recorder()
@@ -130,6 +131,12 @@ public final class Audit implements AutoCloseable {
                   number(row.get(6)),
                   number(row.get(7)),
                   number(row.get(8))));
+    }
+    String fallbacks =
+        "SELECT id, fallback FROM system.jobs WHERE fallback IS NOT NULL AND %s"
+            .formatted(ofThisRun);
+    for (List<@Nullable Object> row : client.lookUp(fallbacks).values()) {
+      clients.recorder().add(new Event.Fallback(number(row.get(0)), String.valueOf(row.get(1))));
     }
   }
 

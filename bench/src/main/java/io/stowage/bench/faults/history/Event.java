@@ -80,6 +80,9 @@ public sealed interface Event {
       long retries)
       implements Event {}
 
+  /** A job that an internal error made run with another planner than was asked for. */
+  record Fallback(long job, String reason) implements Event {}
+
   /** The bytes in the workers' folders at the end, and those of the live tables' due copies. */
   record DiskUse(long usedBytes, long liveBytes) implements Event {}
 

@@ -4,6 +4,7 @@ import static io.stowage.bench.faults.check.Rule.BYTE_BOUND;
 import static io.stowage.bench.faults.check.Rule.HONEST_ERRORS;
 import static io.stowage.bench.faults.check.Rule.NOTHING_LOST;
 import static io.stowage.bench.faults.check.Rule.NOTHING_UNCONFIRMED;
+import static io.stowage.bench.faults.check.Rule.NO_FALLBACK;
 import static io.stowage.bench.faults.check.Rule.NO_GARBAGE;
 import static io.stowage.bench.faults.check.Rule.ONE_OUTCOME;
 import static io.stowage.bench.faults.check.Rule.QUICK_PLANNING;
@@ -164,6 +165,12 @@ final class CheckerTest {
     assertThat(story(Leeway.REFUSALS).send(THROUGHOUT, "a", "t", ADD_ONE, "53000").broken())
         .isEmpty();
     assertThat(told("XX000").broken()).containsExactly(HONEST_ERRORS);
+  }
+
+  @Test
+  void anInternalErrorCountsEvenIfTheNaivePlanHidIt() throws Exception {
+    assertThat(story().add(new Event.Fallback(1, "a rejected plan")).broken())
+        .containsExactly(NO_FALLBACK);
   }
 
   @Test

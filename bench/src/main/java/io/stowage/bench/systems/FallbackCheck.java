@@ -1,0 +1,38 @@
+package io.stowage.bench.systems;
+
+import io.stowage.bench.reference.Rows;
+import java.net.URI;
+import java.sql.SQLException;
+import java.util.List;
+
+/**
+ * Fails a benchmark, on closing, if any job since its opening fell back to the naive plan. Such a
+ * job gives the right answer, so nothing else would show that the wrong planner was measured.
+ */
+public final class FallbackCheck implements AutoCloseable {
+  private static final int MOST_SHOWN = 10;
+
+  private final StowageOverJdbc cluster;
+  private final String lastEarlierJob;
+
+  public FallbackCheck(List<URI> coordinators) throws SQLException {
+    cluster = new StowageOverJdbc(coordinators, "aware");
+    Rows last = cluster.query("SELECT coalesce(max(id), 0) FROM system.jobs");
+    lastEarlierJob = String.valueOf(last.values().getFirst().getFirst());
+  }
+
+  @Override
+  public void close() throws SQLException {
+    try (cluster) {
+      Rows fallbacks =
+          cluster.query(
+              "SELECT id, fallback FROM system.jobs WHERE id > %s AND fallback IS NOT NULL LIMIT %d"
+                  .formatted(lastEarlierJob, MOST_SHOWN));
+      if (!fallbacks.values().isEmpty()) {
+        throw new SQLException(
+            "the measurement does not count, because jobs fell back to the naive plan: "
+                + fallbacks.values());
+      }
+    }
+  }
+}

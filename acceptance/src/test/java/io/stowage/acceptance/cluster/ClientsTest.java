@@ -240,6 +240,29 @@ final class ClientsTest {
     assertThat(CLUSTER.stowage("import", "days", good).failed()).contains("[42P07]");
   }
 
+  @Test
+  void importKeepsTheColumnsThatFoldersName() throws Exception {
+    try (DuckDb duck = new DuckDb(folder, 1);
+        Connection connection = duck.connect();
+        Statement statement = connection.createStatement()) {
+      for (String format : List.of("parquet", "csv")) {
+        Path files = folder.resolve(format);
+        statement.execute(
+            """
+            COPY (FROM (VALUES (1, DATE '2024-01-31', 'Le Havre'), (2, DATE '2024-02-01', 'a/b=ü'), (3, NULL, NULL)) t(id, day, port))
+            TO '%s' (FORMAT %s, PARTITION_BY (day, port))"""
+                .formatted(files, format));
+        CLUSTER.stowage("import", "calls_" + format, files).succeeded();
+        assertThat(
+                CLUSTER.rows(
+                    "SELECT id, day + 1, port FROM calls_%s ORDER BY id".formatted(format)))
+            .containsExactly("1|2024-02-01|Le Havre", "2|2024-02-02|a/b=ü", "3|null|null");
+      }
+    }
+    assertThat(CLUSTER.stowage("import", "calls", write("calls.json", "[{\"id\": 1}]")).failed())
+        .contains("calls.json is JSON");
+  }
+
   private Path write(String name, String text) throws IOException {
     return Files.writeString(folder.resolve(name), text);
   }

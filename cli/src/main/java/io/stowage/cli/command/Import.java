@@ -25,8 +25,9 @@ public final class Import extends Subcommand {
   @Parameters(
       index = "1..*",
       arity = "1..*",
-      paramLabel = "FILE",
-      description = "Files with the same columns.")
+      paramLabel = "FILE|FOLDER",
+      description =
+          "Files with the same columns, or folders of them. Each folder called name=value adds a column.")
   List<Path> files;
 
   @Option(

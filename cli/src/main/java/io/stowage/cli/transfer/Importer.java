@@ -1,17 +1,16 @@
 package io.stowage.cli.transfer;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.stowage.cli.client.SqlText;
 import io.stowage.model.table.Field;
 import io.stowage.storage.foreign.Dialect;
+import io.stowage.storage.foreign.FolderColumns;
+import io.stowage.storage.foreign.InputFiles;
+import io.stowage.storage.foreign.ParquetRows;
+import io.stowage.storage.foreign.TextSurvey;
 import java.io.IOException;
-import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -22,16 +21,21 @@ import org.postgresql.copy.CopyIn;
  * Loads files into a new table with one statement, so that it appears whole or not at all. The
  * files are checked here, where an error can name the file and its line.
  */
-public abstract sealed class Importer permits ParquetImporter, TextImporter {
-  private static final byte[] PARQUET_MAGIC = "PAR1".getBytes(UTF_8);
-
-  /**
-   * The first file decides between Parquet and text. The types of text are inferred from all of it.
-   */
-  public static Importer of(List<Path> files, Dialect.Csv dialect) throws IOException {
-    return isParquet(files.getFirst())
-        ? new ParquetImporter(files)
-        : new TextImporter(files, dialect);
+public abstract sealed class Importer permits BlockImporter, TextImporter {
+  /** The types of CSV columns are inferred from all their values, and so are those of folders. */
+  public static Importer of(List<Path> filesAndFolders, Dialect.Csv dialect) {
+    InputFiles input = InputFiles.under(filesAndFolders);
+    List<Path> files = input.paths();
+    FolderColumns folders = FolderColumns.of(files);
+    return switch (input.format()) {
+      case PARQUET -> new BlockImporter(files, file -> folders.addTo(ParquetRows.open(file), file));
+      case CSV -> {
+        TextSurvey survey = TextSurvey.of(files, dialect);
+        yield folders.isEmpty()
+            ? new TextImporter(survey, dialect)
+            : new BlockImporter(files, file -> folders.addTo(survey.rowsOf(file, dialect), file));
+      }
+    };
   }
 
   /**
@@ -59,12 +63,5 @@ public abstract sealed class Importer permits ParquetImporter, TextImporter {
     return fields.stream()
         .map(field -> SqlText.name(field.name()) + " " + field.type())
         .collect(Collectors.joining(", "));
-  }
-
-  private static boolean isParquet(Path file) throws IOException {
-    try (InputStream in = Files.newInputStream(file)) {
-      return file.toString().endsWith(".parquet")
-          || Arrays.equals(in.readNBytes(PARQUET_MAGIC.length), PARQUET_MAGIC);
-    }
   }
 }

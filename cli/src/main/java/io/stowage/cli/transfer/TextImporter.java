@@ -20,8 +20,8 @@ final class TextImporter extends Importer {
   private final Dialect.Csv dialect;
   private final byte[] buffer = new byte[1 << 18];
 
-  TextImporter(List<Path> files, Dialect.Csv dialect) {
-    this.survey = TextSurvey.of(files, dialect);
+  TextImporter(TextSurvey survey, Dialect.Csv dialect) {
+    this.survey = survey;
     this.dialect = dialect;
   }
 

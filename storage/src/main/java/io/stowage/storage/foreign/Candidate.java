@@ -64,6 +64,13 @@ enum Candidate {
     return narrowest == null ? Optional.empty() : Optional.of(left);
   }
 
+  /** The narrowest that suits all the texts; none if there are none. */
+  static Optional<Candidate> narrowestFor(Set<String> texts) {
+    return EnumSet.allOf(Candidate.class).stream()
+        .filter(candidate -> !texts.isEmpty() && texts.stream().allMatch(candidate::suits))
+        .findFirst();
+  }
+
   private boolean plainlySuits(Cells cells, int cell) {
     byte[] bytes = cells.bytes();
     int to = cells.end(cell);

@@ -1,5 +1,7 @@
 package io.stowage.storage.foreign;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -32,11 +35,19 @@ import java.util.stream.Stream;
 public record TextSurvey(List<Field> fields, List<Records> records) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
 
+  private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_ .()%/#-]*");
+  private static final Pattern END_MARK = Pattern.compile("(?:\\\\\\.\\R?\\R?)?");
+
   /** Splitting, which takes one thread, cannot keep more than this many busy. */
   private static final int JUDGES = 4;
 
   /** The bytes of a file that are rows: no byte order mark, header or end mark. */
   public record Records(Path file, long from, long to) {}
+
+  /** The rows of one of the files, parsed. */
+  public ForeignRows rowsOf(Path file, Dialect dialect) {
+    return TextRows.of(file.toString(), streamOf(file, startOf(file)), dialect, fields);
+  }
 
   public static TextSurvey of(List<Path> files, Dialect dialect) {
     List<String> names = namesIn(files.getFirst(), dialect);
@@ -51,12 +62,25 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
       }
       records.add(observe(file, dialect, names, suitable));
     }
+    if (records.stream().allMatch(own -> own.from() == own.to())) {
+      requirePlainNames(files.getFirst(), names);
+    }
     List<Field> fields = new ArrayList<>();
     for (int c = 0; c < names.size(); c++) {
       Optional<Candidate> narrowest = suitable.getOrDefault(c, Set.of()).stream().findFirst();
       fields.add(new Field(names.get(c), narrowest.map(Candidate::type).orElse(DataType.TEXT)));
     }
     return new TextSurvey(fields, records);
+  }
+
+  /** A header without rows is more often a row itself, or a file of another format. */
+  private static void requirePlainNames(Path file, List<String> names) {
+    if (!names.stream().allMatch(PLAIN_NAME.asMatchPredicate())) {
+      throw new StowageException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          file
+              + " has only one line, which does not look like the names of columns; if it is a row of CSV, import it with --no-header");
+    }
   }
 
   private static List<String> namesIn(Path file, Dialect dialect) {
@@ -88,7 +112,23 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
           .gather(Gatherers.mapConcurrent(JUDGES, cells -> judge(lines, cells.get(), names.size())))
           .forEachOrdered(
               found -> found.forEach((c, left) -> suitable.merge(c, left, TextSurvey::both)));
-      return new Records(file, from, start + lines.offset());
+      Records records = new Records(file, from, start + lines.offset());
+      requireNothingAfter(records);
+      return records;
+    }
+  }
+
+  /** COPY would ignore, without a word, whatever follows an end mark. */
+  private static void requireNothingAfter(Records records) {
+    try (InputStream rest = streamOf(records.file(), records.to())) {
+      if (!END_MARK.matcher(new String(rest.readNBytes(64), UTF_8)).matches()) {
+        throw new StowageException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            records.file()
+                + " goes on after a line of just \\. which ends the data for COPY; quote that value");
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + records.file(), e);
     }
   }
 
@@ -123,10 +163,14 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
   }
 
   private static Lines open(Path file, int start, Dialect dialect, List<String> names) {
+    return new Lines(file.toString(), streamOf(file, start), dialect, names);
+  }
+
+  private static InputStream streamOf(Path file, long start) {
     try {
       InputStream input = Files.newInputStream(file);
       input.skipNBytes(start);
-      return new Lines(file.toString(), input, dialect, names);
+      return input;
     } catch (IOException e) {
       throw DiskErrors.of("read " + file, e);
     }

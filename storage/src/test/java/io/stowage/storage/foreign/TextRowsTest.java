@@ -101,7 +101,7 @@ class TextRowsTest {
   void aSurveySeesLateSurprisesAndFindsWhereTheRowsLie() throws IOException {
     String rows = "1,1,1,\r\n".repeat(10_000) + "2,2.5,02,3\r\n";
     Path file =
-        Files.writeString(folder.resolve("late.csv"), "\uFEFFa,b,c,d\r\n" + rows + "\\.\r\nmore");
+        Files.writeString(folder.resolve("late.csv"), "\uFEFFa,b,c,d\r\n" + rows + "\\.\r\n");
     TextSurvey survey = TextSurvey.of(List.of(file), Dialect.Csv.standard(true));
     assertThat(survey.fields())
         .extracting(Field::type)

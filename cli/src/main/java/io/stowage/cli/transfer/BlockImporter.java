@@ -7,26 +7,28 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.storage.foreign.ForeignRows;
-import io.stowage.storage.foreign.ParquetRows;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.postgresql.copy.CopyIn;
 
-/** Sends the rows of Parquet files as blocks, which are made on several cores and sent in order. */
-final class ParquetImporter extends Importer {
+/** Sends the rows of files as blocks, which are made on several cores and sent in order. */
+final class BlockImporter extends Importer {
   private static final int BATCHES_UNDER_WAY = 8;
 
   private final List<Path> files;
+  private final Function<Path, ForeignRows> reader;
   private final List<Field> fields;
 
-  ParquetImporter(List<Path> files) {
+  BlockImporter(List<Path> files, Function<Path, ForeignRows> reader) {
     this.files = files;
-    try (ForeignRows first = ParquetRows.open(files.getFirst())) {
+    this.reader = reader;
+    try (ForeignRows first = reader.apply(files.getFirst())) {
       this.fields = first.fields();
     }
   }
@@ -45,7 +47,7 @@ final class ParquetImporter extends Importer {
   void send(CopyIn copy, Consumer<Path> progress) throws SQLException {
     for (Path file : files) {
       progress.accept(file);
-      try (ForeignRows rows = ParquetRows.open(file)) {
+      try (ForeignRows rows = reader.apply(file)) {
         if (!rows.fields().equals(fields)) {
           throw new StowageException(
               SqlState.DATATYPE_MISMATCH,

@@ -1,13 +1,12 @@
 package io.stowage.bench.systems;
 
-import com.google.common.base.Splitter;
+import io.stowage.protocol.rpc.ClusterUrl;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.Queue;
 import java.util.UUID;
@@ -96,22 +95,12 @@ public final class Connections implements AutoCloseable {
     }
   }
 
-  /** The JDBC driver does not take the user and password from where libpq's URLs have them. */
   private static Connection open(URI url) throws SQLException {
-    List<String> login =
-        Splitter.on(':')
-            .limit(2)
-            .splitToList(Objects.requireNonNullElse(url.getUserInfo(), "admin"));
-    Properties properties = new Properties();
+    ClusterUrl cluster = new ClusterUrl(url);
+    Properties properties = cluster.jdbcProperties();
     properties.setProperty("socketTimeout", SILENCE_SECONDS);
     properties.setProperty("loginTimeout", LOGIN_SECONDS);
-    properties.setProperty("user", login.getFirst());
-    if (login.size() > 1) {
-      properties.setProperty("password", login.getLast());
-    }
-    String address = url.getRawAuthority().replaceFirst(".*@", "");
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + address + url.getRawPath(), properties);
+    return DriverManager.getConnection(cluster.forJdbc(), properties);
   }
 
   @Override

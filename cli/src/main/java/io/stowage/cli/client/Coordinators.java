@@ -2,19 +2,17 @@ package io.stowage.cli.client;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.ClusterUrl;
 import java.net.URI;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The ways into one cluster. Connections go to each in turn, passing over those that are down. */
 public final class Coordinators {
-  private static final int DEFAULT_PORT = 5432;
-
   private final List<URI> urls;
   private final AtomicInteger turn = new AtomicInteger();
 
@@ -44,18 +42,11 @@ public final class Coordinators {
   }
 
   private static Connection connect(URI url) throws SQLException {
-    List<String> login =
-        List.of(Objects.requireNonNullElse(url.getUserInfo(), "admin").split(":", 2));
-    Properties settings = new Properties();
-    settings.setProperty("user", login.getFirst());
-    settings.setProperty(
-        "password",
-        login.size() > 1 ? login.getLast() : System.getenv().getOrDefault("PGPASSWORD", ""));
+    ClusterUrl cluster = new ClusterUrl(url);
+    Properties settings = cluster.jdbcProperties();
     settings.setProperty("ApplicationName", "stowage");
     settings.setProperty("loginTimeout", "15");
     settings.setProperty("tcpKeepAlive", "true");
-    int port = url.getPort() < 0 ? DEFAULT_PORT : url.getPort();
-    return DriverManager.getConnection(
-        "jdbc:postgresql://%s:%d/stowage".formatted(url.getHost(), port), settings);
+    return DriverManager.getConnection(cluster.forJdbc(), settings);
   }
 }

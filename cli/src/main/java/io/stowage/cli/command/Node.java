@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -92,6 +93,23 @@ public final class Node extends Subcommand {
   @Nullable Address sql;
 
   @Option(
+      names = "--sql-hosts",
+      split = ",",
+      paramLabel = "HOST",
+      description = "More names for a coordinator's certificate, such as a load balancer's.")
+  List<String> sqlHosts = new ArrayList<>();
+
+  @Option(
+      names = "--sql-certificate",
+      paramLabel = "FILE",
+      description =
+          "Your own key and chain for clients, as PEM. Default: one from the cluster's authority.")
+  @Nullable Path sqlCertificate;
+
+  @Option(names = "--sql-tls-optional", description = "Also take clients that do not use TLS.")
+  boolean sqlTlsOptional;
+
+  @Option(
       names = "--http",
       paramLabel = "[HOST:]PORT",
       description = "For health checks. Default: none.")
@@ -130,6 +148,10 @@ public final class Node extends Subcommand {
             reachedAt,
             seeds,
             role == Role.COORDINATOR ? Optional.of(clients) : Optional.empty(),
+            new NodeSpec.SqlTls(
+                sqlHosts,
+                Optional.ofNullable(sqlCertificate).map(Path::toAbsolutePath),
+                sqlTlsOptional),
             Optional.ofNullable(http),
             machine == null ? InetAddress.getLocalHost().getHostName() : machine,
             rack,

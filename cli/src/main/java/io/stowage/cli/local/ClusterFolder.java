@@ -115,6 +115,7 @@ public final class ClusterFolder {
                     Address.loopback(seat.port()),
                     seeds,
                     Optional.of(seat.sqlPort()).filter(port -> port != 0).map(Address::loopback),
+                    NodeSpec.SqlTls.DEFAULT,
                     Optional.of(Address.loopback(seat.httpPort())),
                     seat.machine(),
                     "",

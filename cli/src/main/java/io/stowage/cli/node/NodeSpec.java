@@ -1,5 +1,7 @@
 package io.stowage.cli.node;
 
+import static java.util.function.Predicate.not;
+
 import io.stowage.protocol.rpc.Address;
 import java.nio.file.Path;
 import java.util.List;
@@ -15,6 +17,7 @@ import java.util.stream.Stream;
  *
  * @param seeds the members of the catalog
  * @param sql where a coordinator takes clients
+ * @param sqlTls how it encrypts them
  * @param http where the node tells its state
  * @param memory what the whole process may use
  */
@@ -25,6 +28,7 @@ public record NodeSpec(
     Address advertise,
     List<Address> seeds,
     Optional<Address> sql,
+    SqlTls sqlTls,
     Optional<Address> http,
     String machine,
     String rack,
@@ -33,6 +37,11 @@ public record NodeSpec(
     int cores,
     Size memory,
     int maxQueued) {
+
+  /** The options of {@code node} for a coordinator's clients. */
+  public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
+    public static final SqlTls DEFAULT = new SqlTls(List.of(), Optional.empty(), false);
+  }
 
   public NodeSpec {
     seeds = List.copyOf(seeds);
@@ -52,6 +61,9 @@ public record NodeSpec(
         "advertise=" + advertise,
         "seeds=" + seeds.stream().map(Address::toString).collect(Collectors.joining(",")),
         "sql=" + sql.map(Address::toString).orElse(""),
+        "sqlHosts=" + String.join(",", sqlTls.hosts()),
+        "sqlCertificate=" + sqlTls.certificate().map(Path::toString).orElse(""),
+        "sqlTlsOptional=" + sqlTls.optional(),
         "http=" + http.map(Address::toString).orElse(""),
         "machine=" + machine,
         "rack=" + rack,
@@ -74,6 +86,10 @@ public record NodeSpec(
         Address.parse(value.apply("advertise")),
         Stream.of(value.apply("seeds").split(",")).map(Address::parse).toList(),
         optionalAddress(value.apply("sql")),
+        new SqlTls(
+            Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
+            Optional.of(value.apply("sqlCertificate")).filter(not(String::isEmpty)).map(Path::of),
+            Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
         optionalAddress(value.apply("http")),
         value.apply("machine"),
         value.apply("rack"),

@@ -1,14 +1,16 @@
 package io.stowage.gateway.login;
 
+import io.stowage.gateway.wire.ClientSocket;
 import io.stowage.gateway.wire.Message;
-import io.stowage.gateway.wire.MessageReader;
-import io.stowage.gateway.wire.Outbox;
 import io.stowage.model.access.Account;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
@@ -26,15 +28,23 @@ public final class Handshake {
 
   private Handshake() {}
 
-  public static Visit receive(MessageReader in, Outbox out, Accounts accounts) throws IOException {
-    Set<Integer> declined = new HashSet<>();
-    Message opening = in.opening();
+  public static Visit receive(ClientSocket socket, Accounts accounts, ClientTls tls)
+      throws IOException {
+    Set<Integer> answered = new HashSet<>();
+    Optional<ServerCertificate> shown = Optional.empty();
+    Message opening = socket.in().opening();
     int code = opening.int32();
-    while ((code == SSL_REQUEST || code == GSS_REQUEST) && declined.add(code)) {
-      out.decline();
-      opening = in.opening();
+    while ((code == SSL_REQUEST || code == GSS_REQUEST) && answered.add(code)) {
+      if (code == SSL_REQUEST && tls.isOffered()) {
+        shown = Optional.of(tls.certificate());
+        socket.startTls(shown.get().context());
+      } else {
+        socket.out().decline();
+      }
+      opening = socket.in().opening();
       code = opening.int32();
     }
+    // Most drivers send a cancellation in the clear, whatever their session uses.
     if (code == CANCEL_REQUEST) {
       return new Visit.Cancel(
           ((long) opening.int32() << 32) | Integer.toUnsignedLong(opening.int32()));
@@ -42,11 +52,16 @@ public final class Handshake {
     if (code >>> 16 != MAJOR_VERSION) {
       throw Message.violation("it does not speak version 3 of PostgreSQL's protocol");
     }
+    if (shown.isEmpty() && tls.isRequiredOf(socket.peer())) {
+      throw new StowageException(
+          SqlState.INVALID_AUTHORIZATION,
+          "this coordinator takes only encrypted connections; connect with sslmode=require");
+    }
     Map<String, String> parameters = parameters(opening);
     List<String> extensions =
         parameters.keySet().stream().filter(name -> name.startsWith(EXTENSION_PREFIX)).toList();
     if (code != MAJOR_VERSION << 16 || !extensions.isEmpty()) {
-      out.negotiate(extensions);
+      socket.out().negotiate(extensions);
       extensions.forEach(parameters::remove);
     }
     String user = parameters.remove("user");
@@ -54,7 +69,12 @@ public final class Handshake {
       throw Message.violation("it named no user");
     }
     Account account = accounts.of(user);
-    Scram.authenticate(user, account.password(), in, out);
+    Scram.authenticate(
+        user,
+        account.password(),
+        shown.flatMap(ServerCertificate::channelBinding),
+        socket.in(),
+        socket.out());
     return new Visit.Login(account, settings(parameters));
   }
 

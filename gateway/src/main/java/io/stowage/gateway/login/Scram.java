@@ -10,21 +10,31 @@ import io.stowage.gateway.wire.Outbox;
 import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The server's half of SCRAM-SHA-256 (RFC 5802 and 7677), without channel binding. */
+/**
+ * The server's half of SCRAM-SHA-256 (RFC 5802 and 7677). Over TLS a client may bind its proof to
+ * the server's certificate. That defeats a relay even if the client has no authority to verify the
+ * certificate with.
+ */
 final class Scram {
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;
+  private static final String BOUND_MECHANISM = ScramMechanism.SCRAM_SHA_256_PLUS.getName();
+  private static final String BOUND_HEADER = "p=tls-server-end-point,,";
   private static final SecureRandom RANDOM = new SecureRandom();
   private static final int NONCE_CHARS = 24;
 
   /** The user named here is ignored, as PostgreSQL does: the startup message has named one. */
   private static final Pattern FIRST =
-      Pattern.compile("(?<header>[ny],,)(?<bare>n=[^,]*,r=(?<nonce>[!-~&&[^,]]+)(?:,.*)?)");
+      Pattern.compile(
+          "(?<header>(?:[ny]|p=[^,]*),,)(?<bare>n=[^,]*,r=(?<nonce>[!-~&&[^,]]+)(?:,.*)?)");
 
   /** A proof is 32 bytes. */
   private static final Pattern FINAL =
@@ -34,15 +44,22 @@ final class Scram {
   private Scram() {}
 
   /** Returns only if the client knows the user's password. */
-  static void authenticate(String user, Verifier verifier, MessageReader in, Outbox out)
+  static void authenticate(
+      String user, Verifier verifier, Optional<byte[]> binding, MessageReader in, Outbox out)
       throws IOException {
-    out.login(Outbox.Login.MECHANISMS, MECHANISM.getName() + "\0\0");
+    List<String> offered =
+        binding.isPresent()
+            ? List.of(BOUND_MECHANISM, MECHANISM.getName())
+            : List.of(MECHANISM.getName());
+    out.login(Outbox.Login.MECHANISMS, String.join("\0", offered) + "\0\0");
     out.flush();
     Message choice = in.credentials();
-    if (!choice.string().equals(MECHANISM.getName())) {
+    String mechanism = choice.string();
+    if (!offered.contains(mechanism)) {
       throw Message.violation("it chose a way to log in that was not offered");
     }
     Matcher first = match(FIRST, choice.value().map(Message::text).orElse(""));
+    String channel = channel(mechanism, first.group("header"), binding);
 
     String nonce = first.group("nonce") + ScramFunctions.nonce(NONCE_CHARS, RANDOM);
     String challenge = "r=%s,s=%s,i=%s".formatted(nonce, verifier.salt(), verifier.iterations());
@@ -52,7 +69,7 @@ final class Scram {
 
     String transcript = String.join(",", first.group("bare"), challenge, last.group("signed"));
     if (!last.group("nonce").equals(nonce)
-        || !last.group("header").equals(base64(first.group("header").getBytes(UTF_8)))
+        || !last.group("header").equals(channel)
         || !ScramFunctions.verifyClientProof(
             MECHANISM,
             Base64.getDecoder().decode(last.group("proof")),
@@ -69,6 +86,23 @@ final class Scram {
                 ScramFunctions.serverSignature(
                     MECHANISM, Base64.getDecoder().decode(verifier.serverKey()), transcript)));
     out.login(Outbox.Login.ACCEPTED, "");
+  }
+
+  /** What the client must sign, given the header by which it says how it binds. */
+  private static String channel(String mechanism, String header, Optional<byte[]> binding) {
+    boolean bound = mechanism.equals(BOUND_MECHANISM);
+    // "y" says that the client could bind but was not offered to, so somebody removed the offer.
+    boolean fits =
+        bound
+            ? header.equals(BOUND_HEADER)
+            : header.equals("n,,") || (header.equals("y,,") && binding.isEmpty());
+    if (!fits) {
+      throw Message.violation("its channel binding does not fit what was offered");
+    }
+    ByteArrayOutputStream signed = new ByteArrayOutputStream();
+    signed.writeBytes(header.getBytes(UTF_8));
+    binding.filter(_ -> bound).ifPresent(signed::writeBytes);
+    return base64(signed.toByteArray());
   }
 
   private static Matcher match(Pattern form, String message) {

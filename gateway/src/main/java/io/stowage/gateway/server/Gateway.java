@@ -2,10 +2,12 @@ package io.stowage.gateway.server;
 
 import io.stowage.coordinator.session.Session;
 import io.stowage.gateway.login.Accounts;
+import io.stowage.gateway.login.ClientTls;
 import io.stowage.gateway.login.Handshake;
 import io.stowage.gateway.login.Visit;
 import io.stowage.gateway.query.Client;
 import io.stowage.gateway.query.Conversation;
+import io.stowage.gateway.wire.ClientSocket;
 import io.stowage.gateway.wire.Inbox;
 import io.stowage.gateway.wire.MessageReader;
 import io.stowage.gateway.wire.Outbox;
@@ -18,6 +20,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -34,6 +37,7 @@ public final class Gateway implements AutoCloseable {
 
   private final ServerSocket port;
   private final Accounts accounts;
+  private final ClientTls tls;
   private final Function<Principal, Session> sessionFor;
   private final Lobby lobby;
   private final Sessions sessions;
@@ -42,10 +46,12 @@ public final class Gateway implements AutoCloseable {
   private Gateway(
       ServerSocket port,
       Accounts accounts,
+      ClientTls tls,
       Function<Principal, Session> sessionFor,
       Limits limits) {
     this.port = port;
     this.accounts = accounts;
+    this.tls = tls;
     this.sessionFor = sessionFor;
     lobby = new Lobby(limits);
     sessions = new Sessions(limits.sessions());
@@ -53,17 +59,21 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
   public static Gateway start(
-      Address address, Accounts accounts, Function<Principal, Session> sessionFor, Limits limits) {
+      Address address,
+      Accounts accounts,
+      ClientTls tls,
+      Function<Principal, Session> sessionFor,
+      Limits limits) {
     try {
       InetSocketAddress local = address.resolve();
-      ServerSocket port = new ServerSocket();
+      ServerSocket port = ServerSocketChannel.open().socket();
       try {
         port.bind(local, limits.handshakes());
       } catch (IOException e) {
         port.close();
         throw e;
       }
-      Gateway gateway = new Gateway(port, accounts, sessionFor, limits);
+      Gateway gateway = new Gateway(port, accounts, tls, sessionFor, limits);
       Thread.ofVirtual().name("gateway").start(gateway::acceptUntilClosed);
       return gateway;
     } catch (IOException e) {
@@ -101,20 +111,17 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void serve(Socket socket) {
-    try (socket) {
-      socket.setTcpNoDelay(true);
-      socket.setKeepAlive(true);
-      MessageReader in = new MessageReader(socket.getInputStream());
-      Outbox out = new Outbox(socket.getOutputStream());
+    try (socket;
+        ClientSocket client = new ClientSocket(socket)) {
       try {
-        Visit visit = Handshake.receive(in, out, accounts);
+        Visit visit = Handshake.receive(client, accounts, tls);
         lobby.leave(socket);
         switch (visit) {
           case Visit.Cancel(long key) -> sessions.find(key).ifPresent(Session::cancel);
-          case Visit.Login login -> converse(login, in, out);
+          case Visit.Login login -> converse(login, client.in(), client.out());
         }
       } catch (StowageException e) {
-        out.fatal(e);
+        client.out().fatal(e);
       }
     } catch (IOException e) {
       LOGGER.log(System.Logger.Level.DEBUG, "a client has gone", e);

@@ -13,6 +13,7 @@ import io.stowage.coordinator.reply.RowStream;
 import io.stowage.coordinator.reply.Tag;
 import io.stowage.coordinator.session.Session;
 import io.stowage.gateway.login.Accounts;
+import io.stowage.gateway.login.ClientTls;
 import io.stowage.model.access.Account;
 import io.stowage.model.access.Principal;
 import io.stowage.model.access.Verifier;
@@ -27,6 +28,7 @@ import io.stowage.protocol.engine.CopyLines;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.security.Keyring;
 import io.stowage.sql.bind.Description;
 import io.stowage.sql.bind.Parameter;
 import io.stowage.sql.statement.Statement;
@@ -53,6 +55,7 @@ import java.util.stream.LongStream;
  */
 final class Stagehand implements Backend, AutoCloseable {
   static final String PASSWORD = "tide & swell";
+  private static final Keyring PLAIN = Keyring.generate(false);
   private static final int PAGE_ROWS = 1000;
 
   final Semaphore started = new Semaphore(0);
@@ -66,6 +69,13 @@ final class Stagehand implements Backend, AutoCloseable {
   private final Gateway gateway;
 
   Stagehand(Limits limits) {
+    this(
+        limits,
+        new ClientTls(
+            () -> PLAIN, new ClientTls.Options(List.of(), Optional.empty(), false), true));
+  }
+
+  Stagehand(Limits limits, ClientTls tls) {
     gateway =
         Gateway.start(
             Address.loopback(0),
@@ -75,6 +85,7 @@ final class Stagehand implements Backend, AutoCloseable {
                 user ->
                     Optional.ofNullable(created.get(user))
                         .map(password -> new Account(new Principal(user, 1), password))),
+            tls,
             user -> new Session(user, this),
             limits);
   }

@@ -42,6 +42,12 @@ public record Address(String host, int port) implements Comparable<Address> {
     return new InetSocketAddress(host, port);
   }
 
+  /** False also if the host has no address. */
+  public boolean isLoopback() {
+    InetSocketAddress resolved = resolve();
+    return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
+  }
+
   @Override
   public int compareTo(Address other) {
     return host.equals(other.host) ? Integer.compare(port, other.port) : host.compareTo(other.host);

@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.client;
 
-import com.google.common.base.Splitter;
+import io.stowage.protocol.rpc.ClusterUrl;
 import java.io.IOException;
 import java.net.URI;
 import java.sql.Connection;
@@ -9,7 +9,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
@@ -54,16 +53,10 @@ final class Line implements AutoCloseable {
   }
 
   private Connection open(Duration silence) throws SQLException {
-    List<String> login =
-        Splitter.on(':')
-            .limit(2)
-            .splitToList(Objects.requireNonNullElse(url().getUserInfo(), "admin"));
-    Properties properties = new Properties();
-    properties.setProperty("user", login.getFirst());
-    properties.setProperty("password", login.getLast());
+    ClusterUrl cluster = new ClusterUrl(url());
+    Properties properties = cluster.jdbcProperties();
     properties.setProperty("socketTimeout", Long.toString(silence.toSeconds()));
-    return DriverManager.getConnection(
-        "jdbc:postgresql://" + coordinator() + url().getRawPath(), properties);
+    return DriverManager.getConnection(cluster.forJdbc(), properties);
   }
 
   @Override

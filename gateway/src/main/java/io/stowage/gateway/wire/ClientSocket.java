@@ -1,0 +1,80 @@
+package io.stowage.gateway.wire;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.handler.ssl.SslContext;
+import io.netty.util.ReferenceCountUtil;
+import java.io.Closeable;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.nio.channels.Channels;
+import java.security.NoSuchAlgorithmException;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+import tlschannel.ServerTlsChannel;
+import tlschannel.TlsChannel;
+
+/** The two directions of a client's socket, which begin in the clear and may change to TLS. */
+public final class ClientSocket implements Closeable {
+  private final Socket socket;
+  private MessageReader in;
+  private Outbox out;
+  private @Nullable SSLEngine engine;
+
+  /** The socket must belong to a channel. */
+  public ClientSocket(Socket socket) throws IOException {
+    this.socket = socket;
+    socket.setTcpNoDelay(true);
+    socket.setKeepAlive(true);
+    in = new MessageReader(socket.getInputStream());
+    out = new Outbox(socket.getOutputStream());
+  }
+
+  public MessageReader in() {
+    return in;
+  }
+
+  public Outbox out() {
+    return out;
+  }
+
+  public InetAddress peer() {
+    return socket.getInetAddress();
+  }
+
+  /**
+   * Grants a request for TLS. Clear text that was read ahead is dropped with the old reader, so
+   * nobody on the way can slip a message in before the handshake.
+   */
+  public void startTls(SslContext context) throws IOException {
+    socket.getOutputStream().write('S');
+    SSLEngine created = context.newEngine(ByteBufAllocator.DEFAULT);
+    engine = created;
+    TlsChannel channel =
+        ServerTlsChannel.newBuilder(socket.getChannel(), unusedContext())
+            .withEngineFactory(_ -> created)
+            .build();
+    channel.handshake();
+    in = new MessageReader(Channels.newInputStream(channel));
+    out = new Outbox(Channels.newOutputStream(channel));
+  }
+
+  /** The library asks for a context, although the engine comes from elsewhere. */
+  private static SSLContext unusedContext() throws SSLException {
+    try {
+      return SSLContext.getInstance("TLS");
+    } catch (NoSuchAlgorithmException e) {
+      throw new SSLException(e);
+    }
+  }
+
+  /** Sends no TLS goodbye, which would block on a client that does not read. */
+  @Override
+  public void close() throws IOException {
+    try (socket) {
+      ReferenceCountUtil.release(engine);
+    }
+  }
+}

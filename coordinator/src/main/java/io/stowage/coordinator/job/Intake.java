@@ -51,7 +51,7 @@ final class Intake implements CopySink {
 
   @Override
   public void close() {
-    giveUp(incomplete());
+    giveUp(cancellation.error().orElseGet(Intake::incomplete));
   }
 
   private void collect(Runnable step) {

@@ -34,6 +34,9 @@ final class Life {
   private final Runnable onDoubt;
   private final Tally tally;
 
+  /** Whether a {@link Delivery} has taken the job over, and will end it. */
+  private boolean delivering;
+
   /** {@code onDoubt} is told if the job is left unfinished because the catalog fell silent. */
   Life(
       Office office,
@@ -72,7 +75,9 @@ final class Life {
     } catch (StowageException e) {
       return fail(e);
     } finally {
-      office.recalls().forget(docket);
+      if (!delivering) {
+        office.recalls().forget(docket);
+      }
     }
   }
 
@@ -132,7 +137,6 @@ final class Life {
   private Step run(Work work, Beginning.Begun begun) {
     var _ = office.standing().topology(begun.topologyVersion());
     Site site = office.site(order.terms().engine(), begun.attempt(), begun.inputs(), tally);
-    boolean delivering = false;
     try {
       Harvest harvest = cancellation.polled(() -> cancellation.during(() -> work.body().run(site)));
       if (harvest.change().isPresent()) {
@@ -163,6 +167,7 @@ final class Life {
   }
 
   private void delivered(Delivery.Sent sent) {
+    office.recalls().forget(docket);
     Figures figures = tally.figures(sent.rows(), sent.bytes());
     Job job =
         end(

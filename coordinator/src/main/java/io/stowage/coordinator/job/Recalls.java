@@ -16,7 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * longer publish, but would keep their places, and their clients waiting.
  */
 final class Recalls {
-  private static final int TICKS_PER_LOOK = 4;
+  private static final int TICKS_PER_LOOK = 2;
 
   private final Catalog catalog;
   private final Map<Docket, Cancellation> watched = new ConcurrentHashMap<>();

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Cancellation {
   private @Nullable String reason;
   private @Nullable Thread waiting;
+  private @Nullable Runnable release;
   private volatile boolean deserted;
 
   /** Work that stops when its thread is interrupted. */
@@ -29,6 +30,24 @@ public final class Cancellation {
       if (waiting != null) {
         waiting.interrupt();
       }
+      startRelease();
+    }
+  }
+
+  /**
+   * Says how to free what the statement holds while it waits for its client, who may never read or
+   * send again. That may block, so a cancellation runs it on a thread of its own.
+   */
+  public synchronized void onCancel(Runnable release) {
+    this.release = release;
+    if (reason != null) {
+      startRelease();
+    }
+  }
+
+  private synchronized void startRelease() {
+    if (release != null) {
+      Thread.startVirtualThread(release);
     }
   }
 

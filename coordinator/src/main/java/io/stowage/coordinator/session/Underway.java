@@ -56,13 +56,14 @@ final class Underway {
       return work.get();
     }
 
-    /** Says what to free should the client go, and frees it at once if it has. */
+    /** Says what to free on a cancellation or when the client goes, even if that has happened. */
     void holding(Runnable resource) {
       boolean late;
       synchronized (Underway.this) {
         release = resource;
         late = closed;
       }
+      cancellation.onCancel(resource);
       if (late) {
         leave();
       }

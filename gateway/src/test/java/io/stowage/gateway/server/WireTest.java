@@ -128,6 +128,17 @@ final class WireTest {
   }
 
   @Test
+  void aTimeoutFreesTheResultOrTheCopyOfAClientThatHasStalled() throws Exception {
+    for (String sql : List.of("SELECT n FROM endless", "COPY t FROM STDIN")) {
+      try (Stagehand own = new Stagehand(Limits.DEFAULT);
+          RawClient stalled = RawClient.loggedIn(own.port())) {
+        stalled.send(message('Q', "SET statement_timeout = '1s'; " + sql));
+        own.released.acquire();
+      }
+    }
+  }
+
+  @Test
   void garbageAndOversizedMessagesCloseOnlyTheirConnection() throws IOException {
     for (byte[] bytes :
         List.of(

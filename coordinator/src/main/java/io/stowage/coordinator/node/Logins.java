@@ -32,7 +32,15 @@ final class Logins {
       return catalog
           .call(new Query.ReadUser(name))
           .flatMap(
-              user -> user.password().map(password -> new Account(user.principal(), password)));
+              user ->
+                  user.password()
+                      .map(
+                          password ->
+                              new Account(
+                                  user.principal(),
+                                  password,
+                                  user.superuser(),
+                                  Account.DEFAULT_MAX_SESSIONS)));
     } catch (StowageException e) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,

@@ -22,7 +22,7 @@ public final class Accounts {
   private final Function<String, Optional<Account>> created;
 
   public Accounts(String adminPassword, UUID cluster, Function<String, Optional<Account>> created) {
-    this.admin = new Account(Principal.ADMIN, Passwords.verifier(adminPassword));
+    this.admin = new Account(Principal.ADMIN, Passwords.verifier(adminPassword), true, 0);
     this.cluster = cluster;
     this.created = created;
   }
@@ -30,7 +30,9 @@ public final class Accounts {
   Account of(String user) {
     return user.equals(Users.ADMIN)
         ? admin
-        : created.apply(user).orElseGet(() -> new Account(new Principal(user, -1), decoy(user)));
+        : created
+            .apply(user)
+            .orElseGet(() -> new Account(new Principal(user, -1), decoy(user), false, 0));
   }
 
   /**

@@ -134,7 +134,7 @@ public final class Gateway implements AutoCloseable {
   private void converse(Visit.Login login, MessageReader in, Outbox out) throws IOException {
     try (Session session = sessionFor.apply(login.account().user())) {
       login.settings().forEach(session::set);
-      long key = sessions.add(session);
+      long key = sessions.add(session, login.account());
       Inbox inbox = Inbox.of(in, () -> sessions.disconnect(key));
       try (inbox) {
         out.cancelKey(key);

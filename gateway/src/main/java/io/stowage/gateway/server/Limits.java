@@ -6,7 +6,7 @@ import java.time.Duration;
  * What clients may take of a gateway.
  *
  * @param sessions connections that have logged in; as many sessions again may outlive their clients
- * @param handshakes those that have not; when there is one more, the oldest is closed, so that idle
+ * @param handshakes those that have not; when there is one more, an old one is closed, so that idle
  *     strangers cannot keep a user or a cancellation out
  */
 public record Limits(int sessions, int handshakes, Duration handshakeTime) {

@@ -1,16 +1,23 @@
 package io.stowage.gateway.server;
 
+import java.net.InetAddress;
 import java.net.Socket;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
-import java.util.Optional;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
-/** The connections that have not logged in yet. */
+/**
+ * The connections that have not logged in yet. When there are too many, the oldest of the host that
+ * has the most is closed, so strangers on one machine cannot keep out a client on another however
+ * fast they connect.
+ */
 final class Lobby {
   private final Limits limits;
-  private final SequencedMap<Socket, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
+  private final Map<Socket, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
+  private final Map<InetAddress, Integer> countByHost = new HashMap<>();
 
   Lobby(Limits limits) {
     this.limits = limits;
@@ -19,7 +26,14 @@ final class Lobby {
   /** Has the socket closed unless it leaves in time. */
   synchronized void enter(Socket socket, Runnable close) {
     if (waiting.size() >= limits.handshakes()) {
-      waiting.pollFirstEntry().getValue().complete(true);
+      InetAddress busiest =
+          Collections.max(countByHost.entrySet(), Map.Entry.comparingByValue()).getKey();
+      Socket oldest =
+          waiting.keySet().stream()
+              .filter(other -> other.getInetAddress().equals(busiest))
+              .findFirst()
+              .orElseThrow();
+      remove(oldest, true);
     }
     CompletableFuture<Boolean> evicted = new CompletableFuture<>();
     var _ =
@@ -32,9 +46,19 @@ final class Lobby {
                   }
                 });
     waiting.put(socket, evicted);
+    countByHost.merge(socket.getInetAddress(), 1, Integer::sum);
   }
 
   synchronized void leave(Socket socket) {
-    Optional.ofNullable(waiting.remove(socket)).ifPresent(evicted -> evicted.complete(false));
+    remove(socket, false);
+  }
+
+  private void remove(Socket socket, boolean evict) {
+    CompletableFuture<Boolean> evicted = waiting.remove(socket);
+    if (evicted != null) {
+      countByHost.computeIfPresent(
+          socket.getInetAddress(), (_, count) -> count == 1 ? null : count - 1);
+      evicted.complete(evict);
+    }
   }
 }

@@ -1,14 +1,13 @@
 package io.stowage.gateway.server;
 
 import io.stowage.coordinator.session.Session;
+import io.stowage.model.access.Account;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.security.SecureRandom;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * The open sessions, under the secret keys by which their clients may cancel from another
@@ -16,31 +15,64 @@ import java.util.Set;
  *
  * <p>A job with a key keeps its session after its client has gone. Those sessions have a limit of
  * their own, or a queue full of them would keep out the very clients that come to send them again.
+ * Both limits hold for each user too, and the last hundredth of the places is kept for superusers.
  */
 final class Sessions {
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, Session> byKey = new HashMap<>();
-  private final Set<Long> connected = new HashSet<>();
+  private final Group connected = new Group();
+  private final Group deserted = new Group();
   private final int limit;
+
+  /** Sessions by their keys, counted by user. */
+  private static final class Group {
+    private final Map<Long, String> users = new HashMap<>();
+    private final Map<String, Integer> counts = new HashMap<>();
+
+    void add(long key, String user) {
+      users.put(key, user);
+      counts.merge(user, 1, Integer::sum);
+    }
+
+    Optional<String> remove(long key) {
+      Optional<String> user = Optional.ofNullable(users.remove(key));
+      user.ifPresent(
+          name -> counts.computeIfPresent(name, (_, count) -> count == 1 ? null : count - 1));
+      return user;
+    }
+
+    /** Not PostgreSQL's 53300, which would tell a client that resends a job that it had failed. */
+    void requireRoom(Account account, int limit) {
+      String user = account.user().name();
+      int most = account.superuser() ? limit : limit - limit / 100;
+      if (users.size() >= most) {
+        throw new StowageException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "this coordinator has its most connections, %d; close some, or use another coordinator"
+                .formatted(most));
+      }
+      if (!account.superuser() && counts.getOrDefault(user, 0) >= account.maxSessions()) {
+        throw new StowageException(
+            SqlState.CANNOT_CONNECT_NOW,
+            "user \"%s\" has the %d sessions that max_sessions allows at this coordinator; close some"
+                .formatted(user, account.maxSessions()));
+      }
+    }
+  }
 
   Sessions(int limit) {
     this.limit = limit;
   }
 
   /** Clients take the key's upper half for a process id, so it is positive. */
-  synchronized long add(Session session) {
-    if (connected.size() >= limit || byKey.size() - connected.size() >= limit) {
-      // Not PostgreSQL's 53300, which would tell a client that resends a job that it had failed.
-      throw new StowageException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "this coordinator has its most connections, %d; close some, or use another coordinator"
-              .formatted(limit));
-    }
+  synchronized long add(Session session, Account account) {
+    connected.requireRoom(account, limit);
+    deserted.requireRoom(account, limit);
     long key;
     do {
       key = random.nextLong(1L << 32, Long.MAX_VALUE);
     } while (byKey.putIfAbsent(key, session) != null);
-    connected.add(key);
+    connected.add(key, account.user().name());
     return key;
   }
 
@@ -51,13 +83,14 @@ final class Sessions {
   /** Tells a session that its client has gone, which may block. */
   void disconnect(long key) {
     synchronized (this) {
-      connected.remove(key);
+      connected.remove(key).ifPresent(user -> deserted.add(key, user));
     }
     find(key).ifPresent(Session::close);
   }
 
   synchronized void remove(long key) {
     connected.remove(key);
+    deserted.remove(key);
     byKey.remove(key);
   }
 }

@@ -84,7 +84,13 @@ final class Stagehand implements Backend, AutoCloseable {
                 new UUID(0, 0),
                 user ->
                     Optional.ofNullable(created.get(user))
-                        .map(password -> new Account(new Principal(user, 1), password))),
+                        .map(
+                            password ->
+                                new Account(
+                                    new Principal(user, 1),
+                                    password,
+                                    false,
+                                    Account.DEFAULT_MAX_SESSIONS))),
             tls,
             user -> new Session(user, this),
             limits);

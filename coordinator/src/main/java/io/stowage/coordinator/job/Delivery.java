@@ -8,8 +8,10 @@ import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Site;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.Piece;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Measure;
 import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.sql.statement.Statement;
@@ -30,11 +32,22 @@ final class Delivery implements RowStream {
   record Sent(long rows, long bytes, Optional<StowageException> failure) {}
 
   /** A part fetches its first page when it is opened, so small ones arrive side by side. */
-  private static final int PARTS_AHEAD = 16;
+  private static final int MOST_PARTS_AHEAD = 16;
+
+  /** Bounds those first pages together. */
+  private static final long BYTES_AHEAD = 1 << 20;
+
+  /** About the size at which workers end a page. */
+  private static final long PAGE_BYTES = 1 << 18;
+
+  /** The page being sent, and those that its part fetches meanwhile. */
+  private static final int PAGES_OF_ONE_PART = 5;
 
   private final List<Field> fields;
   private final Iterator<Supplier<Stream<TextRows>>> parts;
   private final Deque<Stream<TextRows>> opened = new ArrayDeque<>();
+  private final long partsAhead;
+  private final long bufferBytes;
   private final Site site;
   private final Cancellation cancellation;
   private final Consumer<Sent> onEnd;
@@ -55,6 +68,16 @@ final class Delivery implements RowStream {
     Presentation presentation = Presentation.of(statement, fields);
     this.pages = presentation.header().stream().iterator();
     this.parts = parts(answer, site, presentation.form()).iterator();
+    List<Measure> sizes =
+        answer instanceof Answer.Held held
+            ? held.pieces().stream().map(Piece::measure).toList()
+            : List.of();
+    long page = sizes.stream().mapToLong(Delivery::pageBytes).max().orElse(0);
+    this.partsAhead = Math.clamp(BYTES_AHEAD / Math.max(page, 1), 1, MOST_PARTS_AHEAD);
+    this.bufferBytes =
+        Math.min(
+            sizes.stream().mapToLong(Measure::bytes).sum(),
+            page * (partsAhead + PAGES_OF_ONE_PART));
     this.site = site;
     this.cancellation = cancellation;
     this.onEnd = onEnd;
@@ -62,6 +85,11 @@ final class Delivery implements RowStream {
 
   static Optional<Answer.AtHand> atHand(Answer answer) {
     return answer instanceof Answer.AtHand rows ? Optional.of(rows) : Optional.empty();
+  }
+
+  private static long pageBytes(Measure piece) {
+    long row = piece.bytes() / Math.max(piece.rows(), 1);
+    return Math.min(piece.bytes(), Math.max(PAGE_BYTES, row));
   }
 
   private static List<Supplier<Stream<TextRows>>> parts(Answer answer, Site site, RowForm form) {
@@ -80,6 +108,11 @@ final class Delivery implements RowStream {
   @Override
   public List<Field> fields() {
     return fields;
+  }
+
+  @Override
+  public long bufferBytes() {
+    return bufferBytes;
   }
 
   @Override
@@ -108,7 +141,7 @@ final class Delivery implements RowStream {
           SqlState.QUERY_CANCELED, "the result was closed before it had been read");
     }
     while (!pages.hasNext()) {
-      while (opened.size() < PARTS_AHEAD && parts.hasNext()) {
+      while (opened.size() < partsAhead && parts.hasNext()) {
         opened.add(parts.next().get());
       }
       if (opened.isEmpty()) {

@@ -18,6 +18,13 @@ public interface RowStream extends AutoCloseable {
    */
   Optional<TextRows> next();
 
+  /**
+   * About the most that it fetches ahead of its reader. Nothing is fetched before the first read.
+   */
+  default long bufferBytes() {
+    return 0;
+  }
+
   /** Gives up the rows that have not been read. Safe from any thread, and more than once. */
   @Override
   void close();

@@ -25,6 +25,11 @@ record OpenRows(RowStream rows, Underway.Entry entry) implements RowStream {
   }
 
   @Override
+  public long bufferBytes() {
+    return rows.bufferBytes();
+  }
+
+  @Override
   public void close() {
     entry.end();
     rows.close();

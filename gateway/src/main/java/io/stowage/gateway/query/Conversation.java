@@ -70,7 +70,18 @@ public final class Conversation {
   }
 
   private void query(Message message) throws IOException {
-    for (Statement statement : client.session().parse(message.string())) {
+    String text = message.string();
+    long bytes = Footprint.of(message, text.chars().filter(letter -> letter == ';').count());
+    client.memory().reserve(bytes);
+    try {
+      execute(client.session().parse(text));
+    } finally {
+      client.memory().release(bytes);
+    }
+  }
+
+  private void execute(List<Statement> statements) throws IOException {
+    for (Statement statement : statements) {
       try (Portal portal =
           new Portal(client, new Prepared(statement, List.of()), List.of(), Formats.TEXT)) {
         Optional<List<Field>> fields = portal.fields();

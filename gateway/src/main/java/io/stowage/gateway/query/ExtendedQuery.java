@@ -20,18 +20,26 @@ final class ExtendedQuery {
 
   private final Client client;
   private final Outbox out;
-  private final Named<Prepared> statements =
-      new Named<>(
-          "prepared statement",
-          SqlState.INVALID_SQL_STATEMENT_NAME,
-          SqlState.DUPLICATE_PREPARED_STATEMENT,
-          _ -> {});
-  private final Named<Portal> portals =
-      new Named<>("portal", SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR, Portal::close);
+  private final Named<Prepared> statements;
+  private final Named<Portal> portals;
 
   ExtendedQuery(Client client) {
     this.client = client;
     this.out = client.out();
+    statements =
+        new Named<>(
+            "prepared statement",
+            SqlState.INVALID_SQL_STATEMENT_NAME,
+            SqlState.DUPLICATE_PREPARED_STATEMENT,
+            client.memory(),
+            _ -> {});
+    portals =
+        new Named<>(
+            "portal",
+            SqlState.INVALID_CURSOR_NAME,
+            SqlState.DUPLICATE_CURSOR,
+            client.memory(),
+            Portal::close);
   }
 
   void parse(Message message) throws IOException {
@@ -44,7 +52,8 @@ final class ExtendedQuery {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
     }
-    statements.put(name, new Prepared(parsed.getFirst(), declared), message.size());
+    Prepared prepared = new Prepared(parsed.getFirst(), declared);
+    statements.put(name, prepared, Footprint.of(message, prepared.parameterCount()));
     out.signal(Outbox.Signal.PARSE_COMPLETE);
   }
 
@@ -54,8 +63,9 @@ final class ExtendedQuery {
     Prepared prepared = statements.get(message.string());
     Formats formats = Formats.read(message);
     var parameters = prepared.parameters(message.list(message::value), formats, client.session());
-    portals.put(
-        name, new Portal(client, prepared, parameters, Formats.read(message)), message.size());
+    // A portal keeps its statement alive, even after that has been closed.
+    long bytes = Footprint.of(message, parameters.size()) + Footprint.of(prepared.statement());
+    portals.put(name, new Portal(client, prepared, parameters, Formats.read(message)), bytes);
     out.signal(Outbox.Signal.BIND_COMPLETE);
   }
 

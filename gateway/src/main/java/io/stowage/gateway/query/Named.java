@@ -1,5 +1,6 @@
 package io.stowage.gateway.query;
 
+import io.stowage.gateway.wire.ClientMemory.SessionMemory;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.HashMap;
@@ -13,21 +14,21 @@ import java.util.function.Consumer;
  */
 final class Named<T> {
   private static final int MAX_ENTRIES = 4096;
-  private static final long MAX_BYTES = 32 << 20;
 
-  private record Entry<T>(T value, int bytes) {}
+  private record Entry<T>(T value, long bytes) {}
 
   private final String kind;
   private final SqlState missing;
   private final SqlState taken;
+  private final SessionMemory memory;
   private final Consumer<T> release;
   private final Map<String, Entry<T>> entries = new HashMap<>();
-  private long bytes;
 
-  Named(String kind, SqlState missing, SqlState taken, Consumer<T> release) {
+  Named(String kind, SqlState missing, SqlState taken, SessionMemory memory, Consumer<T> release) {
     this.kind = kind;
     this.missing = missing;
     this.taken = taken;
+    this.memory = memory;
     this.release = release;
   }
 
@@ -43,16 +44,15 @@ final class Named<T> {
     }
   }
 
-  /** Keeps a value under a vacated name, counting it as large as the message that made it. */
-  void put(String name, T value, int size) {
-    if (entries.size() >= MAX_ENTRIES || bytes + size > MAX_BYTES) {
+  /** Keeps a value under a vacated name, if the session has room for its bytes. */
+  void put(String name, T value, long bytes) {
+    if (entries.size() >= MAX_ENTRIES) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "a connection may keep %d %ss, of %d MB in all; close some"
-              .formatted(MAX_ENTRIES, kind, MAX_BYTES >> 20));
+          "a connection may keep %d %ss; close some".formatted(MAX_ENTRIES, kind));
     }
-    entries.put(name, new Entry<>(value, size));
-    bytes += size;
+    memory.reserve(bytes);
+    entries.put(name, new Entry<>(value, bytes));
   }
 
   T get(String name) {
@@ -66,7 +66,7 @@ final class Named<T> {
   void remove(String name) {
     Entry<T> entry = entries.remove(name);
     if (entry != null) {
-      bytes -= entry.bytes();
+      memory.release(entry.bytes());
       release.accept(entry.value());
     }
   }

@@ -27,6 +27,7 @@ final class Portal implements AutoCloseable {
   private @Nullable Reply reply;
   private @Nullable Cursor cursor;
   private boolean spent;
+  private long resultBytes;
 
   Portal(Client client, Prepared prepared, List<Parameter> parameters, Formats formats) {
     this.client = client;
@@ -77,6 +78,8 @@ final class Portal implements AutoCloseable {
 
   @Override
   public void close() {
+    client.memory().release(resultBytes);
+    resultBytes = 0;
     switch (reply) {
       case Reply.Rows(RowStream rows) -> rows.close();
       case Reply.CopyOut copy -> copy.rows().close();
@@ -89,8 +92,23 @@ final class Portal implements AutoCloseable {
   private Reply start() {
     if (reply == null) {
       reply = client.session().execute(prepared.statement(), parameters);
+      switch (reply) {
+        case Reply.Rows(RowStream rows) -> reserveFor(rows);
+        case Reply.CopyOut(RowStream rows) -> reserveFor(rows);
+        case Reply.CopyIn _, Reply.Done _ -> {}
+      }
     }
     return reply;
+  }
+
+  private void reserveFor(RowStream rows) {
+    try {
+      client.memory().reserve(rows.bufferBytes());
+      resultBytes = rows.bufferBytes();
+    } catch (StowageException e) {
+      rows.close();
+      throw e;
+    }
   }
 
   private void fetch(RowStream rows, long limit) throws IOException {

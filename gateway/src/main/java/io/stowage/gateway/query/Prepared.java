@@ -48,6 +48,10 @@ final class Prepared {
     return statement;
   }
 
+  int parameterCount() {
+    return declared.size();
+  }
+
   Description describe(Session session) {
     return session.describe(
         statement, declared.stream().map(type -> type.map(PgType::dataType)).toList());

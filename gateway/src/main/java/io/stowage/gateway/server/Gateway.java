@@ -7,6 +7,8 @@ import io.stowage.gateway.login.Handshake;
 import io.stowage.gateway.login.Visit;
 import io.stowage.gateway.query.Client;
 import io.stowage.gateway.query.Conversation;
+import io.stowage.gateway.wire.ClientMemory;
+import io.stowage.gateway.wire.ClientMemory.SessionMemory;
 import io.stowage.gateway.wire.ClientSocket;
 import io.stowage.gateway.wire.Inbox;
 import io.stowage.gateway.wire.MessageReader;
@@ -41,6 +43,7 @@ public final class Gateway implements AutoCloseable {
   private final Function<Principal, Session> sessionFor;
   private final Lobby lobby;
   private final Sessions sessions;
+  private final ClientMemory memory;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   private Gateway(
@@ -55,6 +58,7 @@ public final class Gateway implements AutoCloseable {
     this.sessionFor = sessionFor;
     lobby = new Lobby(limits);
     sessions = new Sessions(limits.sessions());
+    memory = new ClientMemory(limits.memoryBytes());
   }
 
   /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
@@ -132,13 +136,14 @@ public final class Gateway implements AutoCloseable {
   }
 
   private void converse(Visit.Login login, MessageReader in, Outbox out) throws IOException {
-    try (Session session = sessionFor.apply(login.account().user())) {
+    try (Session session = sessionFor.apply(login.account().user());
+        SessionMemory held = memory.open(login.account().user().name())) {
       login.settings().forEach(session::set);
       long key = sessions.add(session, login.account());
-      Inbox inbox = Inbox.of(in, () -> sessions.disconnect(key));
+      Inbox inbox = Inbox.of(in, held, () -> sessions.disconnect(key));
       try (inbox) {
         out.cancelKey(key);
-        new Conversation(new Client(session, inbox, out)).run();
+        new Conversation(new Client(session, inbox, out, held)).run();
       } catch (EOFException e) {
         throw inbox.violation().orElseThrow(() -> e);
       } finally {

@@ -1,5 +1,7 @@
 package io.stowage.gateway.wire;
 
+import io.stowage.gateway.wire.ClientMemory.SessionMemory;
+import io.stowage.gateway.wire.MessageReader.Header;
 import io.stowage.model.error.StowageException;
 import java.io.EOFException;
 import java.io.IOException;
@@ -12,22 +14,27 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's messages, read ahead by a thread of their own. So a client that goes away is noticed
- * at once, while the connection's thread is still waiting for its job.
+ * at once, while the connection's thread is still waiting for its job. A message's memory is
+ * reserved before its body is read, and stays so until the next message is asked for.
  */
 public final class Inbox implements AutoCloseable {
   private static final int MAX_MESSAGES = 256;
   private static final int MAX_BYTES = 256 << 10;
 
   private final Queue<Message> messages = new ArrayDeque<>();
+  private final SessionMemory memory;
   private int bytes;
+  private int bytesInHand;
   private boolean ended;
   private @Nullable StowageException violation;
 
-  private Inbox() {}
+  private Inbox(SessionMemory memory) {
+    this.memory = memory;
+  }
 
   /** Starts reading. {@code onGone} is run once nothing more can come. */
-  public static Inbox of(MessageReader reader, Runnable onGone) {
-    Inbox inbox = new Inbox();
+  public static Inbox of(MessageReader reader, SessionMemory memory, Runnable onGone) {
+    Inbox inbox = new Inbox(memory);
     Thread.ofVirtual()
         .name("client-reader")
         .start(
@@ -45,9 +52,13 @@ public final class Inbox implements AutoCloseable {
    *     tells which
    */
   public synchronized Message take() throws IOException {
+    memory.release(bytesInHand);
+    bytesInHand = 0;
+    notifyAll();
     await(() -> !messages.isEmpty());
     Message message = messages.remove();
-    bytes -= message.size();
+    bytesInHand = message.size();
+    bytes -= bytesInHand;
     notifyAll();
     return message;
   }
@@ -65,10 +76,15 @@ public final class Inbox implements AutoCloseable {
 
   private void fill(MessageReader reader) {
     try {
-      for (Message message = reader.next();
-          message.type() != Message.TERMINATE;
-          message = reader.next()) {
-        put(message);
+      for (Header header = reader.nextHeader();
+          header.type() != Message.TERMINATE;
+          header = reader.nextHeader()) {
+        if (reserve(header.length())) {
+          put(reader.read(header));
+        } else {
+          reader.skip(header);
+          put(new Message(header.type(), memory.refusal(header.length())));
+        }
       }
     } catch (StowageException e) {
       synchronized (this) {
@@ -79,6 +95,15 @@ public final class Inbox implements AutoCloseable {
     } finally {
       close();
     }
+  }
+
+  /** Reading ahead must not cause a refusal, so this first waits for earlier messages to go. */
+  private synchronized boolean reserve(int length) throws IOException {
+    if (length == 0 || memory.tryReserve(length)) {
+      return true;
+    }
+    await(() -> bytes + bytesInHand == 0);
+    return memory.tryReserve(length);
   }
 
   /** Returns when there is room for another. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** A message from a client, read field by field. One that ends too soon is a protocol violation. */
 public final class Message {
@@ -32,10 +33,19 @@ public final class Message {
 
   private final char type;
   private final ByteBuffer body;
+  private final @Nullable StowageException refusal;
 
   Message(char type, byte[] body) {
     this.type = type;
     this.body = ByteBuffer.wrap(body);
+    this.refusal = null;
+  }
+
+  /** A message that there was no room for. Reading any field throws the refusal. */
+  Message(char type, StowageException refusal) {
+    this.type = type;
+    this.body = ByteBuffer.allocate(0);
+    this.refusal = refusal;
   }
 
   public static StowageException violation(String what) {
@@ -104,6 +114,9 @@ public final class Message {
   }
 
   private ByteBuffer bytes(int length) {
+    if (refusal != null) {
+      throw refusal;
+    }
     if (length < 0 || length > body.remaining()) {
       throw violation("a message ends before its fields do");
     }

@@ -2,14 +2,10 @@ package io.stowage.gateway.wire;
 
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 
-/**
- * Cuts what a client sends into messages. Memory follows the bytes that come, not the lengths
- * claimed.
- */
+/** Cuts what a client sends into messages. */
 public final class MessageReader {
   private static final int MAX_LOGIN_BYTES = 10_000;
   private static final int MAX_BYTES = 16 << 20;
@@ -35,18 +31,29 @@ public final class MessageReader {
     return read(Message.PASSWORD, length(MAX_LOGIN_BYTES));
   }
 
-  /** The next message. COPY data may be of any length, and comes out as several if it is long. */
-  Message next() throws IOException {
+  /** The start of a message, whose body must be read or skipped next. */
+  record Header(char type, int length) {}
+
+  /** COPY data may be of any length, and comes out as several messages if it is long. */
+  Header nextHeader() throws IOException {
     if (copyBytesLeft == 0) {
       char type = (char) in.readUnsignedByte();
       if (type != Message.COPY_DATA) {
-        return read(type, length(MAX_BYTES));
+        return new Header(type, length(MAX_BYTES));
       }
       copyBytesLeft = length(Integer.MAX_VALUE);
     }
     int piece = Math.min(copyBytesLeft, COPY_PIECE_BYTES);
     copyBytesLeft -= piece;
-    return read(Message.COPY_DATA, piece);
+    return new Header(Message.COPY_DATA, piece);
+  }
+
+  Message read(Header header) throws IOException {
+    return read(header.type(), header.length());
+  }
+
+  void skip(Header header) throws IOException {
+    in.skipNBytes(header.length());
   }
 
   private int length(int limit) throws IOException {
@@ -60,15 +67,8 @@ public final class MessageReader {
   }
 
   private Message read(char type, int length) throws IOException {
-    if (length <= COPY_PIECE_BYTES) {
-      byte[] body = new byte[length];
-      in.readFully(body);
-      return new Message(type, body);
-    }
-    byte[] body = in.readNBytes(length);
-    if (body.length < length) {
-      throw new EOFException("the client left in the middle of a message");
-    }
+    byte[] body = new byte[length];
+    in.readFully(body);
     return new Message(type, body);
   }
 }

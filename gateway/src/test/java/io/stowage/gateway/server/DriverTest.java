@@ -206,7 +206,7 @@ final class DriverTest {
 
   @Test
   void servesHundredsOfConnectionsUpToItsLimit() throws Exception {
-    try (Stagehand small = new Stagehand(new Limits(300, 300, Duration.ofMinutes(1)));
+    try (Stagehand small = new Stagehand(new Limits(300, 300, Duration.ofMinutes(1), 0));
         ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
       List<Connection> open = new ArrayList<>();
       for (Future<Connection> login :

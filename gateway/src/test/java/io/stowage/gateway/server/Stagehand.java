@@ -237,6 +237,11 @@ final class Stagehand implements Backend, AutoCloseable {
     }
 
     @Override
+    public long bufferBytes() {
+      return 1 << 20;
+    }
+
+    @Override
     public Optional<TextRows> next() {
       if (page == pages) {
         if (breaks) {

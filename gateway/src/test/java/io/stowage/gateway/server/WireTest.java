@@ -172,7 +172,7 @@ final class WireTest {
 
   @Test
   void idleStrangersMakeWayAndTimeOut() throws IOException {
-    try (Stagehand crowded = new Stagehand(new Limits(1, 2, Duration.ofSeconds(3)));
+    try (Stagehand crowded = new Stagehand(new Limits(1, 2, Duration.ofSeconds(3), 0));
         RawClient oldest = new RawClient(crowded.port());
         RawClient newer = new RawClient(crowded.port());
         RawClient user = RawClient.loggedIn(crowded.port())) {

@@ -1,0 +1,26 @@
+package io.stowage.gateway.query;
+
+import io.stowage.gateway.wire.Message;
+import io.stowage.sql.statement.Statement;
+
+/** Estimates how much heap is taken by what a client's messages are turned into. */
+final class Footprint {
+  /** A string with one character outside Latin-1 takes two bytes for each. */
+  private static final int PER_BYTE = 2;
+
+  private static final int PER_OBJECT = 128;
+
+  private Footprint() {}
+
+  /**
+   * The {@code parts} are statements or parameters. They must be counted apart from the bytes:
+   * {@code SELECT $65535} is short, and has 65,535.
+   */
+  static long of(Message message, long parts) {
+    return (long) PER_BYTE * message.size() + PER_OBJECT * (1 + parts);
+  }
+
+  static long of(Statement statement) {
+    return (long) PER_BYTE * statement.text().length();
+  }
+}

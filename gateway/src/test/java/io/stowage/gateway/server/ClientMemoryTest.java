@@ -1,0 +1,95 @@
+package io.stowage.gateway.server;
+
+import static io.stowage.gateway.server.RawClient.message;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.gateway.wire.ClientMemory;
+import java.io.IOException;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** With a pool of 8 MB, of which one user gets 4. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class ClientMemoryTest {
+  private static final int MB = 1 << 20;
+  private static final short NONE = 0;
+  private static final short ONE = 1;
+  private static final String REFUSED = "E:53000 Z:I";
+
+  @AutoClose
+  private final Stagehand server = new Stagehand(new Limits(10, 10, Duration.ofMinutes(1), 8 * MB));
+
+  @AutoClose private final RawClient client = RawClient.loggedIn(server.port());
+
+  ClientMemoryTest() throws IOException {}
+
+  @Test
+  void aMessageWithoutRoomFailsItsStatementAndNotItsConnection() throws IOException {
+    assertThat(ask(client, message('Q', padded(5 * MB)))).isEqualTo(REFUSED);
+    for (int i = 0; i < 10; i++) {
+      client.send(message('Q', padded(MB)));
+    }
+    for (int i = 0; i < 10; i++) {
+      assertThat(client.answers()).isEqualTo("T D C Z:I");
+    }
+  }
+
+  @Test
+  void theSessionsOfAUserShareItsHalfAndShortStatementsStillRun() throws Exception {
+    byte[] large = message('P', "large", padded(MB), NONE);
+    try (RawClient other = RawClient.loggedIn(server.port())) {
+      assertThat(ask(other, large, message('S'))).isEqualTo("1 Z:I");
+      assertThat(ask(client, large, message('S'))).isEqualTo(REFUSED);
+      assertThat(ask(client, message('Q', padded(100)))).isEqualTo("T D C Z:I");
+    }
+    while (ask(client, large, message('S')).equals(REFUSED)) {
+      Thread.sleep(10);
+    }
+  }
+
+  @Test
+  void parametersCountByTheirBytesAndByTheirNumber() throws IOException {
+    assertThat(ask(client, message('P', "", "SELECT $60000 FROM echo", NONE), message('S')))
+        .isEqualTo(REFUSED);
+    client.send(message('P', "", "SELECT $1 FROM echo", NONE));
+    for (String portal : new String[] {"a", "b"}) {
+      client.send(message('B', portal, "", NONE, ONE, MB, "x".repeat(MB).getBytes(UTF_8), NONE));
+    }
+    assertThat(ask(client, message('S'))).isEqualTo("1 2 " + REFUSED);
+  }
+
+  @Test
+  void openResultsCountUntilTheyAreClosed() throws IOException {
+    for (int round = 0; round < 2; round++) {
+      client.send(message('P', "", "SELECT n FROM endless", NONE));
+      for (int i = 0; i < 5; i++) {
+        client.send(message('B', "p" + i, "", NONE, NONE, NONE), message('E', "p" + i, 1));
+      }
+      assertThat(ask(client, message('S'))).isEqualTo("1 " + "2 D s ".repeat(4) + "2 " + REFUSED);
+    }
+  }
+
+  @Test
+  void everyUserLeavesAsMuchAsItTakes() {
+    ClientMemory memory = new ClientMemory(64 * MB);
+    int share = 32;
+    for (String user : new String[] {"ann", "bob", "cy"}) {
+      ClientMemory.SessionMemory session = memory.open(user);
+      assertThat(session.tryReserve((share + 1L) * MB)).isFalse();
+      assertThat(session.tryReserve((long) share * MB)).isTrue();
+      share /= 2;
+    }
+  }
+
+  private static String padded(int bytes) {
+    return "SELECT n FROM shifting -- " + "x".repeat(bytes);
+  }
+
+  private static String ask(RawClient client, byte[]... messages) throws IOException {
+    client.send(messages);
+    return client.answers();
+  }
+}

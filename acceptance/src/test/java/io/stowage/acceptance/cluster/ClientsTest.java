@@ -19,7 +19,12 @@ import java.sql.Timestamp;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyOut;
 
 /** Other people's clients, and our own, against one cluster. */
 final class ClientsTest {
@@ -51,6 +56,48 @@ final class ClientsTest {
         .startsWith("CREATE TABLE\nCOPY 3\n")
         .endsWith("3\n" + Files.readString(csv));
     assertThat(psql.err()).contains("LINE 1: SELECT berth FROM ports;\n               ^");
+  }
+
+  /** The result is far larger than the sockets' buffers, so its delivery stands still. */
+  @ParameterizedTest
+  @ValueSource(strings = {"cancel request", "CANCEL JOB", "statement_timeout"})
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void aJobWhoseClientHasStoppedReadingIsEndedBy(String way) throws Exception {
+    int rows = 100_000;
+    String job = "FROM system.jobs WHERE job_key = '%s'".formatted(way);
+    try (Connection stalled = CLUSTER.connect();
+        Statement statement = stalled.createStatement()) {
+      statement.execute("SET job_key = '%s'".formatted(way));
+      if (way.equals("statement_timeout")) {
+        statement.execute("SET statement_timeout = '10s'");
+      }
+      PGConnection driver = stalled.unwrap(PGConnection.class);
+      CopyOut result =
+          driver
+              .getCopyAPI()
+              .copyOut(
+                  "COPY (SELECT repeat('x', 500) || i::text FROM generate_series(1, %d) g(i)) TO STDOUT"
+                      .formatted(rows));
+      result.readFromCopy();
+      if (way.equals("cancel request")) {
+        driver.cancelQuery();
+      } else if (way.equals("CANCEL JOB")) {
+        CLUSTER.execute("CANCEL JOB " + CLUSTER.rows("SELECT id " + job).getFirst());
+        // The catalog says "cancelled" at once, and the coordinator looks twice a second.
+        Thread.sleep(3000);
+      }
+      while (!CLUSTER.rows("SELECT state " + job).equals(List.of("cancelled"))) {
+        Thread.sleep(100);
+      }
+
+      assertThatThrownBy(
+              () -> {
+                for (int row = 1; row < rows; row++) {
+                  result.readFromCopy();
+                }
+              })
+          .hasMessageContaining("cancelled");
+    }
   }
 
   @Test

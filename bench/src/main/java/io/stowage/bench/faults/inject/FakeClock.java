@@ -26,7 +26,7 @@ public record FakeClock(Path offsetFile) {
   }
 
   /** The monotonic clock is left alone, as it is when a real machine's clock is set. */
-  Map<String, String> environment() {
+  public Map<String, String> environment() {
     return Map.of(
         "LD_PRELOAD", LIBRARY.orElseThrow().toString(),
         "FAKETIME_TIMESTAMP_FILE", offsetFile.toString(),
@@ -37,7 +37,7 @@ public record FakeClock(Path offsetFile) {
         "NO_FAKE_STAT", "1");
   }
 
-  void set(Duration offset) throws IOException {
+  public void set(Duration offset) throws IOException {
     Files.createDirectories(offsetFile.resolveSibling("."));
     Path next = offsetFile.resolveSibling(offsetFile.getFileName() + ".next");
     Files.writeString(next, "%+d".formatted(offset.toSeconds()));

@@ -1,0 +1,57 @@
+package io.stowage.acceptance.cluster;
+
+import io.stowage.protocol.remote.CatalogCalls;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.Peer;
+import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.security.CertifiedKey;
+import io.stowage.protocol.wire.CatalogProto.BackupPosition;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+
+/** The tools of a process that tries to pass for a node. */
+final class Intruder {
+  private Intruder() {}
+
+  /** Returns if a member of the catalog lets the holder of these secrets ask for a backup. */
+  static void fetchBackup(Path secrets, RealCluster cluster) throws IOException {
+    Address member =
+        Address.parse(Objects.requireNonNull(cluster.nodes().get("catalog-0")).address());
+    try (Transport transport = new Transport(Secrets.read(secrets))) {
+      var _ =
+          new Peer(transport, member, CatalogCalls.SERVICE)
+              .call(
+                  CatalogCalls.BACKUP, BackupPosition.getDefaultInstance(), Duration.ofMinutes(1));
+    }
+  }
+
+  /** The JDK's TLS, which accepts the victim and so leaves any refusing to it. */
+  static SSLContext tls(Optional<CertifiedKey> own, Certificate victimsAuthority)
+      throws IOException, GeneralSecurityException {
+    char[] password = "unused".toCharArray();
+    KeyStore store = KeyStore.getInstance("PKCS12");
+    store.load(null, password);
+    store.setCertificateEntry("victim", victimsAuthority);
+    if (own.isPresent()) {
+      store.setKeyEntry(
+          "own", own.get().key(), password, new Certificate[] {own.get().certificate()});
+    }
+    KeyManagerFactory keys = KeyManagerFactory.getInstance("SunX509");
+    keys.init(store, password);
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(store);
+    SSLContext context = SSLContext.getInstance("TLSv1.3");
+    context.init(keys.getKeyManagers(), trust.getTrustManagers(), null);
+    return context;
+  }
+}

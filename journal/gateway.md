@@ -32,6 +32,8 @@ limit of their own, and the oldest makes way for the newest. Before the password
 Fuzzing damages one byte of a well-framed exchange, 5,000 times, with random binary parameters of every type; and the framing and
 the login 400 times. Any XX000 fails the test. A first run of 20,000 found nothing.
 
+TLS came later ([tls.md](tls.md)), and so did the limits for each user ([client-limits.md](client-limits.md)).
+
 ## Not there
-TLS, binary COPY, `pg_catalog`, and PostgreSQL's spoiling of a transaction block after an error: each statement here is published on
+Binary COPY, `pg_catalog`, and PostgreSQL's spoiling of a transaction block after an error: each statement here is published on
 its own.

@@ -139,11 +139,7 @@ final class Run {
       throws SQLException, IOException, InterruptedException {
     validate(workload, jobs);
     if (machines.capsLinks() && !Sandbox.inside()) {
-      if (!Sandbox.isPossible()) {
-        throw new IOException("capping links needs root, unshare, iproute2 and nftables");
-      }
-      return Sandbox.rerun(
-          Bench.class, command.root().commandLine().getParseResult().originalArgs());
+      return Sandbox.rerun(command);
     }
     machines.pin();
     Program program = new Program(name, workload, jobs, this);

@@ -3,6 +3,7 @@ package io.stowage.acceptance.cluster;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.bench.faults.inject.Kind;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.net.URI;
@@ -11,12 +12,20 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Short runs of {@code ./stowage bench faults}, whose checker decides. */
 final class FaultsTest {
   private static final List<String> SMALL = List.of("--scale=0.001", "--analysts=1");
+
+  /** The others need a larger workload, and are in {@link NetworkFaultsTest}. */
+  private static final String KINDS =
+      Stream.of(Kind.values())
+          .filter(kind -> !kind.onlySlowsTheNetwork())
+          .map(Kind::name)
+          .collect(Collectors.joining(","));
 
   @TempDir Path folder;
 
@@ -29,6 +38,7 @@ final class FaultsTest {
             "bench",
             "faults",
             SMALL,
+            "--kinds=" + KINDS,
             "--jobs=200",
             "--faults=15",
             "--workers=4",

@@ -30,7 +30,7 @@ import picocli.CommandLine.Spec;
     description =
         "Runs a night while nodes fail, and checks what its clients saw against the promises.",
     showDefaultValues = true,
-    subcommands = {KillOne.class, Overload.class, Watch.class, Check.class})
+    subcommands = {KillOne.class, Detection.class, Overload.class, Watch.class, Check.class})
 public final class Faults implements Callable<Integer> {
   /** Between episodes, so that some jobs meet no fault and must show two full copies. */
   private static final Duration CALM = Duration.ofSeconds(1);
@@ -73,9 +73,7 @@ public final class Faults implements Callable<Integer> {
     Set<Kind> chosen = kinds == null ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
     if (!Sandbox.inside() && chosen.stream().anyMatch(Kind::needsSandbox)) {
       if (Sandbox.isPossible()) {
-        CommandSpec root = command.root();
-        return Sandbox.rerun(
-            root.userObject().getClass(), root.commandLine().getParseResult().originalArgs());
+        return Sandbox.rerun(command);
       }
 
       chosen.removeIf(Kind::needsSandbox);

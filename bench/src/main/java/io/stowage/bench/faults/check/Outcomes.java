@@ -52,6 +52,7 @@ final class Outcomes {
     }
     for (Event.Read read : history.all(Event.Read.class)) {
       requireClear(read.reply(), "a read of " + read.table());
+      checkCause(read);
     }
     history.all(Event.Copies.class).forEach(this::checkCopies);
   }
@@ -90,7 +91,7 @@ final class Outcomes {
         switch (leeway) {
           case NONE -> false;
           case REFUSALS -> job.reply().outcome() == Outcome.REFUSED;
-          case DURING_FAULTS -> faultsDuring(job.span()).findAny().isPresent();
+          case DURING_FAULTS -> faultsDuring(job.span()).anyMatch(Event.Fault::mayFailJobs);
           case ALWAYS -> true;
         };
     verdict.require(
@@ -99,6 +100,19 @@ final class Outcomes {
         "%s had no cause to fail: %s",
         job.key(),
         job.reply());
+  }
+
+  /** A read may lose its worker in a fault, but not to a network that is only slow or lossy. */
+  private void checkCause(Event.Read read) {
+    List<Event.Fault> during = faultsDuring(read.span()).toList();
+    if (!during.isEmpty() && during.stream().noneMatch(Event.Fault::mayFailJobs)) {
+      verdict.require(
+          Rule.HONEST_ERRORS,
+          read.reply().outcome() != Outcome.FAILED || read.reply().noSuchTable(),
+          "a read of %s had no cause to fail: %s",
+          read.table(),
+          read.reply());
+    }
   }
 
   private void requireClear(Reply reply, String what) {

@@ -9,7 +9,9 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
@@ -32,6 +34,33 @@ public final class Audit implements AutoCloseable {
 
   public long workersUp() throws IOException, InterruptedException {
     return single("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'up'");
+  }
+
+  /** By name, of the workers that are up. One that is declared dead returns with a higher one. */
+  public Map<String, Long> workerIncarnations() throws IOException, InterruptedException {
+    Map<String, Long> incarnations = new TreeMap<>();
+    String up = "SELECT name, incarnation FROM system.nodes WHERE role = 'worker' AND state = 'up'";
+    for (List<@Nullable Object> row : client.lookUp(up).values()) {
+      incarnations.put(String.valueOf(row.getFirst()), number(row.getLast()));
+    }
+    return incarnations;
+  }
+
+  /** Records a mishap for each of these workers that has been declared dead since. */
+  public void requireStillAlive(Map<String, Long> incarnations)
+      throws IOException, InterruptedException {
+    Map<String, Long> now = workerIncarnations();
+    incarnations.forEach(
+        (worker, incarnation) -> {
+          if (!incarnation.equals(now.get(worker))) {
+            client.clients().recorder().mishap(worker + " was declared dead for a slow network");
+          }
+        });
+  }
+
+  /** How many of the tasks of the job with this key were started again. */
+  public long retriesOf(String key) throws IOException, InterruptedException {
+    return single("SELECT sum(retries) FROM system.jobs WHERE job_key = '%s'".formatted(key));
   }
 
   /** The size of all the copies that the live tables are due. */

@@ -1,5 +1,7 @@
 package io.stowage.bench.faults.client;
 
+import io.stowage.bench.faults.history.Effect;
+import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.freight.Freight;
 import io.stowage.bench.workload.Table;
 import java.io.IOException;
@@ -65,6 +67,17 @@ public final class Traffic implements AutoCloseable {
             shared::join,
             shared::rearrange)
         .forEach(routine -> start(routine, BREATHER));
+  }
+
+  /** Runs one job and waits for it. Its table is checked at the end. */
+  public Event.Write create(String table, String layout, String query)
+      throws IOException, InterruptedException {
+    try (Client client = clients.open()) {
+      return client.submit(
+          table,
+          new Effect.Create(query, false),
+          "CREATE TABLE %s %s AS\n%s".formatted(table, layout, query));
+    }
   }
 
   /** False once a client has given up. */

@@ -59,7 +59,12 @@ public sealed interface Event {
    * @param observed what showed that it took effect; empty if nothing did
    */
   record Fault(Span span, String kind, String victim, List<String> workers, String observed)
-      implements Event {}
+      implements Event {
+    /** A network that is only slow or lossy is no cause for a job to fail. */
+    public boolean mayFailJobs() {
+      return !kind.equals("slow_link") && !kind.equals("packet_loss");
+    }
+  }
 
   /** A node's process stood still for all of this span, and hardly longer. */
   record Pause(Span span, String node) implements Event {}

@@ -16,6 +16,9 @@ public record Blow(Kind kind, Role role, int index, Duration delay, Duration len
    * majority of the catalog's clocks must be right.
    */
   boolean mayOverlap(Blow other) {
+    if (kind.onlySlowsTheNetwork() || other.kind.onlySlowsTheNetwork()) {
+      return kind != other.kind;
+    }
     boolean clash =
         role == other.role
             && (index == other.index

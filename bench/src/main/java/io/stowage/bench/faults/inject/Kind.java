@@ -26,6 +26,10 @@ public enum Kind {
   HALF_CUT,
   /** Its wall clock is an hour or more ahead or behind, and then right again. */
   SKEWED_CLOCK,
+  /** The one link that all nodes share becomes slow, and other traffic competes for it. */
+  SLOW_LINK,
+  /** One in a hundred of all packets is lost. */
+  PACKET_LOSS,
   EMPTY_DISK,
   /** It comes back with the disk that it had some seconds before it was killed. */
   OLD_DISK,
@@ -52,12 +56,20 @@ public enum Kind {
           List.of(CATALOG, COORDINATOR, WORKER);
       case EMPTY_DISK, OLD_DISK, FLIPPED_BYTES, FULL_DISK, BLACKOUT_AND_EMPTY_DISK ->
           List.of(CATALOG, WORKER);
-      case BLACKOUT -> List.of(WORKER);
+      case BLACKOUT, SLOW_LINK, PACKET_LOSS -> List.of(WORKER);
     };
   }
 
   public boolean needsSandbox() {
-    return EnumSet.of(CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT, FULL_DISK).contains(this);
+    return EnumSet.of(CUT_OFF, UNHEARD, UNREACHABLE, HALF_CUT, FULL_DISK).contains(this)
+        || onlySlowsTheNetwork();
+  }
+
+  /**
+   * These have no victim. They may delay jobs, but never fail one or get a worker declared dead.
+   */
+  public boolean onlySlowsTheNetwork() {
+    return this == SLOW_LINK || this == PACKET_LOSS;
   }
 
   boolean destroysData() {

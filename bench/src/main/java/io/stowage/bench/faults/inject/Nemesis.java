@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
@@ -40,6 +41,8 @@ public final class Nemesis {
         episode.stream().anyMatch(blow -> blow.kind() == Kind.SKEWED_CLOCK)
             ? Optional.of(audit.sendProbe())
             : Optional.empty();
+    boolean onlySlow = episode.stream().allMatch(blow -> blow.kind().onlySlowsTheNetwork());
+    Map<String, Long> mustStayAlive = onlySlow ? audit.workerIncarnations() : Map.of();
     try (ExecutorService threads = Executors.newCachedThreadPool()) {
       for (Future<Struck> strike :
           threads.invokeAll(
@@ -51,6 +54,7 @@ public final class Nemesis {
       if (beforeSkew.isPresent()) {
         audit.checkTimeSince(beforeSkew.get());
       }
+      audit.requireStillAlive(mustStayAlive);
     } catch (ExecutionException e) {
       throw new IOException("a fault of " + episode + " went wrong: " + e.getCause(), e);
     } finally {
@@ -71,10 +75,14 @@ public final class Nemesis {
 
   private Event.Fault event(Struck struck) {
     Kind kind = struck.blow().kind();
+    String name = kind.name().toLowerCase(Locale.ROOT);
+    if (kind.onlySlowsTheNetwork()) {
+      return new Event.Fault(Span.since(struck.at()), name, "all", List.of(), struck.observed());
+    }
     List<Node> victims = kind.strikesAll() ? rig.nodes() : List.of(struck.victim());
     return new Event.Fault(
         Span.since(struck.at()),
-        kind.name().toLowerCase(Locale.ROOT),
+        name,
         kind == Kind.BLACKOUT ? "all" : struck.victim().name(),
         victims.stream().filter(node -> node.role() == Role.WORKER).map(Node::name).toList(),
         struck.observed());

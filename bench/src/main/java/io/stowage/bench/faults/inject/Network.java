@@ -14,24 +14,66 @@ import java.util.stream.Stream;
  * group id and a receiver by its ports. Clients are never cut off: they go on talking to a
  * coordinator that has lost the rest.
  */
-final class Network {
+public final class Network {
   private static final Pattern LISTENER = Pattern.compile(":(\\d+)\\s.*pid=(\\d+),");
   private static final Pattern DROPPED = Pattern.compile("packets (\\d+)");
   private static final Duration FOR_A_FIRST_PACKET = Duration.ofSeconds(15);
 
   /** Packets that can be lost. */
-  sealed interface Loss {}
+  public sealed interface Loss {}
 
   /** The calls that one of {@code callers} makes to one of {@code called}. */
-  record Calls(List<Node> callers, List<Node> called) implements Loss {}
+  public record Calls(List<Node> callers, List<Node> called) implements Loss {}
 
   /** What a node sends back on the connections that others opened. */
   record Answers(Node node) implements Loss {}
 
+  /** All that a node sends, or that is sent to its ports. */
+  public record Everything(Node node) implements Loss {}
+
+  /** Rules that drop packets, until they are closed. */
+  public static final class Filter implements AutoCloseable {
+    private final String table;
+
+    private Filter(String name, String hook, List<String> matches) throws IOException {
+      table = "inet " + name;
+      StringBuilder rules =
+          new StringBuilder(
+              "add table %1$s; add chain %1$s lose { type filter hook %2$s priority 0; }"
+                  .formatted(table, hook));
+      for (String match : matches) {
+        rules.append("; add rule %s lose %s counter drop".formatted(table, match));
+      }
+      Commands.run("nft", rules.toString());
+    }
+
+    /** Empty if no packet has been dropped. */
+    public String observed() throws IOException {
+      long dropped =
+          DROPPED
+              .matcher(Commands.run("nft", "list table " + table))
+              .results()
+              .mapToLong(found -> Long.parseLong(found.group(1)))
+              .sum();
+      return dropped > 0 ? dropped + " packets dropped" : "";
+    }
+
+    private String observeFor(Duration length) throws IOException, InterruptedException {
+      Thread.sleep(length);
+      Waiting.until(FOR_A_FIRST_PACKET, () -> !observed().isEmpty());
+      return observed();
+    }
+
+    @Override
+    public void close() throws IOException {
+      Commands.run("nft", "delete table " + table);
+    }
+  }
+
   private final Map<Node, List<String>> ports;
 
   /** All the nodes must be listening. Their ports outlast restarts. */
-  Network(List<Node> nodes) throws IOException {
+  public Network(List<Node> nodes) throws IOException {
     Map<Long, List<String>> byProcess =
         LISTENER
             .matcher(Commands.run("ss", "--listening", "--tcp", "--numeric", "--processes"))
@@ -53,38 +95,37 @@ final class Network {
    */
   String cut(Node victim, List<Loss> lost, Duration length)
       throws IOException, InterruptedException {
-    String table = "inet cut" + victim.group();
-    StringBuilder rules =
-        new StringBuilder(
-            "add table %1$s; add chain %1$s out { type filter hook output priority 0; }"
-                .formatted(table));
-    for (Loss loss : lost) {
-      rules.append("; add rule %s out %s counter drop".formatted(table, match(loss)));
-    }
-    Commands.run("nft", rules.toString());
-    try {
-      Thread.sleep(length);
-      return Waiting.until(FOR_A_FIRST_PACKET, () -> dropped(table) > 0)
-          ? dropped(table) + " packets dropped"
-          : "";
-    } finally {
-      Commands.run("nft", "delete table " + table);
+    try (Filter filter = drop(victim, lost)) {
+      return filter.observeFor(length);
     }
   }
 
-  private static long dropped(String table) throws IOException {
-    return DROPPED
-        .matcher(Commands.run("nft", "list table " + table))
-        .results()
-        .mapToLong(found -> Long.parseLong(found.group(1)))
-        .sum();
+  /** A node can be the victim of one filter at a time. */
+  public Filter drop(Node victim, List<Loss> lost) throws IOException {
+    return new Filter(
+        "cut" + victim.group(), "output", lost.stream().flatMap(this::matches).toList());
   }
 
-  private String match(Loss loss) {
+  /**
+   * Loses one in a hundred of all packets, the clients' too. They are dropped on arrival, because
+   * TCP learns at once of a packet that is dropped on its way out, and does not take it for lost.
+   */
+  static String loseOnePercent(Duration length) throws IOException, InterruptedException {
+    try (Filter filter = new Filter("loss", "input", List.of("numgen random mod 100 0"))) {
+      return filter.observeFor(length);
+    }
+  }
+
+  private Stream<String> matches(Loss loss) {
     return switch (loss) {
       case Calls(List<Node> callers, List<Node> called) ->
-          "meta skgid %s tcp dport %s".formatted(groups(callers), ports(called));
-      case Answers(Node node) -> "tcp sport " + ports(List.of(node));
+          Stream.of("meta skgid %s tcp dport %s".formatted(groups(callers), ports(called)));
+      case Answers(Node node) -> Stream.of("tcp sport " + ports(List.of(node)));
+      case Everything(Node node) ->
+          Stream.of(
+              "meta skgid " + groups(List.of(node)),
+              "tcp sport " + ports(List.of(node)),
+              "tcp dport " + ports(List.of(node)));
     };
   }
 

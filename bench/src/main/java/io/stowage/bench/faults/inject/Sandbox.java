@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import picocli.CommandLine.Model.CommandSpec;
 
 /**
  * Network, mount and process namespaces of the harness's own. Packet filters and small disks made
@@ -53,9 +54,13 @@ public final class Sandbox {
     }
   }
 
-  /** Runs this program again in a sandbox, and returns its exit code. */
-  public static int rerun(Class<?> main, List<String> arguments)
-      throws IOException, InterruptedException {
+  /** Runs this command line again in a sandbox, and returns its exit code. */
+  public static int rerun(CommandSpec running) throws IOException, InterruptedException {
+    if (!isPossible()) {
+      throw new IOException("this needs root, unshare, iproute2 and nftables");
+    }
+    Class<?> main = running.root().userObject().getClass();
+    List<String> arguments = running.root().commandLine().getParseResult().originalArgs();
     List<String> command = new ArrayList<>(UNSHARE);
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.addAll(ManagementFactory.getRuntimeMXBean().getInputArguments());

@@ -33,6 +33,9 @@ final class Strikes {
 
   private static final String IO_ERROR = "58030";
 
+  /** Congestion lasts up to 42 s, since jobs would simply wait out a short spell of it. */
+  private static final int CONGESTION_FACTOR = 3;
+
   private final Rig rig;
   private final Audit audit;
   private final Recorder recorder;
@@ -71,6 +74,8 @@ final class Strikes {
       case UNREACHABLE -> cut(victim, length, new Calls(others, it));
       case HALF_CUT -> cutFromHalf(victim, others, length);
       case SKEWED_CLOCK -> skew(victim, length, random);
+      case SLOW_LINK -> congest(length.multipliedBy(CONGESTION_FACTOR));
+      case PACKET_LOSS -> Network.loseOnePercent(length);
       case EMPTY_DISK -> startAfter(length, it, both(victim.kill(), empty(victim)));
       case OLD_DISK -> rollBack(victim, length);
       case FLIPPED_BYTES ->
@@ -177,6 +182,13 @@ final class Strikes {
       recorder.mishap(victim.name() + " takes no COPY, though its disk has recovered");
     }
     return observed;
+  }
+
+  private static String congest(Duration length) throws IOException, InterruptedException {
+    try (CongestedLink link = new CongestedLink()) {
+      Thread.sleep(length);
+      return link.observed();
+    }
   }
 
   private static String empty(Node victim) throws IOException {

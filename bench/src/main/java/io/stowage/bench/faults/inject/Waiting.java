@@ -5,10 +5,10 @@ import java.io.IOException;
 import java.time.Duration;
 
 /** Polls for something that gives no notice. */
-final class Waiting {
+public final class Waiting {
   private static final Duration SHORTEST_NAP = Duration.ofMillis(50);
 
-  interface Condition {
+  public interface Condition {
     boolean holds() throws IOException, InterruptedException;
   }
 
@@ -17,7 +17,7 @@ final class Waiting {
   /**
    * Whether it came to hold in time. Sleeps as long as each test took, to leave the machine room.
    */
-  static boolean until(Duration limit, Condition condition)
+  public static boolean until(Duration limit, Condition condition)
       throws IOException, InterruptedException {
     long deadline = Span.now() + limit.toMillis();
     while (true) {

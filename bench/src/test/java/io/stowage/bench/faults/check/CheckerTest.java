@@ -174,6 +174,15 @@ final class CheckerTest {
   }
 
   @Test
+  void aSlowOrLossyNetworkIsNoCauseForAFailure() throws Exception {
+    for (String kind : List.of("slow_link", "packet_loss")) {
+      Event.Fault fault = new Event.Fault(THROUGHOUT, kind, "all", List.of(), "packets dropped");
+      assertThat(story(Leeway.DURING_FAULTS).add(fault).failed("a", "t", ADD_ONE).broken())
+          .containsExactly(HONEST_ERRORS);
+    }
+  }
+
+  @Test
   void planningAndDiskHaveLimits() throws Exception {
     assertThat(story().add(new Event.JobRow(1, "", "done", "c0", 3000, 0, 0, 0, 0)).broken())
         .containsExactly(QUICK_PLANNING);

@@ -35,7 +35,13 @@ final class EpisodesTest {
     for (List<Blow> episode : episodes) {
       assertThat(episode.stream().filter(blow -> blow.kind().destroysData()).map(Blow::role))
           .doesNotHaveDuplicates();
-      assertThat(episode.stream().map(blow -> blow.role() + " " + blow.index()))
+      assertThat(
+              episode.stream()
+                  .map(
+                      blow ->
+                          blow.kind().onlySlowsTheNetwork()
+                              ? blow.kind().name()
+                              : blow.role() + " " + blow.index()))
           .doesNotHaveDuplicates();
     }
   }

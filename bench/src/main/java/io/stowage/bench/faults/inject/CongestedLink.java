@@ -1,0 +1,33 @@
+package io.stowage.bench.faults.inject;
+
+import io.stowage.bench.network.SharedLink;
+import java.io.IOException;
+
+/**
+ * Makes a sandbox's loopback slow, and fills it with other traffic, until this is closed. Every
+ * node and client is affected.
+ */
+public final class CongestedLink implements AutoCloseable {
+  private static final double MEGABITS = 10;
+  private static final int COMPETING_STREAMS = 32;
+
+  private final SharedLink link = new SharedLink(MEGABITS);
+  private final CompetingTraffic traffic;
+
+  public CongestedLink() throws IOException {
+    link.cap();
+    traffic = new CompetingTraffic(COMPETING_STREAMS);
+  }
+
+  /** What shows that the link has been congested so far; empty if nothing does. */
+  public String observed() throws IOException {
+    long dropped = link.counters().orElseThrow().droppedPackets();
+    return dropped > 0 ? dropped + " packets overflowed the link's queue" : "";
+  }
+
+  @Override
+  public void close() throws IOException {
+    traffic.close();
+    link.uncap();
+  }
+}

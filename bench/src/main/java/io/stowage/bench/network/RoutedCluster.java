@@ -1,9 +1,9 @@
 package io.stowage.bench.network;
 
 import io.stowage.bench.systems.Commands;
-import io.stowage.protocol.rpc.Secrets;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.StringReader;
 import java.net.HttpURLConnection;
 import java.net.Proxy;
 import java.net.URI;
@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Properties;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
  */
 public final class RoutedCluster implements AutoCloseable {
   private static final int CATALOGS = 3;
+  private static final String SQL_ADDRESS = "127.0.0.1:5432";
   private static final int FIRST_PORT = 7000;
   private static final int HEALTH_PORT_OFFSET = 1000;
   private static final List<String> CONTROL_NODE_SIZE = List.of("--cores=4", "--memory=2g");
@@ -67,9 +69,7 @@ public final class RoutedCluster implements AutoCloseable {
     for (Node node : nodes()) {
       awaitUp(node, deadline);
     }
-    return URI.create(
-        "postgresql://admin:%s@%s:5432/stowage"
-            .formatted(Secrets.read(secrets()).adminPassword(), WorkerLinks.HUB_HOST));
+    return URI.create("postgresql://admin:%s@%s/stowage".formatted(adminPassword(), SQL_ADDRESS));
   }
 
   public List<ProcessHandle> processes() {
@@ -105,6 +105,7 @@ public final class RoutedCluster implements AutoCloseable {
             "--machine=" + name,
             "--listen=" + host + ":" + port,
             "--http=" + health,
+            "--sql=" + SQL_ADDRESS,
             "--seeds=" + SEEDS,
             "--data=" + folder.resolve(name),
             "--secrets=" + secrets()));
@@ -146,6 +147,13 @@ public final class RoutedCluster implements AutoCloseable {
     List<Node> nodes = new ArrayList<>(controlNodes);
     nodes.addAll(workers);
     return nodes;
+  }
+
+  /** Reads only this entry, since the launcher may be of a release with other credentials. */
+  private String adminPassword() throws IOException {
+    Properties values = new Properties();
+    values.load(new StringReader(Files.readString(secrets())));
+    return values.getProperty("admin_password");
   }
 
   private Path secrets() {

@@ -38,6 +38,7 @@
 
     <!-- Measurement. Acceptance comes last: it inspects the classes of all the others. -->
     <module>bench</module>
+    <module>launcher</module>
     <module>acceptance</module>
   </modules>
 

@@ -368,11 +368,13 @@
           <configuration>
             <argLine>--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvm.flags}</argLine>
             <forkCount>${test.lanes}</forkCount>
+            <systemPropertyVariables>
+              <jqwik.database>target/jqwik-database-$${surefire.forkNumber}</jqwik.database>
+            </systemPropertyVariables>
             <!-- Lets -Dtest=X pass through the modules that -am brings along. -->
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
               <configurationParameters>
-                jqwik.database =
                 jqwik.reporting.onlyfailures = true
               </configurationParameters>
             </properties>

@@ -133,5 +133,5 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.
 - Flipped bytes that a worker has not found by the end of the fault are mended, since `min_copies` cannot count them out.
-- Coordinators get no disk faults: they keep only their catalog's origin. Workers are not added or drained. Tables are too small to spill.
+- Coordinators get write errors but lose no disks: they keep only their catalog's origin. Workers are not added or drained. Tables are too small to spill.
 - A plain SELECT fails with 58030 if a worker is lost while its rows are being delivered, as the interface allows.

@@ -23,7 +23,7 @@ These were reasoned, not compared by measurement.
 - **Dead files and surplus copies are different problems.** A dead file stays dead. A surplus copy may be wanted back while the
   order to delete it is under way, and running jobs may still be sent to it. `CopyRules` says how that is ordered.
 - **Commands are Smile, with the model's values as protobuf inside.** Some fifty records would each have needed a message and two
-  mappings. The price is that their Java names are part of the format on disk.
+  mappings. The price is that their Java names are part of the format on disk. That proved too high: see [schemas.md](schemas.md).
 
 | Three members | 1 client, p50 / p99 ms | 16 clients, a second | 16 clients, p50 / p99 ms |
 |---|---|---|---|

@@ -17,10 +17,17 @@ public record Job(
     long submittedAt,
     CoordinatorId owner,
     Optional<Attempt> attempt,
-    Optional<Outcome> outcome) {
+    Optional<Outcome> outcome,
+    Suspicion suspicion) {
   public static Job queued(long id, Submission submission, long submittedAt) {
     return new Job(
-        id, submission, submittedAt, submission.coordinator(), Optional.empty(), Optional.empty());
+        id,
+        submission,
+        submittedAt,
+        submission.coordinator(),
+        Optional.empty(),
+        Optional.empty(),
+        Suspicion.NONE);
   }
 
   public JobState state() {
@@ -60,15 +67,19 @@ public record Job(
   }
 
   public Job ownedBy(CoordinatorId heir) {
-    return new Job(id, submission, submittedAt, heir, attempt, outcome);
+    return new Job(id, submission, submittedAt, heir, attempt, outcome, suspicion.afterTakeover());
+  }
+
+  public Job under(Suspicion latest) {
+    return new Job(id, submission, submittedAt, owner, attempt, outcome, latest);
   }
 
   public Job running(Attempt next) {
-    return new Job(id, submission, submittedAt, owner, Optional.of(next), outcome);
+    return new Job(id, submission, submittedAt, owner, Optional.of(next), outcome, suspicion);
   }
 
   public Job endedWith(Outcome end) {
-    return new Job(id, submission, submittedAt, owner, attempt, Optional.of(end));
+    return new Job(id, submission, submittedAt, owner, attempt, Optional.of(end), suspicion);
   }
 
   public Job abridgedTo(int chars) {
@@ -96,6 +107,6 @@ public record Job(
   }
 
   private Job with(Submission shorter, Optional<Outcome> end) {
-    return new Job(id, shorter, submittedAt, owner, attempt, end);
+    return new Job(id, shorter, submittedAt, owner, attempt, end, suspicion);
   }
 }

@@ -84,7 +84,20 @@ public sealed interface JobCommand<R> extends Command<R> {
 
   /**
    * Gives {@code heir} up to {@code limit} unfinished jobs of dead coordinators, and fences their
-   * attempts. Answers with all the unfinished jobs that it has adopted, now or before.
+   * attempts. One that was on its last try in isolation is failed instead. Answers with all the
+   * unfinished jobs that it has adopted, now or before.
    */
   record TakeOver(CoordinatorId heir, int limit) implements JobCommand<List<Job>> {}
+
+  /**
+   * Makes a job the one suspect that may run, unless another is or it must wait. It stays so until
+   * it ends or a node dies under it. Answers with the job as it then is.
+   */
+  record Isolate(long job, CoordinatorId owner) implements JobCommand<Job> {}
+
+  /**
+   * Says that a worker died under an attempt that ran in isolation. That ends the isolation, or on
+   * the last try the job. Answers with the job as it then is.
+   */
+  record ReportCrash(long job, long attempt) implements JobCommand<Job> {}
 }

@@ -11,6 +11,7 @@ import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.job.Outcome;
 import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.job.Suspicion;
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.Admission;
@@ -91,7 +92,9 @@ final class JobRules {
       case JobCommand.Commit commit -> commit(commit, now);
       case JobCommand.Finish finish -> finish(finish, now);
       case JobCommand.Abort abort -> abort(abort, now);
-      case JobCommand.TakeOver takeOver -> takeOver(takeOver);
+      case JobCommand.TakeOver takeOver -> takeOver(takeOver, now);
+      case JobCommand.Isolate isolate -> isolate(isolate, now);
+      case JobCommand.ReportCrash crash -> reportCrash(crash, now);
     };
   }
 
@@ -246,7 +249,8 @@ final class JobRules {
             .takeWhile(other -> other.id() < job.id())
             .filter(other -> isRetrying(other, target))
             .findFirst();
-    if (senior.isPresent()) {
+    // The senior job may be a suspect that waits for this one to end.
+    if (senior.isPresent() && !job.suspicion().isolated()) {
       return new Publication.Deferred(senior.get().id());
     }
     Change change =
@@ -328,7 +332,7 @@ final class JobRules {
         : job;
   }
 
-  private List<Job> takeOver(JobCommand.TakeOver command) {
+  private List<Job> takeOver(JobCommand.TakeOver command, CatalogTime now) {
     if (!roster.isAlive(command.heir())) {
       return List.of();
     }
@@ -337,12 +341,43 @@ final class JobRules {
             .filter(job -> !roster.isAlive(job.owner()))
             .limit(Math.max(0, command.limit()))
             .toList()) {
-      orphan.liveAttempt().ifPresent(this::close);
-      book.update(orphan.ownedBy(command.heir()));
+      Job suspect = noteDeath(orphan, now);
+      if (!suspect.ended()) {
+        suspect.liveAttempt().ifPresent(this::close);
+        book.update(suspect.ownedBy(command.heir()));
+      }
     }
     return book.unfinished().stream()
         .filter(job -> job.adopted() && job.owner().equals(command.heir()))
         .toList();
+  }
+
+  private Job isolate(JobCommand.Isolate command, CatalogTime now) {
+    Job job = book.get(command.job());
+    if (!job.ended()
+        && job.owner().equals(command.owner())
+        && !job.suspicion().mustWait(now.millis())
+        && book.unfinished().stream().noneMatch(other -> other.suspicion().isolated())) {
+      book.update(job.under(job.suspicion().inIsolation()));
+    }
+    return book.get(job.id()).abridgedTo(0);
+  }
+
+  private Job reportCrash(JobCommand.ReportCrash command, CatalogTime now) {
+    Job job = book.get(command.job());
+    if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
+      noteDeath(job, now);
+    }
+    return book.get(job.id()).abridgedTo(0);
+  }
+
+  private Job noteDeath(Job job, CatalogTime now) {
+    if (job.suspicion().isOnLastTry()) {
+      return end(job, JobState.FAILED, Optional.of(Suspicion.VERDICT), Figures.NONE, now);
+    }
+    Job suspect = job.under(job.suspicion().afterDeath(now.millis()));
+    book.update(suspect);
+    return suspect;
   }
 
   /** The first ending wins. */

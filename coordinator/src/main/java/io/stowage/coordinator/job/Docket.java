@@ -17,6 +17,7 @@ import io.stowage.coordinator.order.Cancellation;
 import io.stowage.model.access.Decree;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -25,6 +26,7 @@ import java.util.function.Function;
 /** One job's dealings with the catalog. Whichever of them comes first submits the job. */
 final class Docket {
   private static final int MOST_INCARNATIONS = 3;
+  private static final Duration BETWEEN_BIDS_FOR_ISOLATION = Duration.ofMillis(500);
 
   private final Catalog catalog;
   private final Errands errands;
@@ -34,6 +36,8 @@ final class Docket {
   private volatile OptionalLong id = OptionalLong.empty();
   private boolean sent;
   private int turn;
+  private boolean suspect;
+  private boolean isolated;
 
   Docket(Submission submission, Office office) {
     this.catalog = office.catalog();
@@ -49,6 +53,7 @@ final class Docket {
     docket.owner = job.owner();
     docket.id = OptionalLong.of(job.id());
     docket.sent = true;
+    docket.suspect = job.suspicion().needsIsolation();
     docket.turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
     return docket;
   }
@@ -101,6 +106,35 @@ final class Docket {
     return answering(admission)
         .<Beginning>map(Beginning.Superseded::new)
         .orElseGet(() -> ((Admission.Recorded) admission).beginning().orElseThrow());
+  }
+
+  /** Whether it was taken over as a job that may run only in isolation. */
+  boolean isSuspect() {
+    return suspect;
+  }
+
+  /**
+   * Waits until this recorded job is the one suspect that may run. Returns the job if it has ended
+   * or been taken over meanwhile.
+   */
+  Optional<Job> awaitIsolation(Cancellation cancellation) {
+    while (!isolated) {
+      Job job = catalog.call(new JobCommand.Isolate(id.orElseThrow(), owner));
+      if (job.ended() || !job.owner().equals(owner)) {
+        return Optional.of(job);
+      }
+      isolated = job.suspicion().isolated();
+      if (!isolated) {
+        cancellation.sleep(BETWEEN_BIDS_FOR_ISOLATION);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** If that was its last try, the next wait for isolation finds the job failed. */
+  void reportCrash(long attempt) {
+    catalog.call(new JobCommand.ReportCrash(id.orElseThrow(), attempt));
+    isolated = false;
   }
 
   /** The whole life of a job that is a decree. */

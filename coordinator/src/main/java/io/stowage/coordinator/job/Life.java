@@ -33,6 +33,7 @@ final class Life {
   private final Instant now;
   private final Runnable onDoubt;
   private final Tally tally;
+  private final WorkerDeaths deaths = new WorkerDeaths();
 
   /** Whether a {@link Delivery} has taken the job over, and will end it. */
   private boolean delivering;
@@ -103,6 +104,13 @@ final class Life {
   }
 
   private Step attempt(Settings settings) {
+    if (deaths.needIsolation() || docket.isSuspect()) {
+      Optional<Job> settled = docket.awaitIsolation(cancellation);
+      if (settled.isPresent()) {
+        return new Step.Settled(settled.get());
+      }
+      deaths.noteIsolation();
+    }
     Work work;
     try {
       work = cancellation.polled(() -> office.prepare(order, input, now, settings, tally));
@@ -136,7 +144,12 @@ final class Life {
 
   private Step run(Work work, Beginning.Begun begun) {
     var _ = office.standing().topology(begun.topologyVersion());
-    Site site = office.site(order.terms().engine(), begun.attempt(), begun.inputs(), tally);
+    Site site =
+        office.site(
+            deaths.watching(office.engine(order.terms().engine()), office.standing()::topology),
+            begun.attempt(),
+            begun.inputs(),
+            tally);
     try {
       Harvest harvest = cancellation.polled(() -> cancellation.during(() -> work.body().run(site)));
       if (harvest.change().isPresent()) {
@@ -149,6 +162,14 @@ final class Life {
       delivering = true;
       return new Step.Delivering(
           new Delivery(order.statement(), harvest.answer(), site, cancellation, this::delivered));
+    } catch (Unavailable e) {
+      if (deaths.crashedInIsolation()) {
+        docket.reportCrash(begun.attempt());
+      }
+      if (deaths.endAttempt()) {
+        return new Step.Suspected();
+      }
+      throw e;
     } finally {
       office.reports().damaged(site);
       if (!delivering) {

@@ -47,7 +47,7 @@ record Lookup(Office office, Order order, Cancellation cancellation, Instant now
       }
       inputs.put(assumption.table(), input.get());
     }
-    Site site = office.site(Terms.NATIVE, Site.unlistedAttempt(), inputs, tally);
+    Site site = office.site(office.engine(Terms.NATIVE), Site.unlistedAttempt(), inputs, tally);
     try {
       return new Step.Delivering(
           new Delivery(

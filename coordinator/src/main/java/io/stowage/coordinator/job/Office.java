@@ -47,13 +47,17 @@ record Office(
     return tally.planning(() -> preparation.of(order, input));
   }
 
-  Site site(String engine, long attempt, Map<String, Manifest> inputs, Tally tally) {
+  Engine engine(String engine) {
     Engine chosen = engines.get(engine);
     if (chosen == null) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "this cluster has no %s engine; SET engine = %s".formatted(engine, Terms.NATIVE));
     }
-    return new Site(attempt, inputs, chosen, standing::topology, tally);
+    return chosen;
+  }
+
+  Site site(Engine engine, long attempt, Map<String, Manifest> inputs, Tally tally) {
+    return new Site(attempt, inputs, engine, standing::topology, tally);
   }
 }

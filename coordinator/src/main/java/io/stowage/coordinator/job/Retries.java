@@ -49,6 +49,7 @@ final class Retries {
             return last;
           }
           case Step.Stale(List<String> tables) -> replan(tables);
+          case Step.Suspected _ -> tally.retried();
           case Step.Overtaken(String reason) -> {
             loseRace(reason);
             tally.retried();

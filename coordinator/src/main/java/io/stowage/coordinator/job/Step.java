@@ -29,4 +29,7 @@ sealed interface Step {
 
   /** Another job changed the target first. */
   record Overtaken(String reason) implements Step {}
+
+  /** Workers died under it, so the job must wait for its turn in isolation. */
+  record Suspected() implements Step {}
 }

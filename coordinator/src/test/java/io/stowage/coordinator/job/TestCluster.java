@@ -22,7 +22,7 @@ import io.stowage.worker.core.Observers;
 import io.stowage.worker.local.LocalEngine;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +42,8 @@ public final class TestCluster implements AutoCloseable {
   private static final long MEMORY = 128 << 20;
 
   private final Path folder;
-  private final InMemoryCatalog catalog = new InMemoryCatalog(InstantSource.system());
+  private volatile Duration skipped = Duration.ZERO;
+  private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
   private final LocalEngine engine;
   private final List<Node> coordinators = new ArrayList<>();
 
@@ -145,6 +146,11 @@ public final class TestCluster implements AutoCloseable {
 
   Catalog catalog() {
     return catalog;
+  }
+
+  /** Moves the catalog's time forward. */
+  synchronized void skip(Duration time) {
+    skipped = skipped.plus(time);
   }
 
   LocalEngine engine() {

@@ -118,6 +118,11 @@ final class NativeExecution implements Execution {
   }
 
   @Override
+  public CompletableFuture<Boolean> ping(WorkerId worker) {
+    return workers.link(worker).renew(List.of()).handle((_, failure) -> failure == null);
+  }
+
+  @Override
   public void release(List<Piece> pieces) {
     pieces.stream()
         .collect(

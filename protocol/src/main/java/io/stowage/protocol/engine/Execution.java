@@ -45,6 +45,9 @@ public interface Execution extends AutoCloseable {
   /** Has a worker that holds a file copy it to another; false if either fails. */
   CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to);
 
+  /** Whether a worker answers. */
+  CompletableFuture<Boolean> ping(WorkerId worker);
+
   /** Frees pieces that nothing will read again, without waiting. */
   void release(List<Piece> pieces);
 

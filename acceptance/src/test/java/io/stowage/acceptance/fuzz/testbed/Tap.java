@@ -88,6 +88,11 @@ final class Tap implements Execution {
   }
 
   @Override
+  public CompletableFuture<Boolean> ping(WorkerId worker) {
+    return execution.ping(worker);
+  }
+
+  @Override
   public void release(List<Piece> pieces) {
     execution.release(pieces);
   }

@@ -1,0 +1,146 @@
+package io.stowage.coordinator.job;
+
+import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.placement.Topology;
+import io.stowage.model.stage.Piece;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.InputChunk;
+import io.stowage.protocol.engine.RowForm;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.engine.TextRows;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * An attempt's execution that tells {@link WorkerDeaths} of the workers that die under its calls.
+ */
+final class WatchedExecution implements Execution {
+  /** In place of a stage's id. */
+  private static final int LOADING = -1;
+
+  private final Execution execution;
+  private final WorkerDeaths deaths;
+  private final Supplier<Topology> topologies;
+
+  /** For each stage that has lost a worker, the chain of deaths that its next calls continue. */
+  private final Map<Integer, Integer> chains = new ConcurrentHashMap<>();
+
+  WatchedExecution(Execution execution, WorkerDeaths deaths, Supplier<Topology> topologies) {
+    this.execution = execution;
+    this.deaths = deaths;
+    this.topologies = topologies;
+  }
+
+  @Override
+  public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    return tasks.isEmpty()
+        ? execution.run(stage, tasks)
+        : watch(
+            stage.id(), tasks.getFirst().worker(), () -> execution.run(stage, tasks), all -> all);
+  }
+
+  @Override
+  public CompletableFuture<TaskOutcome> load(
+      WorkerId worker, int task, List<Field> fields, InputChunk chunk) {
+    return watch(LOADING, worker, () -> execution.load(worker, task, fields, chunk), List::of);
+  }
+
+  /** A death is noted before the caller learns of it, and so before it can retry. */
+  private <R> CompletableFuture<R> watch(
+      int stage,
+      WorkerId worker,
+      Supplier<CompletableFuture<R>> call,
+      Function<R, List<TaskOutcome>> outcomes) {
+    deaths.checkMayContinue();
+    int chain = chains.getOrDefault(stage, deaths.inherited());
+    Optional<Long> incarnation = incarnationOf(worker);
+    CompletableFuture<Boolean> wasAlive =
+        chain == 0 ? CompletableFuture.completedFuture(true) : execution.ping(worker);
+    Runnable noteDeath =
+        () -> {
+          if (wasAlive.getNow(false)) {
+            chains.merge(stage, chain + 1, Math::max);
+            deaths.noteChain(chain + 1);
+          }
+        };
+    CompletableFuture<R> result = new CompletableFuture<>();
+    var _ =
+        wasAlive
+            .thenCompose(_ -> result.isDone() ? result : cancelledWith(result, call.get()))
+            .whenComplete(
+                (answer, failure) -> {
+                  if (failure != null) {
+                    result.completeExceptionally(failure);
+                    return;
+                  }
+                  if (outcomes
+                      .apply(answer)
+                      .contains(new TaskOutcome.Failed(new Fault.WorkerLost(worker)))) {
+                    noteDeath.run();
+                  }
+                  result.complete(answer);
+                });
+    // A worker that hangs gives no outcome: its calls are cancelled once it is declared dead.
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              if (result.isCancelled() && !incarnationOf(worker).equals(incarnation)) {
+                noteDeath.run();
+              }
+            });
+    return result;
+  }
+
+  private static <R> CompletableFuture<R> cancelledWith(
+      CompletableFuture<?> result, CompletableFuture<R> call) {
+    var _ = result.whenComplete((_, _) -> call.cancel(true));
+    return call;
+  }
+
+  private Optional<Long> incarnationOf(WorkerId worker) {
+    return topologies.get().worker(worker).filter(Worker::serves).map(Worker::incarnation);
+  }
+
+  @Override
+  public Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form) {
+    return execution.read(piece, types, form);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
+    return execution.copy(file, from, to);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> ping(WorkerId worker) {
+    return execution.ping(worker);
+  }
+
+  @Override
+  public void release(List<Piece> pieces) {
+    execution.release(pieces);
+  }
+
+  @Override
+  public CompletableFuture<List<DataFile>> finishCopies() {
+    return execution.finishCopies();
+  }
+
+  @Override
+  public void close() {
+    execution.close();
+  }
+}

@@ -3,11 +3,13 @@ package io.stowage.bench;
 import com.google.common.io.Closer;
 import io.stowage.bench.contest.Contestant;
 import io.stowage.bench.contest.Entry;
-import io.stowage.bench.network.ExistingLinks;
 import io.stowage.bench.network.Links;
+import io.stowage.bench.network.Loopback;
+import io.stowage.bench.network.RemoteLinks;
 import io.stowage.bench.network.RoutedCluster;
 import io.stowage.bench.network.SharedLink;
 import io.stowage.bench.network.WorkerLinks;
+import io.stowage.bench.network.WorkerMetrics;
 import io.stowage.bench.night.AnswerCheck;
 import io.stowage.bench.night.Answers;
 import io.stowage.bench.night.ClusterMeter;
@@ -30,7 +32,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts and loads the systems of a run, and stops them. Stowage's planners share one cluster. */
@@ -48,7 +52,7 @@ final class Lineup implements AutoCloseable {
       List<URI> coordinators,
       Links links,
       List<ProcessHandle> nodes,
-      List<ProcessHandle> workers) {}
+      Supplier<OptionalDouble> workersCpuSeconds) {}
 
   Lineup(Run run, String name, Workload workload) {
     this.run = run;
@@ -101,7 +105,7 @@ final class Lineup implements AutoCloseable {
     return new ClusterMeter(
         stowage,
         cluster().links(),
-        cluster().workers(),
+        cluster().workersCpuSeconds(),
         Duration.ofSeconds(machines.copiesWait),
         progress);
   }
@@ -114,11 +118,39 @@ final class Lineup implements AutoCloseable {
     return cluster;
   }
 
-  private Cluster runningCluster() throws IOException {
-    Links links = new ExistingLinks(Optional.ofNullable(machines.linkMbit), machines.dir != null);
-    return machines.dir == null
-        ? new Cluster(Objects.requireNonNull(machines.urls), links, List.of(), List.of())
-        : describe(new LocalCluster(machines.launcher, machines.dir), links);
+  private Cluster runningCluster() throws IOException, SQLException {
+    if (machines.dir != null) {
+      return describe(new LocalCluster(machines.launcher, machines.dir), new Loopback());
+    }
+    List<URI> urls = Objects.requireNonNull(machines.urls);
+    Optional<WorkerMetrics> metrics =
+        machines.metricsPort == null
+            ? Optional.empty()
+            : Optional.of(new WorkerMetrics(workerHosts(urls), machines.metricsPort));
+    return new Cluster(
+        urls,
+        new RemoteLinks(Optional.ofNullable(machines.linkMbit), metrics),
+        List.of(),
+        () -> metrics.map(WorkerMetrics::cpuSeconds).orElse(OptionalDouble.empty()));
+  }
+
+  private static List<String> workerHosts(List<URI> urls) throws SQLException {
+    try (StowageOverJdbc stowage = new StowageOverJdbc(urls, "aware")) {
+      return stowage
+          .query("SELECT address FROM system.nodes WHERE role = 'worker' AND state = 'up'")
+          .values()
+          .stream()
+          .map(row -> String.valueOf(row.getFirst()).replaceFirst(":\\d+$", ""))
+          .toList();
+    }
+  }
+
+  private static Supplier<OptionalDouble> cpuSeconds(List<ProcessHandle> processes) {
+    return () ->
+        processes.stream()
+            .flatMap(process -> process.info().totalCpuDuration().stream())
+            .mapToDouble(time -> time.toMillis() / 1000.0)
+            .reduce(Double::sum);
   }
 
   private Cluster temporaryCluster() throws IOException {
@@ -128,12 +160,10 @@ final class Lineup implements AutoCloseable {
       RoutedCluster routed = own(new RoutedCluster(machines.launcher, folder));
       String memory = Objects.requireNonNullElse(machines.workerMemory, Machines.ROUTED_MEMORY);
       URI url = routed.start(links, machines.cores(), memory);
-      return new Cluster(List.of(url), links, routed.processes(), routed.workerProcesses());
+      return new Cluster(
+          List.of(url), links, routed.processes(), cpuSeconds(routed.workerProcesses()));
     }
-    Links links =
-        machines.linkMbit == null
-            ? new ExistingLinks(Optional.empty(), true)
-            : new SharedLink(machines.linkMbit);
+    Links links = machines.linkMbit == null ? new Loopback() : new SharedLink(machines.linkMbit);
     LocalCluster local = own(new LocalCluster(machines.launcher, folder));
     local.start(machines.clusterOptions());
     return describe(local, links);
@@ -145,7 +175,7 @@ final class Lineup implements AutoCloseable {
         status.urls(),
         links,
         status.processes(_ -> true),
-        status.processes(node -> node.role().equals("worker")));
+        cpuSeconds(status.processes(node -> node.role().equals("worker"))));
   }
 
   private List<ProcessHandle> processes(SystemUnderTest system) throws IOException, SQLException {

@@ -50,13 +50,20 @@ final class Machines {
       names = "--link-mbit",
       paramLabel = "N",
       description =
-          "The speed of each worker's link. For a running cluster this only states it. The temporary cluster's links are capped at it, in both directions, during the timed jobs and their copies; that needs root on Linux.")
+          "The speed of each worker's link. With --url this only states it. The temporary cluster's links are capped at it, in both directions, during the timed jobs and their copies; that needs root on Linux.")
   @Nullable Double linkMbit;
 
   @Option(
       names = "--shared-link",
       description = "All nodes of the temporary cluster share one link of --link-mbit.")
   boolean sharedLink;
+
+  @Option(
+      names = "--metrics-port",
+      paramLabel = "PORT",
+      description =
+          "With --url: the port of every worker's --http, from which the use of links and cores is read. One worker for each machine.")
+  @Nullable Integer metricsPort;
 
   @Option(
       names = "--copies-wait",

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -20,13 +21,13 @@ import org.jspecify.annotations.Nullable;
  * Measures the {@link ClusterUse} of rounds. A round starts only when no copy is pending, and the
  * links stay capped until its own copies exist, so that each round pays for exactly its own bytes.
  *
- * @param workerProcesses empty if they are on other machines
+ * @param workersCpuSeconds gives the processor time of all the workers so far, if it can be known
  * @param copiesPatience how long to wait for pending copies
  */
 public record ClusterMeter(
     StowageOverJdbc cluster,
     Links links,
-    List<ProcessHandle> workerProcesses,
+    Supplier<OptionalDouble> workersCpuSeconds,
     Duration copiesPatience,
     Consumer<String> progress) {
   private static final int COPIES = 3;
@@ -36,7 +37,7 @@ public record ClusterMeter(
 
   private record Worker(String machine, long incarnation, long cores) {}
 
-  private record Sample(long nanos, Optional<Links.Counters> counters, double cpuSeconds) {
+  private record Sample(long nanos, Optional<Links.Counters> counters, OptionalDouble cpuSeconds) {
     double secondsSince(Sample earlier) {
       return (nanos - earlier.nanos) / 1e9;
     }
@@ -77,7 +78,7 @@ public record ClusterMeter(
     private Map<String, Worker> workers = Map.of();
     private List<String> workersLost = List.of();
     private long startEpochSecond;
-    private Sample start = new Sample(0, Optional.empty(), 0);
+    private Sample start = new Sample(0, Optional.empty(), OptionalDouble.empty());
     private Sample jobsEnded = start;
     private Sample copiesEnded = start;
     private boolean copied;
@@ -144,9 +145,10 @@ public record ClusterMeter(
               .map(counters -> linkShare((double) counters.bytes(), jobsEnded))
               .orElse(null),
           carried.map(Links.Counters::droppedPackets).orElse(null),
-          workerProcesses.isEmpty()
+          start.cpuSeconds().isEmpty()
               ? null
-              : (jobsEnded.cpuSeconds() - start.cpuSeconds()) / (cores * jobsSeconds));
+              : (jobsEnded.cpuSeconds().orElseThrow() - start.cpuSeconds().orElseThrow())
+                  / (cores * jobsSeconds));
     }
 
     private @Nullable Double linkShare(double bytes, Sample until) {
@@ -158,12 +160,7 @@ public record ClusterMeter(
   }
 
   private Sample sample() throws IOException {
-    double cpuSeconds =
-        workerProcesses.stream()
-            .flatMap(process -> process.info().totalCpuDuration().stream())
-            .mapToDouble(time -> time.toMillis() / 1000.0)
-            .sum();
-    return new Sample(System.nanoTime(), links.counters(), cpuSeconds);
+    return new Sample(System.nanoTime(), links.counters(), workersCpuSeconds.get());
   }
 
   private long tablesLackingCopies() throws SQLException {

@@ -112,7 +112,7 @@ public final class Node extends Subcommand {
   @Option(
       names = "--http",
       paramLabel = "[HOST:]PORT",
-      description = "For health checks. Default: none.")
+      description = "For health checks, and /metrics. Default: none.")
   @Nullable Address http;
 
   @Option(names = "--cores", paramLabel = "N", description = "Default: all.")

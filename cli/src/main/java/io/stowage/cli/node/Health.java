@@ -20,13 +20,15 @@ public final class Health {
 
   private Health() {}
 
-  /** Answers 200 while the node is up, and 503 while it is not. */
+  /** Answers 200 while the node is up, and 503 while it is not; and {@link Metrics} at /metrics. */
   static void serve(Address address, Service node) {
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     try {
       HttpServer server = HttpServer.create(address.resolve(), 0);
       server.createContext("/", exchange -> answer(exchange, node.isUp()));
+      server.createContext(
+          "/metrics", exchange -> answer(exchange, HttpURLConnection.HTTP_OK, Metrics.text()));
       server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
       server.start();
     } catch (IOException e) {
@@ -57,10 +59,16 @@ public final class Health {
   }
 
   private static void answer(HttpExchange exchange, boolean up) throws IOException {
+    answer(
+        exchange,
+        up ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+        (up ? State.UP : State.JOINING) + "\n");
+  }
+
+  private static void answer(HttpExchange exchange, int status, String text) throws IOException {
     try (exchange) {
-      byte[] body = ((up ? State.UP : State.JOINING) + "\n").getBytes(UTF_8);
-      exchange.sendResponseHeaders(
-          up ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE, body.length);
+      byte[] body = text.getBytes(UTF_8);
+      exchange.sendResponseHeaders(status, body.length);
       exchange.getResponseBody().write(body);
     }
   }

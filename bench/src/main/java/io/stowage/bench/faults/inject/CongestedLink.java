@@ -21,8 +21,8 @@ public final class CongestedLink implements AutoCloseable {
 
   /** What shows that the link has been congested so far; empty if nothing does. */
   public String observed() throws IOException {
-    long dropped = link.counters().orElseThrow().droppedPackets();
-    return dropped > 0 ? dropped + " packets overflowed the link's queue" : "";
+    Long dropped = link.counters().orElseThrow().droppedPackets();
+    return dropped != null && dropped > 0 ? dropped + " packets overflowed the link's queue" : "";
   }
 
   @Override

@@ -9,31 +9,27 @@ import java.util.Optional;
 import java.util.OptionalDouble;
 
 /**
- * Links that the benchmark leaves as they are.
- *
- * @param megabits the speed of each worker's link, if the user has stated it
- * @param loopback whether the cluster is on this machine. The counters then include whatever other
- *     programs send over loopback.
+ * This machine's loopback, left as it is. Its counters include what other programs send over it.
  */
-public record ExistingLinks(Optional<Double> megabits, boolean loopback) implements Links {
+public final class Loopback implements Links {
   private static final Path DEVICES = Path.of("/proc/self/net/dev");
   private static final int RECEIVED_BYTES = 1;
   private static final int DROPPED_PACKETS = 4;
 
   @Override
   public OptionalDouble capacity(int workers) {
-    return megabits.stream().mapToDouble(each -> workers * Links.bytesPerSecond(each)).findAny();
+    return OptionalDouble.empty();
   }
 
   @Override
   public Optional<Counters> counters() throws IOException {
-    if (!loopback || !Files.exists(DEVICES)) {
+    if (!Files.exists(DEVICES)) {
       return Optional.empty();
     }
     return Files.readAllLines(DEVICES).stream()
         .map(Splitter.onPattern("[ :]").omitEmptyStrings()::splitToList)
         .filter(fields -> fields.getFirst().equals("lo"))
-        .map(ExistingLinks::counters)
+        .map(Loopback::counters)
         .findAny();
   }
 

@@ -24,6 +24,11 @@ public final class FallbackCheck implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     try (cluster) {
+      if (cluster.columns("system.jobs").stream()
+          .noneMatch(column -> column.name().equals("\"fallback\""))) {
+        // An older release does not record them.
+        return;
+      }
       Rows fallbacks =
           cluster.query(
               "SELECT id, fallback FROM system.jobs WHERE id > %s AND fallback IS NOT NULL LIMIT %d"

@@ -4,7 +4,7 @@ import com.google.common.reflect.TypeToken;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
 import io.stowage.protocol.rpc.Form;
-import io.stowage.protocol.wire.VersionWire;
+import io.stowage.protocol.version.VersionWire;
 
 /**
  * Converts a Java type to a protobuf message and back. The two are matched by name when the codec

@@ -15,7 +15,7 @@ import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
 import io.stowage.protocol.version.Release;
-import io.stowage.protocol.wire.VersionWire;
+import io.stowage.protocol.version.VersionWire;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;

@@ -11,7 +11,7 @@ import io.stowage.catalog.history.HistoryImage;
 import io.stowage.catalog.job.Job;
 import io.stowage.catalog.table.Lineage;
 import io.stowage.catalog.table.LineageFormat;
-import io.stowage.protocol.wire.VersionWire;
+import io.stowage.protocol.version.VersionWire;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -11,6 +11,7 @@ import io.stowage.protocol.link.CoordinatorLink.Testimony;
 import io.stowage.protocol.link.CoordinatorLink.Verdict;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.version.VersionWire;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;

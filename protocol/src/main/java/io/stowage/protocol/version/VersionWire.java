@@ -1,4 +1,4 @@
-package io.stowage.protocol.wire;
+package io.stowage.protocol.version;
 
 import com.google.protobuf.ByteString;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -8,7 +8,6 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import com.google.protobuf.Message;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.version.Release;
 import java.util.List;
 import java.util.Map;
 

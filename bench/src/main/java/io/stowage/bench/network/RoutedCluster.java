@@ -69,7 +69,9 @@ public final class RoutedCluster implements AutoCloseable {
     for (Node node : nodes()) {
       awaitUp(node, deadline);
     }
-    return URI.create("postgresql://admin:%s@%s/stowage".formatted(adminPassword(), SQL_ADDRESS));
+    // The build under test may be one from before TLS.
+    return URI.create(
+        "postgresql://admin:%s@%s/stowage?sslmode=prefer".formatted(adminPassword(), SQL_ADDRESS));
   }
 
   public List<ProcessHandle> processes() {

@@ -55,6 +55,10 @@ public final class Training {
     stowage("import", "imported", scratch.resolve("members.parquet").toString());
     stowage("run", script("jobs.sql"));
     stowage("sql", "-c", "SELECT * FROM system.jobs", "-c", "DROP TABLE imported");
+    // On real machines every connection begins with TLS.
+    stowage("up", "--tls");
+    stowage("tls", "rotate");
+    stowage("sql", "-c", "SELECT count(*) FROM members");
     endNodes();
     stowage("down");
   }

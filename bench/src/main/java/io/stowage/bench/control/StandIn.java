@@ -18,6 +18,7 @@ import io.stowage.protocol.link.BlockRange;
 import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Portion;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
 import io.stowage.worker.member.Shelf;
@@ -93,7 +94,8 @@ final class StandIn implements WorkerLink, Shelf {
   }
 
   @Override
-  public CompletableFuture<Optional<Fault>> copy(List<DataFile> wanted, WorkerId to) {
+  public CompletableFuture<Optional<Fault>> copy(
+      List<DataFile> wanted, WorkerId to, Priority priority) {
     wanted.forEach(file -> place(file, List.of(to)));
     return CompletableFuture.completedFuture(Optional.empty());
   }

@@ -1,6 +1,7 @@
 package io.stowage.bench.control;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.AddressBook;
 import io.stowage.protocol.remote.WorkerService;
@@ -73,6 +74,7 @@ final class StandIns implements AutoCloseable {
             transport,
             OriginFile.in(config.data(), secrets.clusterId()),
             worker,
+            () -> WorkerLoad.IDLE,
             Thread.ofVirtual());
     presence.start(address);
     return presence;

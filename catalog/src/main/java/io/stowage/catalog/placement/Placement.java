@@ -78,6 +78,10 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
 
   /** The home of the slice in which a hash lies. */
   public Copyset homeOfHash(long hash) {
+    return homes.get(indexOfHash(hash));
+  }
+
+  private int indexOfHash(long hash) {
     if (homes.isEmpty()) {
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES, "no worker is up; start one and try again");
@@ -86,14 +90,20 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
     long offset = hash - Long.MIN_VALUE;
     long low = offset * homes.size();
     int carry = Long.compareUnsigned(low + homes.size() - 1, low) < 0 ? 1 : 0;
-    return homes.get((int) Math.unsignedMultiplyHigh(offset, homes.size()) + carry);
+    return (int) Math.unsignedMultiplyHigh(offset, homes.size()) + carry;
   }
 
   /** The home of one of a table's slices. Tables with equal slices share their homes. */
   public Copyset homeOfSlice(Scheme tableSlices, int slice) {
+    return homes.get(indexOfSlice(tableSlices, slice));
+  }
+
+  /** The position of {@link #homeOfSlice} among the homes. */
+  public int indexOfSlice(Scheme tableSlices, int slice) {
     List<Point> bounds = tableSlices.bounds();
     return switch (tableSlices.routing()) {
-      case Routing.Hash _ -> homeOfHash(slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash());
+      case Routing.Hash _ ->
+          indexOfHash(slice == 0 ? Long.MIN_VALUE : bounds.get(slice - 1).hash());
       case Routing.Range _ ->
           spread(
               KeyHash.of(bounds.isEmpty() ? List.of() : bounds.get(bounds.size() / 2).values()),
@@ -106,7 +116,7 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
    * Where to write a partition of an unpartitioned table. Small tables start at different workers.
    */
   public Copyset homeOfPartition(String table, int partition, int partitions) {
-    return spread(KeyHash.of(List.of(new Value.Text(table))), partition, partitions);
+    return homes.get(spread(KeyHash.of(List.of(new Value.Text(table))), partition, partitions));
   }
 
   /**
@@ -144,8 +154,8 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
    * Evenly spaced points keep their homes when slices are split, which indexes into the homes would
    * not.
    */
-  private Copyset spread(long start, int index, int count) {
-    return homeOfHash(start + index * Long.divideUnsigned(-1, count));
+  private int spread(long start, int index, int count) {
+    return indexOfHash(start + index * Long.divideUnsigned(-1, count));
   }
 
   private static int cores(List<WorkerSpec> workers) {

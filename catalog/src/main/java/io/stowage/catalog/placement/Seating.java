@@ -65,7 +65,7 @@ final class Seating {
 
   static List<Copyset> adjust(List<Copyset> homes, List<WorkerSpec> workers) {
     Seating seating = new Seating(homes, workers);
-    seating.sets.forEach(seating::fill);
+    seating.fill();
     seating.levelSeats();
     seating.levelLeads();
     return seating.sets.stream()
@@ -73,11 +73,18 @@ final class Seating {
         .toList();
   }
 
-  private void fill(List<Member> set) {
-    while (set.size() < width) {
-      Member best = bestFor(set);
-      set.add(best);
-      best.seats++;
+  /**
+   * Seats all second members before any third, so that each worker is second in equally many
+   * copysets. On a full network only second copies are sent, and they should fill all links alike.
+   */
+  private void fill() {
+    for (int size = 1; size <= width; size++) {
+      for (List<Member> set : sets) {
+        if (set.size() < size) {
+          set.add(bestFor(set));
+          set.getLast().seats++;
+        }
+      }
     }
   }
 

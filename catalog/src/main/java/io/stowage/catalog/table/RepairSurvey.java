@@ -25,8 +25,22 @@ import java.util.stream.Stream;
  * it found of each lineage, so asking again costs only what has changed.
  */
 public final class RepairSurvey {
-  private static final int SETTLED = Integer.MAX_VALUE;
+  private static final Urgency SETTLED = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
   private static final int MOST_NEEDS = 100_000;
+
+  /** Files with fewer copies come first, and among equals those that were written first. */
+  private record Urgency(int copies, long attempt) implements Comparable<Urgency> {
+    static Urgency of(Repairs.Repair repair) {
+      return new Urgency(repair.copies(), repair.file().id().attempt());
+    }
+
+    @Override
+    public int compareTo(Urgency other) {
+      return copies == other.copies
+          ? Long.compare(attempt, other.attempt)
+          : Integer.compare(copies, other.copies);
+    }
+  }
 
   /** What a file needs, which depends only on its holders and its home. */
   private record Need(
@@ -41,7 +55,7 @@ public final class RepairSurvey {
   private final Map<WorkerId, Copyset> homesOfWorkers;
   private final Optional<List<WorkerId>> everyWorker;
   private final Map<List<?>, Need> needs = new ConcurrentHashMap<>();
-  private final Map<Lineage, Integer> fewestCopies = new MapMaker().weakKeys().makeMap();
+  private final Map<Lineage, Urgency> urgencies = new MapMaker().weakKeys().makeMap();
 
   public RepairSurvey(Topology topology) {
     this.topology = topology;
@@ -61,7 +75,7 @@ public final class RepairSurvey {
    */
   public List<Repairs.Repair> find(
       List<Lineage> lineages, int limit, BiPredicate<WorkerId, FileId> barred) {
-    record Ranked(Lineage lineage, int copies) {}
+    record Ranked(Lineage lineage, Urgency urgency) {}
     if (needs.size() > MOST_NEEDS) {
       needs.clear();
     }
@@ -71,25 +85,26 @@ public final class RepairSurvey {
                 lineage ->
                     new Ranked(
                         lineage,
-                        fewestCopies.computeIfAbsent(
+                        urgencies.computeIfAbsent(
                             lineage,
                             _ ->
                                 repairs(lineage).stream()
-                                    .mapToInt(Repairs.Repair::copies)
-                                    .min()
+                                    .map(Urgency::of)
+                                    .min(Comparator.naturalOrder())
                                     .orElse(SETTLED))))
-            .filter(ranked -> ranked.copies() != SETTLED)
-            .sorted(Comparator.comparingInt(Ranked::copies))
+            .filter(ranked -> !ranked.urgency().equals(SETTLED))
+            .sorted(Comparator.comparing(Ranked::urgency))
             .toList();
     List<Repairs.Repair> found = new ArrayList<>();
     for (Ranked next : unsettled) {
-      if (found.size() == limit && (limit == 0 || found.getLast().copies() <= next.copies())) {
+      if (found.size() == limit
+          && (limit == 0 || Urgency.of(found.getLast()).compareTo(next.urgency()) <= 0)) {
         break;
       }
       repairs(next.lineage()).stream()
           .flatMap(repair -> without(barred, repair).stream())
           .forEach(found::add);
-      found.sort(Comparator.comparingInt(Repairs.Repair::copies));
+      found.sort(Comparator.comparing(Urgency::of));
       found.subList(Math.min(limit, found.size()), found.size()).clear();
     }
     return found;

@@ -20,15 +20,20 @@ public final class Summaries {
   public static TableSummary table(Lineage lineage, String owner, Topology topology) {
     Version version = lineage.current().orElseThrow();
     List<DataFile> files = lineage.files(version).toList();
-    int minCopies =
+    int wanted = topology.spares(List.of(), Copyset.COPIES).size();
+    Map<List<WorkerId>, Long> bytesByHolders =
         files.stream()
-            .map(DataFile::holders)
-            .distinct()
-            .mapToInt(holders -> topology.liveMachines(holders).size())
-            .min()
-            .orElseGet(() -> topology.spares(List.of(), Copyset.COPIES).size());
+            .collect(
+                Collectors.groupingBy(DataFile::holders, Collectors.summingLong(DataFile::size)));
+    int minCopies = files.isEmpty() ? wanted : Integer.MAX_VALUE;
+    long pending = 0;
+    for (var group : bytesByHolders.entrySet()) {
+      int copies = topology.liveMachines(group.getKey()).size();
+      minCopies = Math.min(minCopies, copies);
+      pending += Math.max(0, wanted - copies) * group.getValue();
+    }
     return new TableSummary(
-        version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies);
+        version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies, pending);
   }
 
   public static List<PartitionSummary> partitions(Manifest manifest, Topology topology) {

@@ -7,6 +7,7 @@ import io.stowage.cli.node.NodeSpec;
 import io.stowage.cli.node.Role;
 import io.stowage.cli.node.Size;
 import io.stowage.coordinator.job.JobOptions;
+import io.stowage.coordinator.repair.Pace;
 import io.stowage.protocol.rpc.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -130,13 +131,22 @@ public final class Node extends Subcommand {
       description = "Jobs that may wait at a coordinator. Default: ${DEFAULT-VALUE}.")
   int maxQueued = JobOptions.DEFAULT_MAX_QUEUED;
 
+  @Option(
+      names = "--copy-deadline",
+      paramLabel = "SECONDS",
+      description =
+          "How long a coordinator lets third copies wait for a full network. Default: ${DEFAULT-VALUE}.")
+  int copyDeadlineSeconds = Pace.DEFAULT_COPY_DEADLINE_SECONDS;
+
   @Override
   public Integer call() throws IOException {
     Address reachedAt = Objects.requireNonNullElse(advertise, listen);
     require(
         !Set.of("0.0.0.0", "::", "[::]").contains(reachedAt.host()) && reachedAt.port() != 0,
         "Say with --advertise where the other nodes reach this one.");
-    require((cores == null || cores > 0) && maxQueued >= 0, "Counts must be positive.");
+    require(
+        (cores == null || cores > 0) && maxQueued >= 0 && copyDeadlineSeconds >= 0,
+        "Counts must be positive.");
     Hardware hardware = Hardware.here();
     Address clients = Objects.requireNonNullElse(sql, new Address(listen.host(), SQL_PORT));
     NodeSpec node =
@@ -160,7 +170,8 @@ public final class Node extends Subcommand {
             Objects.requireNonNullElse(cores, hardware.cores()),
             Objects.requireNonNullElse(
                 memory, hardware.share(0.5, 1, Budget.LEAST.megabytes(), Long.MAX_VALUE)),
-            maxQueued);
+            maxQueued,
+            copyDeadlineSeconds);
     Files.write(Path.of(System.getProperty("stowage.handover")), Jvm.current().command(node));
     return OK;
   }

@@ -6,6 +6,7 @@ import io.stowage.cli.local.Wishes;
 import io.stowage.cli.node.Budget;
 import io.stowage.cli.node.Size;
 import io.stowage.coordinator.job.JobOptions;
+import io.stowage.coordinator.repair.Pace;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.Optional;
@@ -65,6 +66,15 @@ public final class Up extends Subcommand {
   Optional<Integer> maxQueued = Optional.empty();
 
   @Option(
+      names = "--copy-deadline",
+      paramLabel = "SECONDS",
+      description =
+          "How long third copies may wait for a full network. Default: "
+              + Pace.DEFAULT_COPY_DEADLINE_SECONDS
+              + ".")
+  Optional<Integer> copyDeadlineSeconds = Optional.empty();
+
+  @Option(
       names = "--port",
       paramLabel = "PORT",
       description =
@@ -99,7 +109,8 @@ public final class Up extends Subcommand {
         Stream.of(coordinators, workersPerMachine, workerCores)
                 .allMatch(count -> count.orElse(1) > 0)
             && workers.orElse(0) >= 0
-            && maxQueued.orElse(0) >= 0,
+            && maxQueued.orElse(0) >= 0
+            && copyDeadlineSeconds.orElse(0) >= 0,
         "Counts must be positive.");
     require(0 <= port && port + coordinators.orElse(1) <= 1 << 16, "There is no such port.");
     Wishes wishes =
@@ -111,6 +122,7 @@ public final class Up extends Subcommand {
             workerCores,
             workerMemory.map(size -> new Budget(size).process()),
             maxQueued,
+            copyDeadlineSeconds,
             port);
     ClusterFolder cluster = ClusterFolder.create(folder.path());
     int started = Startup.run(cluster, wishes, tls);

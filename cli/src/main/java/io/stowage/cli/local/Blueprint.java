@@ -6,6 +6,7 @@ import io.stowage.cli.node.Hardware;
 import io.stowage.cli.node.Role;
 import io.stowage.cli.node.Size;
 import io.stowage.coordinator.job.JobOptions;
+import io.stowage.coordinator.repair.Pace;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.ArrayList;
@@ -28,9 +29,16 @@ record Blueprint(
     @JsonProperty("workersPerMachine") int workersPerMachine,
     @JsonProperty("workerCores") @Nullable Integer workerCores,
     @JsonProperty("workerMemory") @Nullable Size workerMemory,
-    @JsonProperty("maxQueued") int maxQueued) {
+    @JsonProperty("maxQueued") int maxQueued,
+    @JsonProperty("copyDeadlineSeconds") int copyDeadlineSeconds) {
   static final Blueprint EMPTY =
-      new Blueprint(List.of(), 1, null, null, JobOptions.DEFAULT_MAX_QUEUED);
+      new Blueprint(
+          List.of(),
+          1,
+          null,
+          null,
+          JobOptions.DEFAULT_MAX_QUEUED,
+          Pace.DEFAULT_COPY_DEADLINE_SECONDS);
 
   private static final int DEFAULT_WORKERS = 3;
   private static final int DEFAULT_CATALOGS = 3;
@@ -103,7 +111,8 @@ record Blueprint(
             perMachine,
             wishes.workerCores().orElse(workerCores),
             wishes.workerMemory().orElse(workerMemory),
-            wishes.maxQueued().orElse(maxQueued));
+            wishes.maxQueued().orElse(maxQueued),
+            wishes.copyDeadlineSeconds().orElse(copyDeadlineSeconds));
     int firstPort = granted.seats(Role.COORDINATOR).getFirst().sqlPort();
     if (wishes.port() != 0 && wishes.port() != firstPort) {
       throw refusal("this cluster keeps its port, %d; leave --port out".formatted(firstPort));

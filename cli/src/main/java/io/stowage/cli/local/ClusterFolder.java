@@ -123,7 +123,8 @@ public final class ClusterFolder {
                     secrets(),
                     blueprint.cores(seat.role(), machine),
                     blueprint.memory(seat.role(), machine),
-                    blueprint.maxQueued()))
+                    blueprint.maxQueued(),
+                    blueprint.copyDeadlineSeconds()))
         .toList();
   }
 

@@ -12,4 +12,5 @@ public record Wishes(
     Optional<Integer> workerCores,
     Optional<Size> workerMemory,
     Optional<Integer> maxQueued,
+    Optional<Integer> copyDeadlineSeconds,
     int port) {}

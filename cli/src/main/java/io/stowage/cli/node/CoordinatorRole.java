@@ -8,6 +8,7 @@ import io.stowage.gateway.server.Gateway;
 import io.stowage.gateway.server.Limits;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -25,7 +26,8 @@ record CoordinatorRole(CoordinatorNode coordinator, Gateway gateway) implements 
                 node.machine(),
                 node.data(),
                 secrets,
-                node.maxQueued()));
+                node.maxQueued(),
+                Duration.ofSeconds(node.copyDeadlineSeconds())));
     Accounts accounts =
         new Accounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
     return new CoordinatorRole(

@@ -36,7 +36,8 @@ public record NodeSpec(
     Path secrets,
     int cores,
     Size memory,
-    int maxQueued) {
+    int maxQueued,
+    int copyDeadlineSeconds) {
 
   /** The options of {@code node} for a coordinator's clients. */
   public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
@@ -70,7 +71,8 @@ public record NodeSpec(
         "secrets=" + secrets,
         "cores=" + cores,
         "memory=" + memory,
-        "maxQueued=" + maxQueued);
+        "maxQueued=" + maxQueued,
+        "copyDeadline=" + copyDeadlineSeconds);
   }
 
   static NodeSpec fromArguments(List<String> arguments) {
@@ -97,7 +99,8 @@ public record NodeSpec(
         Path.of(value.apply("secrets")),
         Integer.parseInt(value.apply("cores")),
         Size.parse(value.apply("memory")),
-        Integer.parseInt(value.apply("maxQueued")));
+        Integer.parseInt(value.apply("maxQueued")),
+        Integer.parseInt(value.apply("copyDeadline")));
   }
 
   private static Optional<Address> optionalAddress(String text) {

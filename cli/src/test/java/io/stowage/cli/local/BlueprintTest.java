@@ -51,6 +51,7 @@ final class BlueprintTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         0);
   }
 }

@@ -8,7 +8,7 @@ import java.util.List;
 /**
  * How much one coordinator runs at once.
  *
- * @param memory the bytes at each worker that its jobs share
+ * @param memory the bytes at each worker that its jobs share, in memory or on disk
  */
 public record Capacity(int jobs, long memory) {
   /** While one job waits for a disk, the catalog or its slowest task, another can use the core. */
@@ -16,6 +16,13 @@ public record Capacity(int jobs, long memory) {
 
   private static final long MEMORY_PER_JOB = 64 << 20;
   private static final int FEWEST = 2;
+
+  /**
+   * A job has memory only while its tasks have cores. In between its rows wait, on disk if need be.
+   * So the running jobs may need several times the memory, and some compute while others use the
+   * links.
+   */
+  private static final int OVERSUBSCRIPTION = 8;
 
   /** Each running job keeps its plan and its manifests in the coordinator's heap. */
   private static final int MOST = 128;
@@ -33,7 +40,7 @@ public record Capacity(int jobs, long memory) {
     long coordinators = Math.max(1, topology.liveCoordinators().size());
     long places = Math.clamp(Math.min(byCores, byMemory), 1, MOST * coordinators);
     double due = demand.placesOf(coordinator, places, coordinators);
-    long memory = workers.stream().mapToLong(WorkerSpec::memory).min().orElse(0);
+    long memory = OVERSUBSCRIPTION * workers.stream().mapToLong(WorkerSpec::memory).min().orElse(0);
     return new Capacity(
         Math.clamp(Math.round(due), FEWEST, MOST), Math.round(memory * Math.max(1, due) / places));
   }

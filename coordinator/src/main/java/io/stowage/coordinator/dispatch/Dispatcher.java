@@ -1,6 +1,8 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.catalog.placement.Placement;
 import io.stowage.coordinator.tiling.Feed;
+import io.stowage.coordinator.tiling.HomeAssignment;
 import io.stowage.coordinator.tiling.Homes;
 import io.stowage.coordinator.tiling.Relays;
 import io.stowage.coordinator.tiling.Unavailable;
@@ -64,6 +66,8 @@ public final class Dispatcher {
   private final Set<WorkerId> employed = new HashSet<>();
   private long repeatedBytes;
   private int retries;
+  private Placement assignedPlacement = Placement.NONE;
+  private HomeAssignment assignment = new HomeAssignment(Placement.NONE, _ -> true, _ -> 0, 0);
 
   /** A dispatcher that numbers its tasks from {@code firstTask}. */
   public Dispatcher(
@@ -100,7 +104,7 @@ public final class Dispatcher {
   /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
   private List<StageRun> relaysFor(StageRun stage, int fan) {
     List<StageRun> stages = new ArrayList<>();
-    Homes homes = new Homes(holdings.topology(), attempt + nextRelayId);
+    Homes homes = homes(attempt + nextRelayId);
     stage
         .receivers()
         .forEach(
@@ -114,6 +118,25 @@ public final class Dispatcher {
                       relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));
             });
     return stages;
+  }
+
+  /** Where the attempt's tasks had best run, as things stand now. */
+  public Homes homes() {
+    return homes(attempt);
+  }
+
+  /**
+   * The assignment changes only with the placement, so that a slice's outputs stay on one worker.
+   */
+  private Homes homes(long seed) {
+    Placement placement = holdings.topology().placement();
+    if (!placement.equals(assignedPlacement)) {
+      assignedPlacement = placement;
+      assignment =
+          new HomeAssignment(
+              placement, holdings::isUsable, execution.clusterLoad()::tasksPerCore, attempt);
+    }
+    return new Homes(holdings.topology(), assignment, seed);
   }
 
   /** Makes again whatever these finished stages have lost. */
@@ -230,7 +253,7 @@ public final class Dispatcher {
    */
   private void launch(Collection<SlotRun> runs, boolean needed) {
     record Part(StageRun stage, Optional<Scheme> cuts) {}
-    Homes homes = new Homes(holdings.topology(), attempt);
+    Homes homes = homes();
     Map<WorkerId, Long> load = new HashMap<>();
     Map<Part, List<SlotRun>> parts =
         runs.stream()
@@ -318,7 +341,10 @@ public final class Dispatcher {
     }
   }
 
-  /** While nothing ends: gives up on workers that are gone, and gives stragglers a rival. */
+  /**
+   * While nothing ends: gives up on workers that are gone, and starts speculative tasks for
+   * stragglers. A task that may be waiting for the network gets none, which would only wait too.
+   */
   private boolean watch() {
     holdings.refresh();
     for (Call call : List.copyOf(running)) {
@@ -331,6 +357,10 @@ public final class Dispatcher {
     Map<Integer, List<SlotRun>> lostOf = new HashMap<>();
     launch(
         stragglers.among(running, pacer.nanos()).stream()
+            .filter(
+                call ->
+                    !(call.stage().usesNetwork()
+                        && execution.clusterLoad().networkMayDelay(call.worker())))
             .flatMap(call -> call.slots().stream())
             .filter(
                 run ->

@@ -61,9 +61,29 @@ final class Messages {
     List<Destination> destinations =
         run.stage().plan().operator() instanceof TableWrite write
             ? homes.destinations(
-                write, run.stage().slots(), run.index(), worker, holdings::isUsable)
+                write,
+                run.stage().slots(),
+                run.index(),
+                worker,
+                holdings::isUsable,
+                isRecomputable(write))
             : List.of();
     return new Task(nextTask++, worker, run.slot().partition(), sources, destinations);
+  }
+
+  /**
+   * Whether a write's rows come from published tables that outlive it. Those of a COPY or of VALUES
+   * do not, and nor do those that replace the table which they were read from.
+   */
+  private boolean isRecomputable(TableWrite write) {
+    return !holdings.manifests().isEmpty()
+        && holdings.manifests().stream()
+            .allMatch(
+                input ->
+                    !input.table().name().equals(write.write().table())
+                        && input.files().stream()
+                            .limit(1)
+                            .noneMatch(file -> file.id().attempt() == attempt));
   }
 
   /** The held output that each exchange of these slots reads, by node. */

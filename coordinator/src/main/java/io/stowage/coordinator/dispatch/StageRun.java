@@ -3,8 +3,10 @@ package io.stowage.coordinator.dispatch;
 import io.stowage.coordinator.tiling.Feed;
 import io.stowage.coordinator.tiling.Relays;
 import io.stowage.coordinator.tiling.Slot;
+import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskReport;
@@ -77,6 +79,13 @@ public final class StageRun {
   /** Whether any task ran elsewhere than planned, or more than once. */
   public boolean wasDisturbed() {
     return disturbed;
+  }
+
+  /** Whether its tasks download rows or send copies of files. */
+  boolean usesNetwork() {
+    return plan.nodes()
+        .map(PhysicalPlan::operator)
+        .anyMatch(it -> it instanceof Exchange || it instanceof TableWrite);
   }
 
   /** The plan, in which exchanges that have relays read those. */

@@ -9,6 +9,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.InputChunk;
@@ -127,6 +128,11 @@ final class WatchedExecution implements Execution {
   @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return execution.ping(worker);
+  }
+
+  @Override
+  public ClusterLoad clusterLoad() {
+    return execution.clusterLoad();
   }
 
   @Override

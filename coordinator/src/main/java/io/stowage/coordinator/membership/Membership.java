@@ -82,6 +82,10 @@ public final class Membership implements AutoCloseable {
     return view.refresh();
   }
 
+  public LoadMonitor loadMonitor() {
+    return registrar.loadMonitor();
+  }
+
   public View view() {
     return view;
   }

@@ -15,6 +15,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import java.time.Duration;
@@ -36,6 +37,7 @@ public final class Registrar implements CoordinatorLink {
   private final Function<Address, CoordinatorLink> fellows;
   private final Supplier<Duration> clock;
   private final Silences silences = new Silences();
+  private final LoadMonitor loadMonitor = new LoadMonitor();
 
   /** The clock need only be steady. */
   public Registrar(
@@ -52,6 +54,11 @@ public final class Registrar implements CoordinatorLink {
   /** Refreshes the view, and starts listening for the nodes that are new in it. */
   public void survey() {
     silences.survey(view.refresh(), view.self(), clock.get());
+    loadMonitor.retain(view.topology());
+  }
+
+  LoadMonitor loadMonitor() {
+    return loadMonitor;
   }
 
   /** Declares dead whoever has been silent for too long, unless a fellow has heard of them. */
@@ -113,7 +120,8 @@ public final class Registrar implements CoordinatorLink {
   }
 
   @Override
-  public Standing heartbeat(Member member, List<Long> reached) {
+  public Standing heartbeat(Member member, List<Long> reached, WorkerLoad load) {
+    loadMonitor.report(member.worker(), load);
     Duration now = clock.get();
     silences.heard(member.incarnation(), now);
     reached.forEach(coordinator -> silences.heard(coordinator, now));

@@ -3,6 +3,7 @@ package io.stowage.coordinator.node;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -12,6 +13,7 @@ import java.util.List;
  * @param advertise with port 0 for the one that {@code listen} was given
  * @param seeds the catalog's members
  * @param data a folder of its own, which holds nothing that must outlive it
+ * @param copyDeadline how long a third copy may wait for spare capacity on the network
  */
 public record CoordinatorConfig(
     String name,
@@ -21,7 +23,8 @@ public record CoordinatorConfig(
     String machine,
     Path data,
     Secrets secrets,
-    int maxQueued) {
+    int maxQueued,
+    Duration copyDeadline) {
   public CoordinatorConfig {
     seeds = List.copyOf(seeds);
   }

@@ -7,6 +7,7 @@ import io.stowage.coordinator.job.Jobs;
 import io.stowage.coordinator.membership.CorroboratedCatalog;
 import io.stowage.coordinator.membership.Membership;
 import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.repair.Pace;
 import io.stowage.coordinator.repair.Upkeep;
 import io.stowage.coordinator.session.Session;
 import io.stowage.model.access.Account;
@@ -65,7 +66,7 @@ public final class CoordinatorNode implements AutoCloseable {
       transport.close();
       throw e;
     }
-    engine = new NativeEngine(membership.workers());
+    engine = new NativeEngine(membership.workers(), membership.loadMonitor());
   }
 
   /** Returns once it listens, and joins the cluster in the background. */
@@ -146,7 +147,7 @@ public final class CoordinatorNode implements AutoCloseable {
                   jobs.tend();
                   return TICK;
                 }),
-            new Upkeep(catalog, membership));
+            new Upkeep(catalog, membership, Pace.of(config.copyDeadline())));
     started.tending().start();
     warm.join();
     if (!running.complete(started)) {

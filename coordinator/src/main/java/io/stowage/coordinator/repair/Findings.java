@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * What was learnt about copies, to be told to the catalog. Both the topology and {@code asOf} date
@@ -42,12 +43,17 @@ final class Findings {
   }
 
   private synchronized List<Copies> soFar() {
-    List<Copies> copies = new ArrayList<>();
-    files.forEach(
-        (id, ids) ->
-            topology
-                .worker(id)
-                .ifPresent(worker -> copies.add(new Copies(id, worker.incarnation(), asOf, ids))));
-    return copies;
+    return files.entrySet().stream()
+        .flatMap(own -> of(own.getKey(), own.getValue(), topology, asOf))
+        .toList();
+  }
+
+  /**
+   * One worker's copies, if there are any, in the name of the incarnation that the topology has.
+   */
+  static Stream<Copies> of(WorkerId id, List<FileId> files, Topology topology, long asOf) {
+    return topology.worker(id).stream()
+        .filter(_ -> !files.isEmpty())
+        .map(worker -> new Copies(id, worker.incarnation(), asOf, List.copyOf(files)));
   }
 }

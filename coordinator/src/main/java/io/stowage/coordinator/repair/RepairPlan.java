@@ -25,32 +25,60 @@ record RepairPlan(
   /** The files of one route go in one call. */
   record Route(WorkerId from, WorkerId to) {}
 
+  /** What each worker may still send and take in. One file may overdraw it. */
+  static final class Budget {
+    private final long bytesPerWorker;
+    private final Map<WorkerId, Long> sent = new HashMap<>();
+    private final Map<WorkerId, Long> taken = new HashMap<>();
+
+    Budget(long bytesPerWorker) {
+      this.bytesPerWorker = bytesPerWorker;
+    }
+
+    long sentBy(WorkerId worker) {
+      return sent.getOrDefault(worker, 0L);
+    }
+
+    boolean allows(Route route) {
+      return sentBy(route.from()) < bytesPerWorker
+          && taken.getOrDefault(route.to(), 0L) < bytesPerWorker;
+    }
+
+    void spend(Route route, long bytes) {
+      sent.merge(route.from(), bytes, Long::sum);
+      taken.merge(route.to(), bytes, Long::sum);
+    }
+
+    void exhaust(WorkerId worker) {
+      spend(new Route(worker, worker), bytesPerWorker);
+    }
+
+    long heaviestLoad() {
+      return Stream.concat(sent.values().stream(), taken.values().stream()).reduce(0L, Math::max);
+    }
+  }
+
   /**
    * Takes repairs in the order given, the most endangered first, for as long as their workers have
    * budget left. Each copy comes from the holder that has least to send.
    *
    * @param round breaks ties between holders, so that one that keeps failing is not always chosen
    */
-  static RepairPlan of(List<Repairs.Repair> repairs, long bytesPerWorker, int round) {
+  static RepairPlan of(List<Repairs.Repair> repairs, Budget budget, int round) {
     Map<Route, List<DataFile>> transfers = new LinkedHashMap<>();
     Map<WorkerId, List<FileId>> surplus = new TreeMap<>();
-    Map<WorkerId, Long> sent = new HashMap<>();
-    Map<WorkerId, Long> taken = new HashMap<>();
+    Budget added = new Budget(Long.MAX_VALUE);
     for (Repairs.Repair repair : repairs) {
       DataFile file = repair.file();
       List<WorkerId> holders = new ArrayList<>(file.holders());
       Collections.rotate(holders, round);
       for (WorkerId to : repair.targets()) {
-        WorkerId from =
-            Collections.min(
-                holders, Comparator.comparingLong(holder -> sent.getOrDefault(holder, 0L)));
-        if (sent.getOrDefault(from, 0L) < bytesPerWorker
-            && taken.getOrDefault(to, 0L) < bytesPerWorker) {
-          sent.merge(from, file.size(), Long::sum);
-          taken.merge(to, file.size(), Long::sum);
-          transfers
-              .computeIfAbsent(new Route(from, to), _ -> new ArrayList<>())
-              .add(file.heldBy(List.of()));
+        Route route =
+            new Route(Collections.min(holders, Comparator.comparingLong(budget::sentBy)), to);
+        if (budget.allows(route)) {
+          budget.spend(route, file.size());
+          added.spend(route, file.size());
+          transfers.computeIfAbsent(route, _ -> new ArrayList<>()).add(file.heldBy(List.of()));
         }
       }
       repair
@@ -58,10 +86,6 @@ record RepairPlan(
           .forEach(
               holder -> surplus.computeIfAbsent(holder, _ -> new ArrayList<>()).add(file.id()));
     }
-    long heaviest =
-        Stream.concat(sent.values().stream(), taken.values().stream())
-            .max(Long::compare)
-            .orElse(0L);
-    return new RepairPlan(transfers, surplus, heaviest);
+    return new RepairPlan(transfers, surplus, added.heaviestLoad());
   }
 }

@@ -3,41 +3,64 @@ package io.stowage.coordinator.repair;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.Repairs;
+import io.stowage.catalog.request.Copies;
 import io.stowage.catalog.request.CopyCommand;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.catalog.request.Query;
+import io.stowage.coordinator.membership.LoadMonitor;
 import io.stowage.model.table.DataFile;
-import io.stowage.protocol.engine.Fault;
-import io.stowage.protocol.link.WorkerLink;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.Futures;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.Workers;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
-/** Carries out the repairs that the catalog lists, a round at a time. For one thread. */
+/**
+ * Carries out the repairs that the catalog lists. A file that is down to one copy, or has reached
+ * its {@link CopyDeadline}, is copied with the priority of a job. Any other copy starts only
+ * between workers whose links are not saturated, and yields to jobs as it goes. Transfers outlast
+ * rounds, so a slow one never delays an urgent one. For one thread.
+ */
 public final class Repairer {
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
 
-  /** A transfer that has not ended by then is no longer waited for, and may be made again. */
-  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
-
-  private static final Duration LEAST_WAIT = Duration.ofSeconds(30);
+  /** For so many rounds after a job has ended, its writers may still be sending third copies. */
+  private static final int ROUNDS_LEFT_TO_WRITERS = 3;
 
   private final Catalog catalog;
   private final Workers workers;
+  private final LoadMonitor load;
   private final Pace pace;
+  private final Supplier<Duration> clock;
+  private final CopyDeadline deadline;
+  private final List<RepairTransfer> transfers = new ArrayList<>();
+  private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
   private int round;
-  private long lastAsOf;
-  private long earlierAsOf;
 
-  public Repairer(Catalog catalog, Workers workers, Pace pace) {
+  /** The clock need only be steady. */
+  public Repairer(
+      Catalog catalog, Workers workers, LoadMonitor load, Pace pace, Supplier<Duration> clock) {
     this.catalog = catalog;
     this.workers = workers;
+    this.load = load;
     this.pace = pace;
+    this.clock = clock;
+    this.deadline = new CopyDeadline(pace.copyDeadline());
   }
 
   /** Does one round, and returns how long it should have taken to keep to the pace. */
@@ -45,17 +68,36 @@ public final class Repairer {
     if (hasOverdueMember(topology, now)) {
       catalog.call(new NodeCommand.Rebalance(pace.patience().toMillis()));
     }
-    Repairs repairs = catalog.call(new Query.FindRepairs(Query.MAX_PAGE));
-    RepairPlan plan =
-        RepairPlan.of(
-            repairs.repairs().stream().filter(this::isDue).toList(),
-            pace.repairBytesPerSecond(),
-            round++);
-    earlierAsOf = lastAsOf;
-    lastAsOf = repairs.asOf();
-    carryOut(plan, topology, repairs.asOf());
+    transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
+    reportEndedTransfers();
+    noteLiveAttempts();
+    Repairs listed = catalog.call(new Query.FindRepairs(Query.MAX_PAGE));
+    deadline.observe(listed, clock.get());
+    Map<Priority, List<Repairs.Repair>> due =
+        listed.repairs().stream()
+            .filter(this::isDue)
+            .collect(Collectors.groupingBy(this::priorityOf));
+    int earlier = transfers.size();
+    long heaviestLoad = 0;
+    for (Priority priority : Priority.values()) {
+      RepairPlan plan = plan(due.getOrDefault(priority, List.of()), priority);
+      carryOut(plan, priority, topology, listed.asOf());
+      heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
+    }
+    round++;
+    awaitBriefly(transfers.subList(earlier, transfers.size()));
+    reportEndedTransfers();
     return Collections.max(
-        List.of(SHORTEST_ROUND, Pace.timeFor(plan.heaviestLoad(), pace.repairBytesPerSecond())));
+        List.of(SHORTEST_ROUND, Pace.timeFor(heaviestLoad, pace.repairBytesPerSecond())));
+  }
+
+  /**
+   * While another coordinator repairs, keeps track of deadlines, so that a takeover resets none.
+   */
+  public void standBy() {
+    if (deadline.needsSample(clock.get())) {
+      deadline.observe(catalog.call(new Query.FindRepairs(1)), clock.get());
+    }
   }
 
   /** The catalog's own clock decides. This only spares its log the commands that change nothing. */
@@ -68,53 +110,77 @@ public final class Repairer {
                     && !worker.changedWithin(pace.patience().toMillis(), now.toEpochMilli()));
   }
 
-  /** A file written in the last two rounds probably has its third copy on the way already. */
-  private boolean isDue(Repairs.Repair repair) {
-    return repair.copies() < Copyset.SAFE_COPIES || repair.file().id().attempt() <= earlierAsOf;
+  private void noteLiveAttempts() {
+    recentlyLive.add(catalog.call(new Query.ListLiveAttempts()));
+    if (recentlyLive.size() > ROUNDS_LEFT_TO_WRITERS) {
+      recentlyLive.removeFirst();
+    }
   }
 
-  private void carryOut(RepairPlan plan, Topology topology, long asOf) {
-    Findings made = new Findings(topology, asOf);
-    Findings damaged = new Findings(topology, asOf);
+  private boolean isDue(Repairs.Repair repair) {
+    return repair.copies() < Copyset.SAFE_COPIES
+        || recentlyLive.getFirst().hasEnded(repair.file().id().attempt());
+  }
+
+  private Priority priorityOf(Repairs.Repair repair) {
+    return repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id())
+        ? Priority.FOREGROUND
+        : Priority.BACKGROUND;
+  }
+
+  /** A background transfer of a file that has become urgent is given up, and made again. */
+  private RepairPlan plan(List<Repairs.Repair> repairs, Priority priority) {
+    boolean urgent = priority == Priority.FOREGROUND;
+    Set<FileId> wanted =
+        repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
+    RepairPlan.Budget budget = new RepairPlan.Budget(pace.repairBytesPerSecond());
+    Set<FileId> underWay = new HashSet<>();
+    for (RepairTransfer transfer : transfers) {
+      List<FileId> files = transfer.files().stream().map(DataFile::id).toList();
+      if (!urgent || transfer.priority() == priority) {
+        budget.spend(transfer.route(), transfer.bytes());
+        underWay.addAll(files);
+      } else if (!Collections.disjoint(wanted, files)) {
+        transfer.cancel();
+      }
+    }
+    if (!urgent) {
+      load.saturatedLinks().forEach(budget::exhaust);
+    }
+    return RepairPlan.of(
+        repairs.stream().filter(repair -> !underWay.contains(repair.file().id())).toList(),
+        budget,
+        round);
+  }
+
+  private void carryOut(RepairPlan plan, Priority priority, Topology topology, long asOf) {
+    plan.transfers()
+        .forEach(
+            (route, files) ->
+                transfers.add(
+                    new RepairTransfer(
+                        route, files, priority, workers, topology, asOf, clock.get())));
     Findings surplus = new Findings(topology, asOf);
     plan.surplus().forEach(surplus::add);
-    Duration wait = LEAST_WAIT.plus(Pace.timeFor(plan.heaviestLoad(), SLOWEST_BYTES_PER_SECOND));
-    CompletableFuture.allOf(
-            plan.transfers().entrySet().stream()
-                .map(transfer -> copy(transfer.getKey(), transfer.getValue(), made, damaged))
-                .toArray(CompletableFuture<?>[]::new))
-        .orTimeout(wait.toMillis(), TimeUnit.MILLISECONDS)
-        .exceptionally(_ -> null)
-        .join();
-    made.report(catalog, CopyCommand.AddCopies::new);
-    damaged.report(catalog, CopyCommand.DropDamaged::new);
     surplus.report(catalog, CopyCommand.DropSurplus::new);
   }
 
-  /** One damaged file does not hold up the others of its route. */
-  private CompletableFuture<Void> copy(
-      RepairPlan.Route route, List<DataFile> files, Findings made, Findings damaged) {
-    WorkerLink source = workers.link(route.from());
-    return source
-        .copy(files, route.to())
-        .thenCompose(
-            fault -> {
-              if (fault.isEmpty()) {
-                made.add(route.to(), files.stream().map(DataFile::id).toList());
-              } else if (fault.get() instanceof Fault.BadCopy) {
-                return source
-                    .verify(files)
-                    .thenCompose(
-                        bad -> {
-                          damaged.add(route.from(), bad);
-                          List<DataFile> rest =
-                              files.stream().filter(file -> !bad.contains(file.id())).toList();
-                          return bad.isEmpty() || rest.isEmpty()
-                              ? CompletableFuture.completedFuture(null)
-                              : copy(route, rest, made, damaged);
-                        });
-              }
-              return CompletableFuture.completedFuture(null);
-            });
+  private static void awaitBriefly(List<RepairTransfer> started) {
+    Futures.allOf(started.stream().map(RepairTransfer::ended).toList())
+        .completeOnTimeout(null, SHORTEST_ROUND.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private void reportEndedTransfers() {
+    List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
+    transfers.removeAll(ended);
+    report(ended.stream().flatMap(RepairTransfer::made).toList(), CopyCommand.AddCopies::new);
+    report(ended.stream().flatMap(RepairTransfer::damaged).toList(), CopyCommand.DropDamaged::new);
+  }
+
+  private void report(List<Copies> copies, Function<List<Copies>, CopyCommand> command) {
+    if (!copies.isEmpty()) {
+      catalog.call(command.apply(copies));
+    }
   }
 }

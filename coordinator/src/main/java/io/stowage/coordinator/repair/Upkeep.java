@@ -21,30 +21,35 @@ public final class Upkeep implements AutoCloseable {
   private final Routine scrubbing;
 
   /** Starts at once, so the membership must have started. */
-  public Upkeep(Catalog catalog, Membership membership) {
-    this(catalog, membership, Pace.DEFAULT);
-  }
-
   public Upkeep(Catalog catalog, Membership membership, Pace pace) {
     this.membership = membership;
-    Repairer repairer = new Repairer(catalog, membership.workers(), pace);
+    Repairer repairer =
+        new Repairer(
+            catalog,
+            membership.workers(),
+            membership.loadMonitor(),
+            pace,
+            () -> Duration.ofNanos(System.nanoTime()));
     Scrubber scrubber = new Scrubber(catalog, membership.workers(), pace);
-    repairing = onDuty("repair", topology -> repairer.round(topology, Instant.now()));
-    scrubbing = onDuty("the scrub", scrubber::step);
+    repairing =
+        onDuty("repair", topology -> repairer.round(topology, Instant.now()), repairer::standBy);
+    scrubbing = onDuty("the scrub", scrubber::step, () -> {});
     repairing.start();
     scrubbing.start();
   }
 
   /** The time that a step takes counts towards the pause that it asks for. */
-  private Routine onDuty(String name, Function<Topology, Duration> step) {
+  private Routine onDuty(String name, Function<Topology, Duration> step, Runnable offDuty) {
     return new Routine(
         name,
         () -> {
           Topology topology = membership.topology();
+          if (!isSenior(membership.self(), topology)) {
+            offDuty.run();
+            return OFF_DUTY;
+          }
           long start = System.nanoTime();
-          return isSenior(membership.self(), topology)
-              ? step.apply(topology).minusNanos(System.nanoTime() - start)
-              : OFF_DUTY;
+          return step.apply(topology).minusNanos(System.nanoTime() - start);
         });
   }
 

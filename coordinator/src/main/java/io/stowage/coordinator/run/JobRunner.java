@@ -6,7 +6,6 @@ import io.stowage.coordinator.dispatch.Dispatcher;
 import io.stowage.coordinator.dispatch.Holdings;
 import io.stowage.coordinator.dispatch.Pacer;
 import io.stowage.coordinator.dispatch.StageRun;
-import io.stowage.coordinator.tiling.Homes;
 import io.stowage.coordinator.tiling.Slot;
 import io.stowage.coordinator.tiling.Tiler;
 import io.stowage.coordinator.tiling.Tiling;
@@ -163,16 +162,14 @@ public final class JobRunner {
 
   private Adaptation adaptation() {
     boolean mayBroadcast = settings.broadcast() && settings.planner() != Planner.NAIVE;
-    return new Adaptation(
-        holdings, ledger, new Homes(holdings.topology(), attempt), limits, mayBroadcast);
+    return new Adaptation(holdings, ledger, dispatcher.homes(), limits, mayBroadcast);
   }
 
   /** Reads an input where it lies until it seems to have shown so many bytes. Nothing moves. */
   private void countFirstRows(PhysicalPlan input, long bytes) throws InterruptedException {
     Measure shown = Measure.ZERO;
     PhysicalPlan any = limited(input, 1);
-    if (Tiler.tile(any, holdings, new Homes(holdings.topology(), attempt))
-            instanceof Tiling.Tiled(List<Slot> slots)
+    if (Tiler.tile(any, holdings, dispatcher.homes()) instanceof Tiling.Tiled(List<Slot> slots)
         && !slots.isEmpty()) {
       double rowBytes = (double) input.estimate().bytes() / input.estimate().rows();
       long rowsPerTask = 1 + (long) (2 * bytes / rowBytes / slots.size());

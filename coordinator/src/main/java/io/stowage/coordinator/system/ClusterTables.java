@@ -55,7 +55,8 @@ final class ClusterTables {
               bigint("min_copies", TableSummary::minCopies),
               bigint("data_version", summary -> summary.table().dataVersion()),
               bigint("files", summary -> summary.table().statistics().files()),
-              text("owner", TableSummary::owner)),
+              text("owner", TableSummary::owner),
+              bigint("pending_copy_bytes", TableSummary::pendingCopyBytes)),
           ClusterTables::tables);
 
   static final SystemTable<Partition> PARTITIONS =

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Where an attempt's tasks had best run, and where the files that they write belong. */
@@ -27,13 +28,15 @@ public final class Homes {
 
   private final Topology topology;
   private final Placement placement;
+  private final HomeAssignment assignment;
   private final List<WorkerId> up;
   private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
 
   /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
   private final int start;
 
-  public Homes(Topology topology, long attempt) {
+  public Homes(Topology topology, HomeAssignment assignment, long attempt) {
+    this.assignment = assignment;
     this.topology = topology;
     this.placement = topology.placement();
     this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
@@ -45,7 +48,7 @@ public final class Homes {
   List<WorkerId> of(Scheme scheme, Interval interval) {
     int partition = partitionOf(scheme, interval);
     return placement.binds(scheme)
-        ? placement.homeOfSlice(scheme, partition).members()
+        ? assignment.members(placement.indexOfSlice(scheme, partition))
         : anywhere(partition, scheme.partitions());
   }
 
@@ -63,15 +66,29 @@ public final class Homes {
         : List.of(up.get((start + index * Math.max(1, up.size() / count)) % up.size()));
   }
 
-  /** The parts of the table that one of a stage's slots fills, if it runs on this worker. */
+  /**
+   * The parts of the table that one of a stage's slots fills, if it runs on this worker.
+   *
+   * @param recomputable whether the rows could be computed again from other tables
+   */
   public List<Destination> destinations(
-      TableWrite write, List<Slot> slots, int index, WorkerId writer, Predicate<WorkerId> usable) {
-    Copier copier = new Copier(writer, usable);
+      TableWrite write,
+      List<Slot> slots,
+      int index,
+      WorkerId writer,
+      Predicate<WorkerId> usable,
+      boolean recomputable) {
+    boolean replicated = write.layout().spread() instanceof Spread.Replicated;
+    Copier copier = new Copier(writer, usable, recomputable && !replicated);
     return switch (write.layout().spread()) {
       case Spread.Partitioned spread -> {
         Interval own = slots.get(index).interval();
         List<WorkerId> home =
-            placement.binds(spread.slices()) ? of(spread.slices(), own) : near(writer);
+            placement.binds(spread.slices())
+                ? placement
+                    .homeOfSlice(spread.slices(), partitionOf(spread.slices(), own))
+                    .members()
+                : near(writer);
         yield List.of(copier.destination(own, 0, 1, home));
       }
       case Spread.Replicated _ -> List.of(copier.destination(Interval.ALL, 0, 1, up));
@@ -107,8 +124,10 @@ public final class Homes {
   private final class Copier {
     private final WorkerId writer;
     private final Predicate<WorkerId> usable;
+    private final boolean thirdMayWait;
 
-    Copier(WorkerId writer, Predicate<WorkerId> usable) {
+    Copier(WorkerId writer, Predicate<WorkerId> usable, boolean thirdMayWait) {
+      this.thirdMayWait = thirdMayWait;
       this.writer = writer;
       this.usable = usable;
     }
@@ -116,7 +135,11 @@ public final class Homes {
     Destination destination(Interval interval, int partition, int partitions, List<WorkerId> home) {
       Optional<String> own = machineOf(writer);
       List<WorkerId> copies =
-          home.stream().filter(usable).filter(worker -> !machineOf(worker).equals(own)).toList();
+          anotherRackFirst(
+              home.stream()
+                  .filter(usable)
+                  .filter(worker -> !machineOf(worker).equals(own))
+                  .toList());
       List<WorkerId> taken = Stream.concat(Stream.of(writer), copies.stream()).toList();
       List<WorkerId> spares =
           topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList();
@@ -125,7 +148,45 @@ public final class Homes {
             SqlState.INSUFFICIENT_RESOURCES,
             "an output needs copies on two machines, but only one can be reached; start another and try again");
       }
-      return new Destination(interval, partition, partitions, copies, spares);
+      List<WorkerId> writersRack = copies.stream().filter(this::sharesRack).toList();
+      return new Destination(
+          interval,
+          partition,
+          partitions,
+          copies,
+          spares,
+          new Destination.CopyPolicy(thirdMayWait, writersRack));
+    }
+
+    /**
+     * The job waits for the first copy. If no member is in another rack, a stand-in there comes
+     * first.
+     */
+    private List<WorkerId> anotherRackFirst(List<WorkerId> members) {
+      Stream<WorkerId> candidates =
+          Stream.concat(members.stream(), Stream.of(up).flatMap(this::usableAfterWriter));
+      return rackOf(writer).isEmpty()
+          ? members
+          : Stream.concat(
+                  candidates.filter(worker -> !sharesRack(worker)).limit(1), members.stream())
+              .distinct()
+              .toList();
+    }
+
+    private Stream<WorkerId> usableAfterWriter(List<WorkerId> workers) {
+      int own = workers.indexOf(writer);
+      return IntStream.rangeClosed(1, workers.size())
+          .mapToObj(step -> workers.get((own + step) % workers.size()))
+          .filter(usable)
+          .filter(worker -> !machineOf(worker).equals(machineOf(writer)));
+    }
+
+    private boolean sharesRack(WorkerId worker) {
+      return !rackOf(writer).isEmpty() && rackOf(worker).equals(rackOf(writer));
+    }
+
+    private String rackOf(WorkerId id) {
+      return topology.worker(id).map(worker -> worker.spec().rack()).orElse("");
     }
 
     private Optional<String> machineOf(WorkerId id) {

@@ -9,6 +9,7 @@ import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.Origin;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
@@ -62,7 +63,7 @@ final class OriginTest {
   @Test
   void aServingWorkerOfAnEarlierCatalogGetsNoVerdictThoughItsNumberFits() {
     Member stranger = new Member(WORKER, register(Optional.empty()).incarnation(), EARLIER);
-    assertThat(registrar.heartbeat(stranger, List.of()).current()).isFalse();
+    assertThat(registrar.heartbeat(stranger, List.of(), WorkerLoad.IDLE).current()).isFalse();
     assertThatThrownBy(() -> registrar.findGarbage(stranger, 0, List.of()))
         .hasMessageContaining("catalog restore");
   }

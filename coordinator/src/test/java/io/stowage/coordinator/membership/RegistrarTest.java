@@ -10,6 +10,7 @@ import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
 import java.time.Duration;
@@ -83,7 +84,7 @@ class RegistrarTest {
   }
 
   private static void beat(Registrar to, List<Member> from) {
-    from.forEach(member -> to.heartbeat(member, List.of()));
+    from.forEach(member -> to.heartbeat(member, List.of(), WorkerLoad.IDLE));
   }
 
   private List<Boolean> serving() {
@@ -102,8 +103,8 @@ class RegistrarTest {
     assertThat(serving()).containsExactly(true, true, false);
     assertThat(catalog.topology().coordinators()).allMatch(Coordinator::alive);
     a.survey();
-    assertThat(a.heartbeat(workers.get(2), List.of()).current()).isFalse();
-    assertThat(b.heartbeat(join(2), List.of()).current()).isTrue();
+    assertThat(a.heartbeat(workers.get(2), List.of(), WorkerLoad.IDLE).current()).isFalse();
+    assertThat(b.heartbeat(join(2), List.of(), WorkerLoad.IDLE).current()).isTrue();
   }
 
   @Test
@@ -137,7 +138,10 @@ class RegistrarTest {
     pass(
         30,
         List.of(a, b),
-        () -> workers.forEach(worker -> List.of(a, b).forEach(to -> to.heartbeat(worker, both))));
+        () ->
+            workers.forEach(
+                worker ->
+                    List.of(a, b).forEach(to -> to.heartbeat(worker, both, WorkerLoad.IDLE))));
     assertThat(catalog.topology().coordinators()).isEqualTo(before);
   }
 }

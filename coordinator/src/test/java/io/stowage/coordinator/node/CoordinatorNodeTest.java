@@ -15,6 +15,7 @@ import io.stowage.worker.node.WorkerNode;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -68,7 +69,15 @@ class CoordinatorNodeTest {
   private CoordinatorNode coordinator(String name, Address seed) {
     return CoordinatorNode.start(
         new CoordinatorConfig(
-            name, ANY, ANY, List.of(seed), name, folder.resolve(name), secrets, 10));
+            name,
+            ANY,
+            ANY,
+            List.of(seed),
+            name,
+            folder.resolve(name),
+            secrets,
+            10,
+            Duration.ofHours(1)));
   }
 
   private WorkerNode worker(String name, CoordinatorNode coordinator) {

@@ -9,6 +9,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Secrets;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -23,7 +24,15 @@ final class StartingTest {
     try (CoordinatorNode node =
         CoordinatorNode.start(
             new CoordinatorConfig(
-                "c", any, any, absentCatalog, "m", folder, Secrets.generate(), 1))) {
+                "c",
+                any,
+                any,
+                absentCatalog,
+                "m",
+                folder,
+                Secrets.generate(),
+                1,
+                Duration.ofHours(1)))) {
       assertThatThrownBy(() -> node.session(Principal.ADMIN))
           .isInstanceOfSatisfying(
               StowageException.class,

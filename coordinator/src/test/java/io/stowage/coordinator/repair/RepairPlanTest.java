@@ -26,7 +26,7 @@ class RepairPlanTest {
 
   @Test
   void takesTheFirstRepairsUpToTheBudgetFromAllHolders() {
-    RepairPlan plan = RepairPlan.of(repairs(10, 25), 100, 0);
+    RepairPlan plan = RepairPlan.of(repairs(10, 25), new RepairPlan.Budget(100), 0);
     assertThat(plan.transfers().values()).allSatisfy(files -> assertThat(files).hasSize(2));
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
@@ -36,9 +36,9 @@ class RepairPlanTest {
 
   @Test
   void aFileLargerThanTheBudgetMovesAndFromAnotherHolderNextTime() {
-    assertThat(RepairPlan.of(repairs(1, 900), 100, 0).transfers())
+    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.Budget(100), 0).transfers())
         .containsOnlyKeys(new RepairPlan.Route(A, C));
-    assertThat(RepairPlan.of(repairs(1, 900), 100, 1).transfers())
+    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.Budget(100), 1).transfers())
         .containsOnlyKeys(new RepairPlan.Route(B, C));
   }
 }

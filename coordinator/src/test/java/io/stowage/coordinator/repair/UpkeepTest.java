@@ -69,7 +69,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Worker nodes, a coordinator's membership and its upkeep, over sockets and real files. */
 class UpkeepTest {
   private static final Pace QUICK =
-      new Pace(Duration.ZERO, 1 << 30, 1 << 30, Duration.ofMillis(200));
+      new Pace(Duration.ZERO, Duration.ofHours(1), 1 << 30, 1 << 30, Duration.ofMillis(200));
   private static final List<Field> FIELDS = List.of(new Field("n", DataType.BIGINT));
 
   private final Secrets secrets = Secrets.generate();

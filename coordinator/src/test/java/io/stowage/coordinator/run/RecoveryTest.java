@@ -10,6 +10,8 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.LinkLoad;
+import io.stowage.protocol.link.WorkerLoad;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Collections;
@@ -18,6 +20,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AfterEach;
@@ -102,6 +106,19 @@ final class RecoveryTest {
 
     assertThat(ran.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
     assertThat(ran.run().figures().retries()).isEqualTo(2);
+  }
+
+  @Test
+  void aTaskThatMayBeWaitingForTheNetworkIsNotRunTwice() throws InterruptedException {
+    rig.load.report(new WorkerId("w2"), new WorkerLoad(new LinkLoad(1), 0));
+    Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+    rig.interceptor =
+        (stage, tasks, send) ->
+            !stage.senders().isEmpty() && tasks.getFirst().worker().name().equals("w2")
+                ? send.get().thenApplyAsync(outcomes -> outcomes, late)
+                : send.get();
+
+    assertThat(rig.run(THREE_STAGES).run().figures().retries()).isZero();
   }
 
   @Test

@@ -8,6 +8,7 @@ import io.stowage.catalog.placement.Placement;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.coordinator.dispatch.Holdings;
 import io.stowage.coordinator.dispatch.Pacer;
+import io.stowage.coordinator.membership.LoadMonitor;
 import io.stowage.coordinator.reply.Pages;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Query;
@@ -62,6 +63,8 @@ final class Rig implements AutoCloseable {
   Settings settings = Settings.DEFAULT;
   Limits limits = Limits.of(MEMORY);
   Interceptor interceptor = (_, _, send) -> send.get();
+
+  final LoadMonitor load = new LoadMonitor();
 
   private final Topology topology;
   private long attempts;
@@ -193,7 +196,9 @@ final class Rig implements AutoCloseable {
                         stage,
                         (List<Task>) arguments[1],
                         () -> real.run(stage, (List<Task>) arguments[1]))
-                    : method.invoke(real, arguments));
+                    : method.getName().equals("clusterLoad")
+                        ? load
+                        : method.invoke(real, arguments));
   }
 
   @Override

@@ -26,15 +26,20 @@ public record Destination(
     int partition,
     int partitions,
     List<WorkerId> copies,
-    List<WorkerId> spares) {
+    List<WorkerId> spares,
+    CopyPolicy policy) {
   public Destination {
     copies = List.copyOf(copies);
     spares = List.copyOf(spares);
   }
 
+  /**
+   * One partition, with copies that are all sent at once, and of which any one makes the files
+   * safe.
+   */
   public Destination(
       Interval interval, int partition, List<WorkerId> copies, List<WorkerId> spares) {
-    this(interval, partition, 1, copies, spares);
+    this(interval, partition, 1, copies, spares, new CopyPolicy(false, List.of()));
   }
 
   /**
@@ -42,7 +47,8 @@ public record Destination(
    */
   public List<Destination> parts(Spread spread) {
     if (!(spread instanceof Spread.Partitioned partitioned)) {
-      return computed(partitions, i -> new Destination(interval, partition + i, copies, spares));
+      return computed(
+          partitions, i -> new Destination(interval, partition + i, 1, copies, spares, policy));
     }
     Scheme scheme = partitioned.scheme();
     int first = interval.from().map(scheme::partitionOf).orElse(0);
@@ -52,8 +58,10 @@ public record Destination(
             new Destination(
                 interval.intersect(scheme.interval(first + i), scheme.routing()),
                 partition,
+                1,
                 copies,
-                spares));
+                spares,
+                policy));
   }
 
   private static List<Destination> computed(int size, IntFunction<Destination> part) {
@@ -68,5 +76,18 @@ public record Destination(
         return size;
       }
     };
+  }
+
+  /**
+   * Which copies the job waits for, and which can wait for the network.
+   *
+   * @param thirdMayWait whether the rows could be computed again, so that copies beyond the second
+   *     need only spare capacity
+   * @param writersRack those of the copies that share a named rack with the writer
+   */
+  public record CopyPolicy(boolean thirdMayWait, List<WorkerId> writersRack) {
+    public CopyPolicy {
+      writersRack = List.copyOf(writersRack);
+    }
   }
 }

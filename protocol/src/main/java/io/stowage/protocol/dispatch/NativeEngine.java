@@ -1,6 +1,7 @@
 package io.stowage.protocol.dispatch;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.link.WorkerLink;
@@ -21,11 +22,17 @@ public final class NativeEngine implements Engine, AutoCloseable {
   private static final int RENEWALS_PER_LEASE = 4;
 
   private final Workers workers;
+  private final ClusterLoad clusterLoad;
   private final Set<NativeExecution> executions = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("leases").factory());
 
   public NativeEngine(Workers workers) {
+    this(workers, ClusterLoad.UNKNOWN);
+  }
+
+  public NativeEngine(Workers workers, ClusterLoad clusterLoad) {
+    this.clusterLoad = clusterLoad;
     this.workers = workers;
     long period = WorkerLink.LEASE.toMillis() / RENEWALS_PER_LEASE;
     var _ = timer.scheduleWithFixedDelay(this::renewLeases, period, period, TimeUnit.MILLISECONDS);
@@ -33,7 +40,8 @@ public final class NativeEngine implements Engine, AutoCloseable {
 
   @Override
   public Execution open(long attempt) {
-    NativeExecution execution = new NativeExecution(attempt, workers, executions::remove);
+    NativeExecution execution =
+        new NativeExecution(attempt, workers, clusterLoad, executions::remove);
     executions.add(execution);
     return execution;
   }

@@ -9,6 +9,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
@@ -16,6 +17,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.Pending;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.WorkerLink;
 import io.stowage.protocol.link.Workers;
 import java.util.Collections;
@@ -34,13 +36,16 @@ import java.util.stream.Stream;
 final class NativeExecution implements Execution {
   private final long attempt;
   private final Workers workers;
+  private final ClusterLoad clusterLoad;
   private final Consumer<NativeExecution> onClose;
   private final Set<WorkerId> involved = ConcurrentHashMap.newKeySet();
   private final Pending pending = new Pending();
   private final WrittenFiles written = new WrittenFiles();
   private final AtomicBoolean closed = new AtomicBoolean();
 
-  NativeExecution(long attempt, Workers workers, Consumer<NativeExecution> onClose) {
+  NativeExecution(
+      long attempt, Workers workers, ClusterLoad clusterLoad, Consumer<NativeExecution> onClose) {
+    this.clusterLoad = clusterLoad;
     this.attempt = attempt;
     this.workers = workers;
     this.onClose = onClose;
@@ -106,7 +111,7 @@ final class NativeExecution implements Execution {
   public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
     return workers
         .link(from)
-        .copy(List.of(file), to)
+        .copy(List.of(file), to, Priority.FOREGROUND)
         .handle((fault, failure) -> failure == null && fault.isEmpty())
         .thenApply(
             copied -> {
@@ -120,6 +125,11 @@ final class NativeExecution implements Execution {
   @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return workers.link(worker).renew(List.of()).handle((_, failure) -> failure == null);
+  }
+
+  @Override
+  public ClusterLoad clusterLoad() {
+    return clusterLoad;
   }
 
   @Override

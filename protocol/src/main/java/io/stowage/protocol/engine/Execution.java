@@ -48,6 +48,8 @@ public interface Execution extends AutoCloseable {
   /** Whether a worker answers. */
   CompletableFuture<Boolean> ping(WorkerId worker);
 
+  ClusterLoad clusterLoad();
+
   /** Frees pieces that nothing will read again, without waiting. */
   void release(List<Piece> pieces);
 

@@ -1,4 +1,10 @@
 package io.stowage.protocol.link;
 
-/** The blocks of one lane from {@code from} up to {@code to}. */
-public record BlockRange(long attempt, Arrangement arrangement, Lane lane, int from, int to) {}
+/**
+ * The blocks of one lane from {@code from} up to {@code to}.
+ *
+ * @param compress whether the link is so slow that the holder should compress them once more, if it
+ *     has the time
+ */
+public record BlockRange(
+    long attempt, Arrangement arrangement, Lane lane, int from, int to, boolean compress) {}

@@ -68,7 +68,7 @@ public interface CoordinatorLink {
   Standing reportInventory(Member member, List<FileId> files);
 
   /** Vouches too for the coordinators that the worker has {@code reached} since its last beat. */
-  Standing heartbeat(Member member, List<Long> reached);
+  Standing heartbeat(Member member, List<Long> reached, WorkerLoad load);
 
   /**
    * The worker must hold these files, synced: it is credited with those that it was not known to.

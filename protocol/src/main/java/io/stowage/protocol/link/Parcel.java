@@ -15,10 +15,18 @@ public record Parcel(long transfer, List<Part> parts) {
     parts = List.copyOf(parts);
   }
 
-  /** The bytes of a file from {@code offset} on. */
-  public record Part(DataFile file, long offset, ByteBuffer bytes) {
+  /**
+   * A stretch of a file.
+   *
+   * @param bytes compressed if there are fewer than {@code length}
+   */
+  public record Part(DataFile file, long offset, int length, ByteBuffer bytes) {
+    public boolean isCompressed() {
+      return bytes.remaining() < length;
+    }
+
     public boolean isLast() {
-      return offset + bytes.remaining() >= file.size();
+      return offset + length >= file.size();
     }
   }
 }

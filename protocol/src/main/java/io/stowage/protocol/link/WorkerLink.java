@@ -46,8 +46,8 @@ public interface WorkerLink {
   /** Takes in copies. Every file that this parcel completes is synced when the future is done. */
   CompletableFuture<Void> store(Parcel parcel);
 
-  /** Copies files to another worker, which syncs them; or says why not. */
-  CompletableFuture<Optional<Fault>> copy(List<DataFile> files, WorkerId to);
+  /** Copies files to another worker, which syncs them; or says why not. Cancelling stops it. */
+  CompletableFuture<Optional<Fault>> copy(List<DataFile> files, WorkerId to, Priority priority);
 
   /** Reads whole files, and names those that are missing or damaged. */
   CompletableFuture<List<FileId>> verify(List<DataFile> files);

@@ -3,6 +3,8 @@ package io.stowage.protocol.remote;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.LinkLoad;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.Service;
 import io.stowage.protocol.wire.FileWire;
 import io.stowage.protocol.wire.MembershipProto;
@@ -26,7 +28,10 @@ public final class CoordinatorService {
             CoordinatorCalls.HEARTBEAT,
             it ->
                 MembershipWire.encode(
-                    link.heartbeat(MembershipWire.decode(it.getMember()), it.getReachedList())))
+                    link.heartbeat(
+                        MembershipWire.decode(it.getMember()),
+                        it.getReachedList(),
+                        new WorkerLoad(new LinkLoad(it.getLinkPressure()), it.getTasksPerCore()))))
         .answers(
             CoordinatorCalls.FIND_GARBAGE,
             it ->

@@ -2,8 +2,11 @@ package io.stowage.protocol.remote;
 
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.CoordinatorLink;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.DeadlineException;
 import io.stowage.protocol.rpc.Peer;
+import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.rpc.Transport;
 import io.stowage.protocol.wire.MembershipProto;
 import io.stowage.protocol.wire.MembershipWire;
@@ -17,6 +20,7 @@ public final class RemoteCoordinator implements CoordinatorLink {
   private static final Duration FROM_CATALOG = Duration.ofSeconds(10);
 
   private final Peer peer;
+  private volatile boolean heartbeatOverdue;
 
   public RemoteCoordinator(Transport transport, Address address) {
     peer = new Peer(transport, address, CoordinatorCalls.SERVICE);
@@ -35,13 +39,27 @@ public final class RemoteCoordinator implements CoordinatorLink {
         peer.call(CoordinatorCalls.REPORT_INVENTORY, question, FROM_CATALOG));
   }
 
+  /**
+   * On a congested link the usual connection may stall for long enough to get this worker declared
+   * dead. So after a heartbeat that was not answered in time, the next ones open their own.
+   */
   @Override
-  public Standing heartbeat(Member member, List<Long> reached) {
+  public Standing heartbeat(Member member, List<Long> reached, WorkerLoad load) {
     var beat =
         MembershipProto.Beat.newBuilder()
             .setMember(MembershipWire.encode(member))
-            .addAllReached(reached);
-    return MembershipWire.decode(peer.call(CoordinatorCalls.HEARTBEAT, beat.build(), FROM_MEMORY));
+            .addAllReached(reached)
+            .setLinkPressure((float) load.link().pressure())
+            .setTasksPerCore((float) load.tasksPerCore());
+    Peer route = heartbeatOverdue ? peer.over(TrafficClass.PROBE) : peer;
+    try {
+      var standing = route.call(CoordinatorCalls.HEARTBEAT, beat.build(), FROM_MEMORY);
+      heartbeatOverdue = false;
+      return MembershipWire.decode(standing);
+    } catch (DeadlineException e) {
+      heartbeatOverdue = true;
+      throw e;
+    }
   }
 
   @Override

@@ -17,9 +17,12 @@ import io.stowage.protocol.link.Directory;
 import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Portion;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.remote.WorkerConnection.Options;
 import io.stowage.protocol.rpc.Method;
+import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.wire.ExchangeWire;
 import io.stowage.protocol.wire.FileWire;
 import io.stowage.protocol.wire.OutcomeWire;
@@ -32,12 +35,22 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 
 /** The caller's end of a {@link WorkerService}. */
-record RemoteWorker(Line line, EncodedStages stages, Directory directory) implements WorkerLink {
+record RemoteWorker(WorkerConnection connection, EncodedStages stages, Directory directory)
+    implements WorkerLink {
   /** For calls of bounded work, which a worker with a stuck disk would otherwise hold for ever. */
-  private static final Duration BOUND = Duration.ofMinutes(2);
+  private static final Optional<Duration> BOUND = Optional.of(Duration.ofMinutes(2));
+
+  private static final Options LONG_CALL =
+      new Options(TrafficClass.CONTROL, Optional.empty(), false);
+  private static final Options NOTICE = new Options(TrafficClass.CONTROL, BOUND, true);
+  private static final Options LONG_DOWNLOAD =
+      new Options(TrafficClass.BULK, Optional.empty(), true);
+  private static final Options DOWNLOAD = new Options(TrafficClass.BULK, BOUND, true);
+  private static final Options LONG_UPLOAD =
+      new Options(TrafficClass.BULK, Optional.empty(), false);
+  private static final Options UPLOAD = new Options(TrafficClass.BULK, BOUND, false);
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
@@ -45,7 +58,8 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
         WorkerProto.Work.newBuilder()
             .setStage(stages.of(stage))
             .setTasks(StageWire.encode(tasks, directory));
-    return patient(
+    return connection.call(
+        LONG_CALL,
         WorkerCalls.RUN,
         work.build(),
         answer -> each(answer.getOutcomesList(), OutcomeWire::decode));
@@ -54,37 +68,46 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
   @Override
   public CompletableFuture<TaskOutcome> load(
       long attempt, int task, List<Field> fields, InputChunk chunk) {
-    return patient(
-        WorkerCalls.LOAD, TextWire.encode(attempt, task, fields, chunk), OutcomeWire::decode);
+    return connection.call(
+        LONG_UPLOAD,
+        WorkerCalls.LOAD,
+        TextWire.encode(attempt, task, fields, chunk),
+        OutcomeWire::decode);
   }
 
   @Override
   public CompletableFuture<List<Portion>> open(Opening opening) {
-    return patient(WorkerCalls.OPEN, ExchangeWire.encode(opening), ExchangeWire::decode);
+    return connection.call(
+        LONG_DOWNLOAD, WorkerCalls.OPEN, ExchangeWire.encode(opening), ExchangeWire::decode);
   }
 
   @Override
   public CompletableFuture<List<ByteBuffer>> fetch(BlockRange range) {
-    return bounded(WorkerCalls.FETCH, ExchangeWire.encode(range), ExchangeWire::decode);
+    return connection.call(
+        DOWNLOAD, WorkerCalls.FETCH, ExchangeWire.encode(range), ExchangeWire::decode);
   }
 
   @Override
   public CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form) {
-    return bounded(WorkerCalls.READ, TextWire.encode(attempt, task, page, form), TextWire::decode);
+    return connection.call(
+        DOWNLOAD, WorkerCalls.READ, TextWire.encode(attempt, task, page, form), TextWire::decode);
   }
 
   @Override
   public CompletableFuture<Void> store(Parcel parcel) {
-    return tell(WorkerCalls.STORE, FileWire.encode(parcel));
+    return tell(UPLOAD, WorkerCalls.STORE, FileWire.encode(parcel));
   }
 
   @Override
-  public CompletableFuture<Optional<Fault>> copy(List<DataFile> files, WorkerId to) {
+  public CompletableFuture<Optional<Fault>> copy(
+      List<DataFile> files, WorkerId to, Priority priority) {
     var order =
         WorkerProto.CopyOrder.newBuilder()
             .setFiles(FileWire.encodeFiles(files))
-            .setTo(StageWire.encode(to, directory));
-    return patient(
+            .setTo(StageWire.encode(to, directory))
+            .setBackground(priority == Priority.BACKGROUND);
+    return connection.call(
+        LONG_CALL,
         WorkerCalls.COPY,
         order.build(),
         answer ->
@@ -95,45 +118,41 @@ record RemoteWorker(Line line, EncodedStages stages, Directory directory) implem
 
   @Override
   public CompletableFuture<List<FileId>> verify(List<DataFile> files) {
-    return patient(WorkerCalls.VERIFY, FileWire.encodeFiles(files), FileWire::decode);
+    return connection.call(
+        LONG_CALL, WorkerCalls.VERIFY, FileWire.encodeFiles(files), FileWire::decode);
   }
 
   @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
-    return patient(WorkerCalls.FINISH_COPIES, taskIds(attempt, tasks), FileWire::decode);
+    return connection.call(
+        LONG_CALL, WorkerCalls.FINISH_COPIES, taskIds(attempt, tasks), FileWire::decode);
   }
 
   @Override
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
-    return tell(WorkerCalls.RELEASE, taskIds(attempt, tasks));
+    return tell(NOTICE, WorkerCalls.RELEASE, taskIds(attempt, tasks));
   }
 
   @Override
   public CompletableFuture<Void> renew(List<Long> attempts) {
     return tell(
-        WorkerCalls.RENEW, WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build());
+        NOTICE,
+        WorkerCalls.RENEW,
+        WorkerProto.Attempts.newBuilder().addAllAttempts(attempts).build());
   }
 
   @Override
   public CompletableFuture<Void> end(long attempt) {
-    return tell(WorkerCalls.END, WorkerProto.Attempt.newBuilder().setAttempt(attempt).build());
+    return tell(
+        NOTICE, WorkerCalls.END, WorkerProto.Attempt.newBuilder().setAttempt(attempt).build());
   }
 
   private static WorkerProto.TaskIds taskIds(long attempt, List<Integer> tasks) {
     return WorkerProto.TaskIds.newBuilder().setAttempt(attempt).addAllTasks(tasks).build();
   }
 
-  private <Q, A, R> CompletableFuture<R> patient(
-      Method<Q, A> method, Q question, Function<A, R> decoder) {
-    return line.call(method, question, Optional.empty(), decoder);
-  }
-
-  private <Q, A, R> CompletableFuture<R> bounded(
-      Method<Q, A> method, Q question, Function<A, R> decoder) {
-    return line.call(method, question, Optional.of(BOUND), decoder);
-  }
-
-  private <Q> CompletableFuture<Void> tell(Method<Q, PlanProto.Nothing> method, Q message) {
-    return bounded(method, message, answer -> answer).thenRun(() -> {});
+  private <Q> CompletableFuture<Void> tell(
+      Options options, Method<Q, PlanProto.Nothing> method, Q message) {
+    return connection.call(options, method, message, answer -> answer).thenRun(() -> {});
   }
 }

@@ -13,12 +13,12 @@ import java.util.concurrent.TimeUnit;
 
 /** Every worker that a directory knows, over sockets. One that falls silent fails its calls. */
 public final class RemoteWorkers implements Workers, AutoCloseable {
-  private static final long WATCH_MILLIS = 500;
+  private static final long WATCH_MILLIS = WorkerConnection.CHECK_INTERVAL.toMillis();
 
   private final Transport transport;
   private final Directory directory;
   private final EncodedStages stages;
-  private final Map<WorkerId, Line> lines = new ConcurrentHashMap<>();
+  private final Map<WorkerId, WorkerConnection> connections = new ConcurrentHashMap<>();
   private final ScheduledExecutorService watch =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("peer-watch").factory());
 
@@ -28,7 +28,7 @@ public final class RemoteWorkers implements Workers, AutoCloseable {
     this.stages = new EncodedStages(directory);
     var _ =
         watch.scheduleWithFixedDelay(
-            () -> lines.values().forEach(Line::check),
+            () -> connections.values().forEach(WorkerConnection::check),
             WATCH_MILLIS,
             WATCH_MILLIS,
             TimeUnit.MILLISECONDS);
@@ -36,8 +36,10 @@ public final class RemoteWorkers implements Workers, AutoCloseable {
 
   @Override
   public WorkerLink link(WorkerId worker) {
-    Line line = lines.computeIfAbsent(worker, _ -> new Line(worker, transport, directory));
-    return new RemoteWorker(line, stages, directory);
+    WorkerConnection connection =
+        connections.computeIfAbsent(
+            worker, _ -> new WorkerConnection(worker, transport, directory));
+    return new RemoteWorker(connection, stages, directory);
   }
 
   @Override

@@ -6,6 +6,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.WorkerLink;
 import io.stowage.protocol.rpc.Service;
 import io.stowage.protocol.version.VersionWire;
@@ -85,7 +86,10 @@ public final class WorkerService {
 
   private CompletableFuture<Optional<Fault>> copy(WorkerProto.CopyOrder order) {
     peers.learn(order.getTo());
-    return worker.copy(FileWire.decode(order.getFiles()), StageWire.decode(order.getTo()));
+    return worker.copy(
+        FileWire.decode(order.getFiles()),
+        StageWire.decode(order.getTo()),
+        order.getBackground() ? Priority.BACKGROUND : Priority.FOREGROUND);
   }
 
   private static WorkerProto.Outcomes outcomes(List<TaskOutcome> outcomes) {

@@ -124,7 +124,7 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
     }
     pinged &= !silence.isFirst();
     if (pinged || ++silences > IDLE_SILENCES) {
-      giveUp("it has fallen silent");
+      close(new StalledConnectionException(true));
     } else if (!unanswered.isEmpty()) {
       pinged = true;
       silences = 0;
@@ -139,7 +139,10 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
 
   /** Fails every call, and closes the connection. */
   void giveUp(String reason) {
-    StowageException failure = new StowageException(SqlState.CONNECTION_FAILURE, reason);
+    close(new StowageException(SqlState.CONNECTION_FAILURE, reason));
+  }
+
+  void close(StowageException failure) {
     List<CompletableFuture<byte[]>> waiting = List.copyOf(unanswered.values());
     unanswered.clear();
     var _ = channel.close();

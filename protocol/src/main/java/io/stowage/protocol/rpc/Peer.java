@@ -14,7 +14,17 @@ import java.util.function.Function;
  *
  * @param service also guards against addresses that get reused: only a service of this name answers
  */
-public record Peer(Transport transport, Address address, String service) {
+public record Peer(Transport transport, Address address, String service, TrafficClass traffic) {
+  /** For control messages. */
+  public Peer(Transport transport, Address address, String service) {
+    this(transport, address, service, TrafficClass.CONTROL);
+  }
+
+  /** The same service, called over another connection. */
+  public Peer over(TrafficClass other) {
+    return new Peer(transport, address, service, other);
+  }
+
   /** Waits for the answer. An interrupt cancels the call, and stays set. */
   public <Q, A> A call(Method<Q, A> method, Q question, Duration deadline) {
     CompletableFuture<byte[]> answer = send(method, question, Optional.of(deadline));
@@ -57,7 +67,7 @@ public record Peer(Transport transport, Address address, String service) {
       Method<Q, ?> method, Q question, Optional<Duration> deadline) {
     try {
       byte[] bytes = method.question().encode(question);
-      return transport.send(address, method.subjectAt(service), bytes, deadline);
+      return transport.send(address, traffic, method.subjectAt(service), bytes, deadline);
     } catch (StowageException e) {
       return CompletableFuture.failedFuture(e);
     }

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.ChannelPromise;
+import io.netty.channel.ConnectTimeoutException;
 import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
@@ -31,8 +32,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * A node's one way to the others: its ports, and one connection to each peer that it calls, made on
- * first use and closed when idle. They share a few I/O threads. Call through a {@link Peer}.
+ * A node's one way to the others: its ports, and its connections to each peer that it calls, one
+ * for each {@link TrafficClass}, made on first use and closed when idle. They share a few I/O
+ * threads. Call through a {@link Peer}.
  *
  * <p>No frame travels before a {@link NodeAuthenticator} has found the other end to be a node of
  * this cluster.
@@ -42,14 +44,19 @@ public final class Transport implements AutoCloseable {
 
   private static final int CONNECT_MILLIS = 3000;
 
+  /** The type of service that Linux's default queue, and many routers, send first. */
+  private static final int LOW_DELAY = 0x10;
+
   private final NodeAuthenticator authenticator;
   private final VersionHandshake handshake;
   private final Service keyringService;
   private final EventLoopGroup ioThreads;
   private final List<EventLoop> loops = new ArrayList<>();
 
-  /** Each entry is used only on the loop of its address. */
-  private final Map<Address, Caller> callers = new ConcurrentHashMap<>();
+  /** Each entry is used only on the loop of its route. */
+  private final Map<Route, Caller> callers = new ConcurrentHashMap<>();
+
+  private record Route(Address peer, TrafficClass traffic) {}
 
   /** With one I/O thread for every four cores, and at most four. */
   public Transport(Secrets secrets) {
@@ -99,14 +106,23 @@ public final class Transport implements AutoCloseable {
 
   /** The result is settled on an I/O thread. Cancelling it cancels the call. */
   public CompletableFuture<byte[]> send(
-      Address peer, String subject, byte[] question, Optional<Duration> deadline) {
+      Address peer,
+      TrafficClass traffic,
+      String subject,
+      byte[] question,
+      Optional<Duration> deadline) {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     EventLoop loop = loops.get(Math.floorMod(peer.hashCode(), loops.size()));
     try {
       loop.execute(
           () -> {
             try {
-              caller(peer, loop).ask(subject, question, deadline, answer);
+              Caller caller = caller(new Route(peer, traffic), loop);
+              caller.ask(subject, question, deadline, answer);
+              if (traffic == TrafficClass.PROBE) {
+                var _ =
+                    answer.whenCompleteAsync((_, _) -> caller.giveUp("the probe is over"), loop);
+              }
             } catch (RuntimeException e) {
               answer.completeExceptionally(unable(e));
             }
@@ -117,40 +133,45 @@ public final class Transport implements AutoCloseable {
     return answer;
   }
 
-  private Caller caller(Address peer, EventLoop loop) {
+  private Caller caller(Route route, EventLoop loop) {
     if (loop.isShuttingDown()) {
       throw new RejectedExecutionException("this node is stopping");
     }
-    Caller known = callers.get(peer);
+    Caller known = route.traffic() == TrafficClass.PROBE ? null : callers.get(route);
     if (known != null && known.channel().isOpen()) {
       if (authenticator.isCurrent(known.channel())) {
         return known;
       }
       known.retire();
     }
-    return connect(peer, loop);
+    return connect(route, loop);
   }
 
-  private Caller connect(Address peer, EventLoop loop) {
+  private Caller connect(Route route, EventLoop loop) {
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    if (route.traffic() != TrafficClass.BULK) {
+      channel.config().setOption(ChannelOption.IP_TOS, LOW_DELAY);
+    }
     var _ = loop.register(channel);
     Caller caller = new Caller(channel, handshake);
     authenticator.guardOutgoing(channel);
-    callers.put(peer, caller);
-    var _ = channel.closeFuture().addListener(_ -> callers.remove(peer, caller));
+    callers.put(route, caller);
+    var _ = channel.closeFuture().addListener(_ -> callers.remove(route, caller));
     ChannelPromise connected = channel.newPromise();
     var _ =
         connected.addListener(
             _ -> {
-              if (!connected.isSuccess()) {
+              if (connected.cause() instanceof ConnectTimeoutException) {
+                caller.close(new StalledConnectionException(false));
+              } else if (!connected.isSuccess()) {
                 caller.giveUp(String.valueOf(connected.cause()));
               }
             });
     // Looking up a name may block.
     Thread.startVirtualThread(
         () -> {
-          var _ = channel.connect(peer.resolve(), connected);
+          var _ = channel.connect(route.peer().resolve(), connected);
         });
     return caller;
   }

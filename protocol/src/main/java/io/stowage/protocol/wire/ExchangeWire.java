@@ -64,6 +64,7 @@ public final class ExchangeWire {
         .setLane(encode(range.lane()))
         .setFrom(range.from())
         .setTo(range.to())
+        .setCompress(range.compress())
         .build();
   }
 
@@ -73,7 +74,8 @@ public final class ExchangeWire {
         decode(message.getArrangement()),
         decode(message.getLane()),
         message.getFrom(),
-        message.getTo());
+        message.getTo(),
+        message.getCompress());
   }
 
   public static WorkerProto.Blocks encodeBlocks(List<ByteBuffer> blocks) {

@@ -31,11 +31,12 @@ public final class FileWire {
   public static WorkerProto.Parcel encode(Parcel parcel) {
     var message = WorkerProto.Parcel.newBuilder().setTransfer(parcel.transfer());
     for (Parcel.Part part : parcel.parts()) {
-      message.addParts(
+      var encoded =
           WorkerProto.Parcel.Part.newBuilder()
               .setFile(TableWire.encode(part.file()))
               .setOffset(part.offset())
-              .setBytes(UnsafeByteOperations.unsafeWrap(part.bytes())));
+              .setBytes(UnsafeByteOperations.unsafeWrap(part.bytes()));
+      message.addParts(part.isCompressed() ? encoded.setLength(part.length()) : encoded);
     }
     return message.build();
   }
@@ -49,6 +50,7 @@ public final class FileWire {
                 new Parcel.Part(
                     TableWire.decode(part.getFile()),
                     part.getOffset(),
+                    part.hasLength() ? part.getLength() : part.getBytes().size(),
                     part.getBytes().asReadOnlyByteBuffer())));
   }
 }

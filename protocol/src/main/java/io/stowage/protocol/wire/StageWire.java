@@ -201,6 +201,8 @@ public final class StageWire {
         .setFurtherPartitions(to.partitions() - 1)
         .addAllCopies(workers.of(to.copies()))
         .addAllSpares(workers.of(to.spares()))
+        .setThirdMayWait(to.policy().thirdMayWait())
+        .addAllWritersRack(workers.of(to.policy().writersRack()))
         .build();
   }
 
@@ -210,7 +212,9 @@ public final class StageWire {
         message.getPartition(),
         1 + message.getFurtherPartitions(),
         each(message.getCopiesList(), workers::get),
-        each(message.getSparesList(), workers::get));
+        each(message.getSparesList(), workers::get),
+        new Destination.CopyPolicy(
+            message.getThirdMayWait(), each(message.getWritersRackList(), workers::get)));
   }
 
   private static <K, A, B> Map<K, B> eachValue(Map<K, A> map, Function<A, B> mapping) {

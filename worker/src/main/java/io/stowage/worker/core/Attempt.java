@@ -8,6 +8,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.Pending;
 import io.stowage.storage.store.FileStore;
+import io.stowage.worker.exchange.InterruptedDownloads;
 import io.stowage.worker.held.Holdings;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -19,6 +20,7 @@ final class Attempt implements Resource {
   private final long number;
   private final Holdings holdings;
   private final FileStore store;
+  private final InterruptedDownloads interrupted = new InterruptedDownloads();
   private final Pending runs = new Pending();
   private final List<FileId> loaded = new ArrayList<>();
   private volatile Instant heardOf;
@@ -42,6 +44,10 @@ final class Attempt implements Resource {
   /** Is cancelled when the attempt ends. */
   Cancellation cancellation() {
     return cancellation;
+  }
+
+  InterruptedDownloads interrupted() {
+    return interrupted;
   }
 
   void renew(Instant now) {
@@ -80,6 +86,7 @@ final class Attempt implements Resource {
     cancellation.cancel();
     runs.failAll(ended(number));
     holdings.close();
+    interrupted.close();
     deleteLoaded();
   }
 }

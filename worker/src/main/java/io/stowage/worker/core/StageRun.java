@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one message. A task holds a slot only while it computes: its exchanges are opened
+ * The tasks of one message. A task holds a slot only while it computes: its input is downloaded
  * before, and its files are synced and copied after.
  */
 final class StageRun {
@@ -56,20 +56,28 @@ final class StageRun {
             stage,
             tasks,
             new Surroundings(
-                shop.self(), shop.workers(), attempt.holdings(), shop.space(), cancellation));
+                shop.self(),
+                shop.workers(),
+                attempt.holdings(),
+                attempt.interrupted(),
+                shop.space(),
+                shop.transfers(),
+                cancellation));
     this.runner = new StageRunner(stage, shop.facilities());
     this.outbox = new Outbox(shop.replicator());
   }
 
   /** The tasks stop if the result is cancelled, or failed from outside. */
   CompletableFuture<List<TaskOutcome>> start() {
-    CompletableFuture<Void> opened = inputs.open();
+    inputs.startDownloads();
     List<CompletableFuture<Computed>> computed =
         tasks.stream()
             .map(
                 task ->
-                    opened.thenApplyAsync(
-                        _ -> secure(compute(task)), shop.slots().of(stage.attempt())))
+                    inputs
+                        .arrival(task)
+                        .thenApplyAsync(
+                            _ -> secure(compute(task)), shop.slots().of(stage.attempt())))
             .toList();
     List<CompletableFuture<TaskOutcome>> outcomes =
         computed.stream()
@@ -83,7 +91,7 @@ final class StageRun {
         result.whenComplete(
             (_, _) -> {
               cancellation.cancel();
-              opened.cancel(false);
+              inputs.stopDownloads();
             });
     return attempt.watch(result);
   }
@@ -118,6 +126,7 @@ final class StageRun {
     if (fault instanceof Fault.JobError) {
       jobError = fault;
       cancellation.cancel();
+      inputs.stopDownloads();
     }
     return new TaskOutcome.Failed(fault);
   }

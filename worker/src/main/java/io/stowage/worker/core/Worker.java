@@ -21,8 +21,10 @@ import io.stowage.protocol.link.Opening;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.protocol.link.Pending;
 import io.stowage.protocol.link.Portion;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.TextPage;
 import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.link.Workers;
 import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.DamagedFileException;
@@ -35,6 +37,8 @@ import io.stowage.worker.replica.Replicator;
 import io.stowage.worker.slot.Slots;
 import io.stowage.worker.text.ChunkLoad;
 import io.stowage.worker.text.RowText;
+import io.stowage.worker.transfer.LinkCompression;
+import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -62,6 +66,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
   private static final long SWEEP_SECONDS = 5;
 
   private final InstantSource clock;
+  private final int cores;
   private final FileStore store;
   private final Slots arrangers;
 
@@ -84,10 +89,15 @@ public final class Worker implements WorkerLink, AutoCloseable {
     MemoryPool memory = new MemoryPool(equipment.memory());
     HoldingSpace space = new HoldingSpace(memory, scratch);
     this.clock = clock;
+    cores = equipment.cores();
     store = FileStore.in(equipment.folder().resolve("files"));
     arrangers = new Slots(self + "-arrange", equipment.cores());
     verifier = new Slots(self + "-verify", 1);
-    courier = new Courier(store, peers, space.messageBytes());
+    TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
+    Slots slots = new Slots(self + "-task", equipment.cores());
+    courier =
+        new Courier(
+            store, peers, transfers, () -> transfers.compressionPays() && !slots.hasQueue());
     arrivals = new Arrivals(store, clock);
     attempts =
         new Attempts(
@@ -102,7 +112,8 @@ public final class Worker implements WorkerLink, AutoCloseable {
             worker -> worker.equals(self) ? this : peers.link(worker),
             new Facilities(memory, scratch, store, equipment.cores()),
             space,
-            new Slots(self + "-task", equipment.cores()),
+            transfers,
+            slots,
             new Replicator(self, store, courier, clock),
             observers);
     var _ =
@@ -115,6 +126,10 @@ public final class Worker implements WorkerLink, AutoCloseable {
 
   public FileStore store() {
     return store;
+  }
+
+  public WorkerLoad currentLoad() {
+    return new WorkerLoad(shop.transfers().load(), (double) unfinishedTasks.get() / cores);
   }
 
   public MemoryPool memory() {
@@ -161,7 +176,17 @@ public final class Worker implements WorkerLink, AutoCloseable {
 
   @Override
   public CompletableFuture<List<ByteBuffer>> fetch(BlockRange range) {
-    return answer(() -> attempts.holdings(range.attempt()).fetch(range));
+    boolean compress = range.compress() && !shop.slots().hasQueue();
+    return answer(
+        () ->
+            attempts
+                .holdings(range.attempt())
+                .fetch(range)
+                .thenApply(
+                    blocks ->
+                        compress
+                            ? blocks.stream().map(LinkCompression::compress).toList()
+                            : blocks));
   }
 
   @Override
@@ -178,12 +203,16 @@ public final class Worker implements WorkerLink, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<Optional<Fault>> copy(List<DataFile> files, WorkerId to) {
+  public CompletableFuture<Optional<Fault>> copy(
+      List<DataFile> files, WorkerId to, Priority priority) {
     return answer(
-        () ->
-            courier
-                .send(files, to)
-                .handle((_, failure) -> Optional.ofNullable(failure).map(shop::faultOf)));
+        () -> {
+          CompletableFuture<Double> sent = courier.send(files, new Courier.Route(to, priority));
+          CompletableFuture<Optional<Fault>> outcome =
+              sent.handle((_, failure) -> Optional.ofNullable(failure).map(shop::faultOf));
+          var _ = outcome.whenComplete((_, _) -> sent.cancel(false));
+          return outcome;
+        });
   }
 
   @Override

@@ -11,6 +11,7 @@ import io.stowage.storage.store.DamagedFileException;
 import io.stowage.worker.held.HoldingSpace;
 import io.stowage.worker.replica.Replicator;
 import io.stowage.worker.slot.Slots;
+import io.stowage.worker.transfer.TransferScheduler;
 
 /** What every run on a worker uses. */
 record Workshop(
@@ -18,6 +19,7 @@ record Workshop(
     Workers workers,
     Facilities facilities,
     HoldingSpace space,
+    TransferScheduler transfers,
     Slots slots,
     Replicator replicator,
     Observers observers) {

@@ -2,33 +2,36 @@ package io.stowage.worker.exchange;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Columns;
 import io.stowage.execution.operator.Operator;
+import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.protocol.link.Failures;
 import io.stowage.protocol.link.FaultException;
-import io.stowage.protocol.link.Portion;
-import java.util.Iterator;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of some lanes, one lane after the other. It fails rather than end short. */
+/**
+ * The rows of some lanes that have arrived, one lane after the other. It fails rather than end
+ * short.
+ */
 final class ReceivedRows implements Operator {
   private final List<Column> columns;
   private final BlockCodec codec;
-  private final Feed feed;
-  private final Iterator<Delivery> lanes;
-  private long rowsLeftInLane;
-  private int blocksLeftInLane;
+  private final Cancellation cancellation;
+  private final Deque<ReceivedLane> lanes;
+  private int nextBlock;
+  private long rowsRead;
 
-  ReceivedRows(List<Column> columns, List<Delivery> deliveries, int window, Surroundings around) {
-    List<Delivery> filled =
-        deliveries.stream().filter(delivery -> !delivery.portion().sizes().isEmpty()).toList();
+  ReceivedRows(List<Column> columns, List<ReceivedLane> lanes, Cancellation cancellation) {
     this.columns = columns;
     this.codec = new BlockCodec(Columns.types(columns));
-    this.feed = new Feed(filled, window, around);
-    this.lanes = filled.iterator();
+    this.cancellation = cancellation;
+    this.lanes = new ArrayDeque<>(lanes);
   }
 
   @Override
@@ -38,33 +41,33 @@ final class ReceivedRows implements Operator {
 
   @Override
   public @Nullable Batch next() {
-    byte[] block = feed.next();
-    if (block == null) {
-      return null;
+    cancellation.check();
+    for (ReceivedLane lane = lanes.peek(); lane != null; lane = lanes.peek()) {
+      if (nextBlock < lane.announced().sizes().size()) {
+        Batch batch = decode(lane, nextBlock++);
+        rowsRead += batch.rows();
+        return batch;
+      }
+      if (rowsRead != lane.announced().measure().rows()) {
+        throw FaultException.lost(lane.holder(), "did not send the rows that it announced", null);
+      }
+      lanes.remove();
+      nextBlock = 0;
+      rowsRead = 0;
     }
-    if (blocksLeftInLane == 0) {
-      Portion portion = lanes.next().portion();
-      blocksLeftInLane = portion.sizes().size();
-      rowsLeftInLane = portion.measure().rows();
-    }
-    Batch batch = decode(block);
-    rowsLeftInLane -= batch.rows();
-    if (--blocksLeftInLane == 0 && rowsLeftInLane != 0) {
-      throw FaultException.lost(feed.holder(), "did not send the rows that it announced", null);
-    }
-    return batch;
+    return null;
   }
 
-  private Batch decode(byte[] block) {
+  private Batch decode(ReceivedLane lane, int block) {
     try {
-      return codec.decode(block);
+      return codec.decode(lane.block(block));
     } catch (StowageException e) {
-      throw Failures.ofHolder(e, feed.holder());
+      throw e.state() == SqlState.DATA_CORRUPTED ? Failures.ofHolder(e, lane.holder()) : e;
     }
   }
 
   @Override
   public void close() {
-    feed.close();
+    lanes.clear();
   }
 }

@@ -12,28 +12,56 @@ import io.stowage.model.stage.Task;
 import io.stowage.protocol.link.Futures;
 import io.stowage.worker.held.PieceRows;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
-/** All that the tasks of one message read from earlier stages. */
+/**
+ * All that the tasks of one message read from earlier stages. A task's input is downloaded whole
+ * before the task takes a slot, so a core never waits for the network, and the network does not
+ * wait for a core: while one task computes, the input of the next ones arrives.
+ */
 public final class StageInputs implements Resource {
   private final Surroundings around;
+  private final LaneDownloader downloader;
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
 
   public StageInputs(Stage stage, List<Task> tasks, Surroundings around) {
     this.around = around;
+    this.downloader = new LaneDownloader(stage.attempt(), around);
     for (ExchangeSite site : ExchangeSite.allOf(stage)) {
-      inboxes.put(site.node(), new Inbox(site, tasks, around));
+      inboxes.put(site.node(), new Inbox(site, around));
+    }
+    // Earlier tasks rank first, so that they can start while the later ones still download.
+    long expectedBytes = 0;
+    for (Task task : tasks) {
+      Map<Inbox, List<Want>> wants = new LinkedHashMap<>();
+      inboxes.values().forEach(inbox -> wants.put(inbox, inbox.site().wantsOf(task)));
+      expectedBytes +=
+          wants.values().stream().flatMap(List::stream).mapToLong(Want::expectedBytes).sum();
+      var rank = around.transfers().downloadRank(expectedBytes);
+      wants.forEach((inbox, own) -> inbox.add(task, own, rank));
     }
   }
 
-  /** Opens every exchange. No task should take a slot before this is done: it would only wait. */
-  public CompletableFuture<Void> open() {
-    return Futures.allOrFirstFailure(inboxes.values().stream().map(Inbox::open).toList());
+  public void startDownloads() {
+    downloader.start(inboxes.values().stream().flatMap(Inbox::downloads).toList());
   }
 
+  /** Fails the arrival of every task whose input is still on its way. */
+  public void stopDownloads() {
+    downloader.stop();
+  }
+
+  /** Done when all of a task's input is on this worker. */
+  public CompletableFuture<Void> arrival(Task task) {
+    return Futures.allOrFirstFailure(
+        inboxes.values().stream().map(inbox -> inbox.arrival(task)).toList());
+  }
+
+  /** The input of a task, once it has arrived. */
   public HeldInputs of(Task task) {
     return new HeldInputs() {
       @Override
@@ -45,19 +73,19 @@ public final class StageInputs implements Resource {
           return new PieceRows(around.holdings().piece(piece.task()), scan);
         }
         Inbox inbox = inbox(node);
-        return rows(scan, List.of(inbox.delivery(inbox.site().aligned(task, piece))), 1);
+        return rows(scan, List.of(inbox.lane(task, inbox.site().aligned(task, piece))));
       }
 
       @Override
       public List<Operator> senders(TaskContext context, int node, HeldScan scan) {
         Inbox inbox = inbox(node);
-        List<Delivery> lanes =
-            inbox.deliveriesFor(task).stream()
-                .filter(lane -> lane.portion().measure().rows() > 0)
+        List<ReceivedLane> lanes =
+            inbox.lanes(task).stream()
+                .filter(lane -> lane.announced().measure().rows() > 0)
                 .toList();
         return inbox.site().keepsOrder() && lanes.size() > 1
-            ? lanes.stream().map(lane -> rows(scan, List.of(lane), 1)).toList()
-            : List.of(rows(scan, lanes, Feed.WINDOW));
+            ? lanes.stream().map(lane -> rows(scan, List.of(lane))).toList()
+            : List.of(rows(scan, lanes));
       }
     };
   }
@@ -73,12 +101,13 @@ public final class StageInputs implements Resource {
     return Objects.requireNonNull(inboxes.get(node), "only an exchange reads another's pieces");
   }
 
-  private Operator rows(HeldScan scan, List<Delivery> lanes, int window) {
-    return new ReceivedRows(scan.columns(), lanes, window, around);
+  private Operator rows(HeldScan scan, List<ReceivedLane> lanes) {
+    return new ReceivedRows(scan.columns(), lanes, around.cancellation());
   }
 
   @Override
   public void close() {
+    stopDownloads();
     Resource.closeAll(inboxes.values());
   }
 }

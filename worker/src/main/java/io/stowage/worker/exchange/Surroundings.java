@@ -5,6 +5,7 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Workers;
 import io.stowage.worker.held.HoldingSpace;
 import io.stowage.worker.held.Holdings;
+import io.stowage.worker.transfer.TransferScheduler;
 
 /**
  * What the receiving end of a stage works with.
@@ -16,5 +17,7 @@ public record Surroundings(
     WorkerId self,
     Workers workers,
     Holdings holdings,
+    InterruptedDownloads interrupted,
     HoldingSpace space,
+    TransferScheduler transfers,
     Cancellation cancellation) {}

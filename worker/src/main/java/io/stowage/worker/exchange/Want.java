@@ -11,6 +11,11 @@ record Want(Piece piece, Arrangement arrangement, int partition) {
     return new Lane(piece.task(), partition);
   }
 
+  /** A guess at the lane's size on the wire: an even share of the piece, encoded to a third. */
+  long expectedBytes() {
+    return piece.measure().bytes() / arrangement.partitions() / 3;
+  }
+
   /** A piece is known by its task, which spares hashing its interval. */
   @Override
   public int hashCode() {

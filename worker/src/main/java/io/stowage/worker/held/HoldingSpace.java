@@ -23,15 +23,12 @@ public final class HoldingSpace {
     this.folder = folder;
   }
 
-  /** The most that one piece, or one exchange's first blocks, should keep in memory. */
+  /** The most that one piece, or one task's input, should keep in memory. */
   public long largestItem() {
     return limit / LARGEST_ITEMS_PER_SHARE;
   }
 
-  /**
-   * How much may be on its way in one stream of rows or files. No pool counts it, and there may be
-   * dozens.
-   */
+  /** The largest message of rows or files. No pool counts these, and sixteen may be in flight. */
   public int messageBytes() {
     return Math.clamp(limit / MESSAGES_PER_SHARE, 256 << 10, 2 << 20);
   }

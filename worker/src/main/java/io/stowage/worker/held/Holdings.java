@@ -81,7 +81,8 @@ public final class Holdings implements Resource {
         .thenApply(piece -> piece.blocks(range.lane().partition(), range.from(), range.to()));
   }
 
-  private CompletableFuture<ArrangedPiece> arranged(int task, Arrangement arrangement) {
+  /** The result is shared by all readers, so none may cancel it. */
+  public CompletableFuture<ArrangedPiece> arranged(int task, Arrangement arrangement) {
     return piece(task).arranged(arrangement, arrangers);
   }
 

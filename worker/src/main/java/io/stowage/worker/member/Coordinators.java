@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.protocol.link.CoordinatorLink.Member;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.Address;
 import java.util.List;
 import java.util.Set;
@@ -56,13 +57,13 @@ public final class Coordinators {
   }
 
   /** Sends every coordinator a heartbeat, each on its own, so that none delays another's. */
-  public void beat(Member member, Executor threads, Consumer<Member> onOusted) {
+  public void beat(Member member, WorkerLoad load, Executor threads, Consumer<Member> onOusted) {
     List<Long> vouched = List.copyOf(reached);
     vouched.forEach(reached::remove);
     for (Address address : known) {
       var _ =
           CompletableFuture.supplyAsync(
-                  () -> ask(address, link -> link.heartbeat(member, vouched)), threads)
+                  () -> ask(address, link -> link.heartbeat(member, vouched, load)), threads)
               .thenAccept(
                   standing -> {
                     reached.add(standing.coordinator());

@@ -5,6 +5,7 @@ import io.stowage.protocol.link.CoordinatorLink;
 import io.stowage.protocol.link.CoordinatorLink.Member;
 import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.link.Routine;
+import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.rpc.Address;
@@ -14,10 +15,13 @@ import io.stowage.worker.member.Coordinators;
 import io.stowage.worker.member.Shelf;
 import io.stowage.worker.member.Steward;
 import java.time.Duration;
+import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 
 /**
  * A worker's place in the cluster, with the threads that keep it: it joins, beats and tidies up.
@@ -25,7 +29,9 @@ import java.util.concurrent.Executors;
 public final class Presence implements AutoCloseable {
   private final WorkerConfig config;
   private final Shelf shelf;
+  private final Supplier<WorkerLoad> load;
   private final OriginFile joined;
+  private final Map<Address, CoordinatorLink> links = new ConcurrentHashMap<>();
   private final Coordinators coordinators;
   private final Thread.Builder threads;
   private final ExecutorService beats;
@@ -42,7 +48,9 @@ public final class Presence implements AutoCloseable {
       Transport transport,
       OriginFile joined,
       Shelf shelf,
+      Supplier<WorkerLoad> load,
       Thread.Builder threads) {
+    this.load = load;
     this.threads = threads;
     beats = Executors.newCachedThreadPool(threads.name("beat").factory());
     this.config = config;
@@ -51,7 +59,7 @@ public final class Presence implements AutoCloseable {
     coordinators =
         new Coordinators(
             config.coordinators(),
-            at -> new RemoteCoordinator(transport, at),
+            at -> links.computeIfAbsent(at, _ -> new RemoteCoordinator(transport, at)),
             new WorkerId(config.name()).hashCode());
   }
 
@@ -81,7 +89,10 @@ public final class Presence implements AutoCloseable {
   }
 
   private Duration beat() {
-    steward.join().member().ifPresent(member -> coordinators.beat(member, beats, this::rejoin));
+    steward
+        .join()
+        .member()
+        .ifPresent(member -> coordinators.beat(member, load.get(), beats, this::rejoin));
     return CoordinatorLink.HEARTBEAT;
   }
 

@@ -47,7 +47,12 @@ public final class WorkerNode implements AutoCloseable {
             Observers.NONE);
     presence =
         new Presence(
-            config, transport, joined, Shelf.of(worker.store()), Thread.ofPlatform().daemon(false));
+            config,
+            transport,
+            joined,
+            Shelf.of(worker.store()),
+            worker::currentLoad,
+            Thread.ofPlatform().daemon(false));
     Address bound =
         transport.serve(config.listen(), WorkerService.of(id, worker, book, this::awaitAdmission));
     Address advertised = config.advertise();

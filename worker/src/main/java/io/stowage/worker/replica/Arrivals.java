@@ -6,6 +6,8 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.Parcel;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.store.IncomingCopy;
+import io.stowage.worker.transfer.LinkCompression;
+import java.nio.ByteBuffer;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -48,11 +50,11 @@ public final class Arrivals implements AutoCloseable {
     IncomingCopy copy = continued(transfer, part);
     boolean continues = false;
     try {
-      copy.write(part.bytes().duplicate());
+      copy.write(expand(part));
       if (part.isLast()) {
         copy.complete();
       } else {
-        long offset = part.offset() + part.bytes().remaining();
+        long offset = part.offset() + part.length();
         unfinished.put(transfer, new Unfinished(part.file().id(), offset, copy, clock.instant()));
         continues = true;
       }
@@ -61,6 +63,16 @@ public final class Arrivals implements AutoCloseable {
         copy.close();
       }
     }
+  }
+
+  private static ByteBuffer expand(Parcel.Part part) {
+    ByteBuffer bytes = part.bytes().duplicate();
+    if (!part.isCompressed()) {
+      return bytes;
+    }
+    byte[] compressed = new byte[bytes.remaining()];
+    bytes.get(compressed);
+    return ByteBuffer.wrap(LinkCompression.expand(compressed, part.length()));
   }
 
   private IncomingCopy continued(long transfer, Parcel.Part part) {

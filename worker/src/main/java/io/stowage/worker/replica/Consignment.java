@@ -1,7 +1,6 @@
 package io.stowage.worker.replica;
 
 import io.stowage.model.table.DataFile;
-import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.Futures;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,19 +10,20 @@ import java.util.concurrent.CompletableFuture;
 
 /** Copies that leave together. All that go to one worker share their parcels, and its syncs. */
 final class Consignment {
-  private final Map<WorkerId, Load> loads = new HashMap<>();
+  private final Map<Courier.Route, Load> loads = new HashMap<>();
 
-  private record Load(List<DataFile> files, CompletableFuture<Void> synced) {}
+  private record Load(List<DataFile> files, CompletableFuture<Double> synced) {}
 
-  /** The result is done once the other worker has synced all that it is sent. */
-  CompletableFuture<Void> add(List<DataFile> files, WorkerId to) {
+  /** The result is that of {@link Courier#send}, for all that the other worker is sent. */
+  CompletableFuture<Double> add(List<DataFile> files, Courier.Route route) {
     Load load =
-        loads.computeIfAbsent(to, _ -> new Load(new ArrayList<>(), new CompletableFuture<>()));
+        loads.computeIfAbsent(route, _ -> new Load(new ArrayList<>(), new CompletableFuture<>()));
     load.files().addAll(files);
     return load.synced();
   }
 
   void dispatch(Courier courier) {
-    loads.forEach((to, load) -> Futures.forward(courier.send(load.files(), to), load.synced()));
+    loads.forEach(
+        (route, load) -> Futures.forward(courier.sendOutput(load.files(), route), load.synced()));
   }
 }

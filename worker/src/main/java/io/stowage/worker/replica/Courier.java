@@ -5,11 +5,15 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.FaultException;
+import io.stowage.protocol.link.Futures;
 import io.stowage.protocol.link.Parcel;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.link.Workers;
 import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.FileStore;
 import io.stowage.storage.store.OutgoingCopy;
+import io.stowage.worker.transfer.LinkCompression;
+import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,10 +23,10 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.BooleanSupplier;
 
 /** Sends files to other workers in parcels, small files sharing one, and with it one sync. */
 public final class Courier implements AutoCloseable {
-
   private static final int PARTS_PER_PARCEL = 256;
 
   /** A limit for each peer, so that one that hangs holds up no other's copies. */
@@ -30,34 +34,66 @@ public final class Courier implements AutoCloseable {
 
   private final FileStore store;
   private final Workers workers;
-  private final int parcelBytes;
-  private final Map<WorkerId, Semaphore> turns = new ConcurrentHashMap<>();
+  private final TransferScheduler transfers;
+  private final BooleanSupplier compress;
+  private final Map<Route, Semaphore> turns = new ConcurrentHashMap<>();
   private final Map<WorkerId, Long> taken = new ConcurrentHashMap<>();
+
   private volatile boolean closed;
 
-  public Courier(FileStore store, Workers workers, int parcelBytes) {
+  /** Where files go, and how urgently. */
+  public record Route(WorkerId to, Priority priority) {}
+
+  /** Parcels are compressed while {@code compress} says so. */
+  public Courier(
+      FileStore store, Workers workers, TransferScheduler transfers, BooleanSupplier compress) {
+    this.compress = compress;
     this.store = store;
     this.workers = workers;
-    this.parcelBytes = parcelBytes;
+    this.transfers = transfers;
   }
 
   int parcelBytes() {
-    return parcelBytes;
+    return transfers.uploadBytes(Priority.FOREGROUND);
   }
 
-  /** Done once the other worker has synced all the files. */
-  public CompletableFuture<Void> send(List<DataFile> files, WorkerId to) {
-    Semaphore turn = turns.computeIfAbsent(to, _ -> new Semaphore(SENDINGS_PER_PEER, true));
-    return CompletableFuture.runAsync(
-        () -> {
-          turn.acquireUninterruptibly();
-          try {
-            pack(files, to);
-          } finally {
-            turn.release();
-          }
-        },
-        Thread::startVirtualThread);
+  /**
+   * Done once the other worker has synced all the files. The result is the share of their bytes
+   * that was left after compression. Cancelling it stops the sending after the present parcel.
+   */
+  public CompletableFuture<Double> send(List<DataFile> files, Route route) {
+    return send(files, route, () -> false);
+  }
+
+  /**
+   * As {@link #send}, but gives a background copy up when the link is saturated. Repair makes it
+   * later.
+   */
+  CompletableFuture<Double> sendOutput(List<DataFile> files, Route route) {
+    return send(
+        files,
+        route,
+        () -> route.priority() == Priority.BACKGROUND && transfers.load().isSaturated());
+  }
+
+  private CompletableFuture<Double> send(
+      List<DataFile> files, Route route, BooleanSupplier givenUp) {
+    Semaphore turn = turns.computeIfAbsent(route, _ -> new Semaphore(SENDINGS_PER_PEER, true));
+    CompletableFuture<Double> result = new CompletableFuture<>();
+    Sending sending = new Sending(files, route, () -> result.isDone() || givenUp.getAsBoolean());
+    Futures.forward(
+        CompletableFuture.supplyAsync(
+            () -> {
+              turn.acquireUninterruptibly();
+              try {
+                return sending.run();
+              } finally {
+                turn.release();
+              }
+            },
+            Thread::startVirtualThread),
+        result);
+    return result;
   }
 
   /** How many parcels a worker has taken from this one, of any files. */
@@ -65,56 +101,91 @@ public final class Courier implements AutoCloseable {
     return taken.getOrDefault(worker, 0L);
   }
 
+  boolean linkIsBusy() {
+    return transfers.load().isBusy();
+  }
+
   /** As {@link #send}, from another holder. */
-  CompletableFuture<Void> order(List<DataFile> files, WorkerId from, WorkerId to) {
+  CompletableFuture<Double> order(List<DataFile> files, WorkerId from, Route route) {
     return workers
         .link(from)
-        .copy(files, to)
-        .thenAccept(
+        .copy(files, route.to(), route.priority())
+        .thenApply(
             fault -> {
               if (fault.isPresent()) {
                 throw new StowageException(
                     SqlState.IO_ERROR, "worker %s made no copy: %s".formatted(from, fault.get()));
               }
+              return 1.0;
             });
   }
 
-  private void pack(List<DataFile> files, WorkerId to) {
-    long transfer = ThreadLocalRandom.current().nextLong();
-    List<Parcel.Part> parts = new ArrayList<>();
-    int room = parcelBytes;
-    for (DataFile file : files) {
-      try (OutgoingCopy source = store.send(file)) {
-        for (long offset = 0; source.hasNext(); ) {
-          ByteBuffer bytes = source.next(room);
-          parts.add(new Parcel.Part(file, offset, bytes));
-          offset += bytes.remaining();
-          room -= bytes.remaining();
-          if (room == 0 || parts.size() == PARTS_PER_PARCEL) {
-            deliver(new Parcel(transfer, parts), to);
-            parts.clear();
-            room = parcelBytes;
+  /** Some files on their way to one worker. For one thread. */
+  private final class Sending {
+    private final long transfer = ThreadLocalRandom.current().nextLong();
+    private final List<DataFile> files;
+    private final WorkerId to;
+    private final BooleanSupplier cancelled;
+    private final TransferScheduler.Rank rank;
+    private final long totalBytes;
+    private final List<Parcel.Part> parts = new ArrayList<>();
+    private long bytesDelivered;
+    private long wireBytes;
+
+    Sending(List<DataFile> files, Route route, BooleanSupplier cancelled) {
+      this.files = files;
+      this.to = route.to();
+      this.cancelled = cancelled;
+      this.totalBytes = files.stream().mapToLong(DataFile::size).sum();
+      this.rank = transfers.uploadRank(route.priority(), totalBytes);
+    }
+
+    double run() {
+      int room = transfers.uploadBytes(rank.priority());
+      for (DataFile file : files) {
+        try (OutgoingCopy source = store.send(file)) {
+          for (long offset = 0; source.hasNext(); ) {
+            Parcel.Part part = pack(file, offset, source.next(room));
+            parts.add(part);
+            offset += part.length();
+            room -= part.length();
+            if (room == 0 || parts.size() == PARTS_PER_PARCEL) {
+              deliver();
+              room = transfers.uploadBytes(rank.priority());
+            }
           }
         }
       }
+      if (!parts.isEmpty()) {
+        deliver();
+      }
+      return (double) wireBytes / Math.max(1, totalBytes);
     }
-    if (!parts.isEmpty()) {
-      deliver(new Parcel(transfer, parts), to);
-    }
-  }
 
-  private void deliver(Parcel parcel, WorkerId to) {
-    if (closed) {
-      throw new StowageException(SqlState.QUERY_CANCELED, "the worker is stopping");
+    private Parcel.Part pack(DataFile file, long offset, ByteBuffer bytes) {
+      ByteBuffer sent = compress.getAsBoolean() ? LinkCompression.compress(bytes) : bytes;
+      return new Parcel.Part(file, offset, bytes.remaining(), sent);
     }
-    try {
-      workers.link(to).store(parcel).join();
+
+    private void deliver() {
+      if (closed || cancelled.getAsBoolean()) {
+        throw new StowageException(SqlState.QUERY_CANCELED, "the copy is no longer wanted");
+      }
+      Parcel parcel = new Parcel(transfer, parts);
+      long bytes = parts.stream().mapToLong(part -> part.bytes().remaining()).sum();
+      var request = new TransferScheduler.Request(rank, to, bytes, totalBytes - bytesDelivered);
+      try {
+        transfers.upload(request, () -> workers.link(to).store(parcel)).join();
+      } catch (CompletionException e) {
+        StowageException refusal = Causes.explain(e);
+        throw refusal.state() == SqlState.CONNECTION_FAILURE
+            ? FaultException.lost(to, "took no copy: " + refusal.getMessage(), refusal)
+            : refusal;
+      }
       taken.merge(to, 1L, Long::sum);
-    } catch (CompletionException e) {
-      StowageException refusal = Causes.explain(e);
-      throw refusal.state() == SqlState.CONNECTION_FAILURE
-          ? FaultException.lost(to, "took no copy: " + refusal.getMessage(), refusal)
-          : refusal;
+      wireBytes += bytes;
+      bytesDelivered += parts.stream().mapToLong(Parcel.Part::length).sum();
+      parts.clear();
     }
   }
 

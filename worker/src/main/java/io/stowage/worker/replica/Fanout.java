@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Priority;
 import io.stowage.protocol.rpc.Causes;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -14,12 +15,12 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Takes some files to the other members of their copyset. Spares stand in only for the second copy,
- * which the job waits for; repair makes up for a third. Each worker that has the files passes them
- * on too, so a table that is replicated on 600 workers reaches them in ten steps.
+ * Takes some files to the other members of their copyset. The job waits for the second copy, and
+ * spares stand in only for that one. A third copy that may wait goes in the background, and on a
+ * saturated link is left to repair. Each worker that has the files passes them on too, so a table
+ * that is replicated on 600 workers reaches them in ten steps.
  */
 final class Fanout {
   /** The writer sends so many copies at a time, and every other holder one. */
@@ -28,24 +29,32 @@ final class Fanout {
   private final Courier courier;
   private final WorkerId self;
   private final List<DataFile> files;
+  private final Destination.CopyPolicy policy;
   private final Deque<WorkerId> members;
   private final Deque<WorkerId> spares;
   private final List<WorkerId> holders = new ArrayList<>();
   private final Deque<WorkerId> idleSenders = new ArrayDeque<>();
+  private final List<Leg> underWay = new ArrayList<>();
   private final CompletableFuture<Void> second = new CompletableFuture<>();
   private final CompletableFuture<Void> ended = new CompletableFuture<>();
   private final boolean needed;
   private final List<WorkerId> asked = new ArrayList<>();
   private long parcelsSeen;
-  private int underWay;
+  private double copiesSent;
+  private int leftToRepair;
   private String lastRefusal = "";
 
-  private record Leg(WorkerId from, WorkerId to) {}
+  private record Leg(WorkerId from, WorkerId to, Priority priority) {
+    Courier.Route route() {
+      return new Courier.Route(to, priority);
+    }
+  }
 
   Fanout(Courier courier, WorkerId self, List<DataFile> files, Destination destination) {
     this.courier = courier;
     this.self = self;
     this.files = files;
+    this.policy = destination.policy();
     Set<WorkerId> seen = new HashSet<>(Set.of(self));
     this.members = new ArrayDeque<>(destination.copies().stream().filter(seen::add).toList());
     this.spares = new ArrayDeque<>(destination.spares().stream().filter(seen::add).toList());
@@ -54,9 +63,11 @@ final class Fanout {
     idleSenders.addAll(Collections.nCopies(SIDE_BY_SIDE, self));
   }
 
-  /** The first copies go with the consignment. The result is done when one of them is synced. */
+  /**
+   * The first copies go with the consignment. The result is done when the second copy is synced.
+   */
   CompletableFuture<Void> start(Consignment consignment) {
-    nextLegs().forEach(leg -> follow(leg, consignment.add(files, leg.to())));
+    nextLegs().forEach(leg -> follow(leg, consignment.add(files, leg.route())));
     settle();
     return second;
   }
@@ -70,16 +81,15 @@ final class Fanout {
     return files.stream().map(file -> file.heldBy(holders)).toList();
   }
 
-  /** The bytes of the copies made, under way and still to be sent. */
+  /** The bytes of the copies made, as they were sent, and the full size of those still to come. */
   synchronized long replicaBytes() {
-    return files.stream().mapToLong(DataFile::size).sum()
-        * (holders.size() - 1 + underWay + members.size());
+    double copies = copiesSent + underWay.size() + members.size() + leftToRepair;
+    return Math.round(files.stream().mapToLong(DataFile::size).sum() * copies);
   }
 
   /**
-   * Tries one more worker if there is no second copy yet, unless those that were asked have taken
-   * parcels meanwhile: then the link is only full, and another copy would fill it more. Tells
-   * whether to come back.
+   * Tries one more worker if there is no second copy yet, unless the link is only full: then
+   * another copy would fill it more. Tells whether to come back.
    */
   boolean nudge() {
     Leg leg;
@@ -90,35 +100,55 @@ final class Fanout {
       }
       long before = parcelsSeen;
       parcelsSeen = asked.stream().mapToLong(courier::parcelsTakenBy).sum();
-      if (parcelsSeen > before) {
+      if (parcelsSeen > before || courier.linkIsBusy()) {
         return true;
       }
-      leg = open(self, candidates.removeFirst());
+      leg = open(self, candidates.removeFirst(), Priority.FOREGROUND);
     }
     send(leg);
     return true;
   }
 
-  private Leg open(WorkerId from, WorkerId to) {
-    underWay++;
+  private Leg open(WorkerId from, WorkerId to, Priority priority) {
     asked.add(to);
     parcelsSeen += courier.parcelsTakenBy(to);
-    return new Leg(from, to);
+    underWay.add(new Leg(from, to, priority));
+    return underWay.getLast();
   }
 
   private boolean lacksSecond() {
     return needed && holders.size() < 2;
   }
 
+  /** A copy in the writer's own rack is enough only once no other rack is going to get one. */
+  private boolean awaitsAnotherRack() {
+    return holders.size() > 1
+        && policy.writersRack().containsAll(holders.subList(1, holders.size()))
+        && underWay.stream()
+            .anyMatch(
+                leg ->
+                    leg.priority() == Priority.FOREGROUND
+                        && !policy.writersRack().contains(leg.to()));
+  }
+
+  private boolean needsForegroundCopy() {
+    return lacksSecond()
+        && underWay.stream().noneMatch(leg -> leg.priority() == Priority.FOREGROUND);
+  }
+
   private synchronized List<Leg> nextLegs() {
     List<Leg> legs = new ArrayList<>();
     while (!idleSenders.isEmpty() && !members.isEmpty()) {
-      legs.add(open(idleSenders.removeFirst(), members.removeFirst()));
+      Priority priority =
+          policy.thirdMayWait() && !needsForegroundCopy()
+              ? Priority.BACKGROUND
+              : Priority.FOREGROUND;
+      legs.add(open(idleSenders.removeFirst(), members.removeFirst(), priority));
     }
-    if (underWay == 0 && lacksSecond() && !spares.isEmpty()) {
-      legs.add(open(idleSenders.removeFirst(), spares.removeFirst()));
+    if (needsForegroundCopy() && !spares.isEmpty()) {
+      idleSenders.remove(self);
+      legs.add(open(self, spares.removeFirst(), Priority.FOREGROUND));
     }
-
     return legs;
   }
 
@@ -126,35 +156,50 @@ final class Fanout {
     follow(
         leg,
         leg.from().equals(self)
-            ? courier.send(files, leg.to())
-            : courier.order(files, leg.from(), leg.to()));
+            ? courier.sendOutput(files, leg.route())
+            : courier.order(files, leg.from(), leg.route()));
   }
 
-  private void follow(Leg leg, CompletableFuture<Void> copied) {
+  private void follow(Leg leg, CompletableFuture<Double> copied) {
     var _ =
         copied.whenComplete(
-            (_, failure) -> {
-              arrived(leg, failure).forEach(this::send);
+            (share, failure) -> {
+              (failure == null ? arrived(leg, share) : failed(leg, failure)).forEach(this::send);
               settle();
             });
   }
 
-  /** A holder that fails may be at fault itself, so the writer tries that member once more. */
-  private synchronized List<Leg> arrived(Leg leg, @Nullable Throwable failure) {
-    if (failure != null && !leg.from().equals(self)) {
-      return List.of(new Leg(self, leg.to()));
+  private synchronized List<Leg> arrived(Leg leg, double shareSent) {
+    end(leg);
+    copiesSent += shareSent;
+    holders.add(leg.to());
+    // Another holder would not give a background copy up, and repair would make it again.
+    if (!policy.thirdMayWait()) {
+      idleSenders.addLast(leg.to());
     }
-    underWay--;
+    return nextLegs();
+  }
+
+  /** A holder that fails may be at fault itself, so the writer tries that member once more. */
+  private synchronized List<Leg> failed(Leg leg, Throwable failure) {
+    if (!leg.from().equals(self)) {
+      underWay.remove(leg);
+      return List.of(open(self, leg.to(), leg.priority()));
+    }
+    end(leg);
+    if (leg.priority() == Priority.BACKGROUND) {
+      leftToRepair++;
+      spares.addFirst(leg.to());
+    }
+    lastRefusal = String.valueOf(Causes.explain(failure).getMessage());
+    return nextLegs();
+  }
+
+  private void end(Leg leg) {
+    underWay.remove(leg);
     if (Collections.frequency(idleSenders, leg.from()) < SIDE_BY_SIDE) {
       idleSenders.addLast(leg.from());
     }
-    if (failure == null) {
-      holders.add(leg.to());
-      idleSenders.addLast(leg.to());
-    } else {
-      lastRefusal = String.valueOf(Causes.explain(failure).getMessage());
-    }
-    return nextLegs();
   }
 
   /** What waits for the futures looks at other fanouts, so it must not run under this lock. */
@@ -163,8 +208,8 @@ final class Fanout {
     boolean over;
     String refusal;
     synchronized (this) {
-      safe = !lacksSecond();
-      over = underWay == 0;
+      safe = !lacksSecond() && !awaitsAnotherRack();
+      over = underWay.isEmpty();
       refusal = lastRefusal;
     }
     if (safe) {

@@ -114,7 +114,11 @@ public final class Replicator {
     return written.stream()
         .collect(
             Collectors.groupingBy(
-                each -> List.of(each.destination().copies(), each.destination().spares())))
+                each ->
+                    List.of(
+                        each.destination().copies(),
+                        each.destination().spares(),
+                        each.destination().policy())))
         .values()
         .stream()
         .map(

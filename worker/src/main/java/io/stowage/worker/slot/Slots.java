@@ -59,6 +59,11 @@ public final class Slots implements AutoCloseable {
     return work -> threads.execute(new Turn(attempt, arrivals.getAndIncrement(), work));
   }
 
+  /** Whether work is waiting for a thread. */
+  public boolean hasQueue() {
+    return !jobs.getQueue().isEmpty();
+  }
+
   /** Takes no more work, and waits a little for what it has. */
   @Override
   public void close() {

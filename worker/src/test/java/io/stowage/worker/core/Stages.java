@@ -161,10 +161,14 @@ public final class Stages {
 
   /** All the tasks run on the first worker. */
   public Ran write(long count, int tasks, List<WorkerId> copies, List<WorkerId> spares) {
+    return write(count, tasks, new Destination(Interval.ALL, 0, copies, spares));
+  }
+
+  public Ran write(long count, int tasks, Destination destination) {
     Write write = new Write("t", FIELDS, COLUMNS, Optional.empty(), List.of(), List.of());
     Layout layout = new Layout(new Spread.Unpartitioned(1), List.of());
     PhysicalPlan plan = node(new TableWrite(write, layout, List.of()), numbers(count));
-    List<Destination> destinations = List.of(new Destination(Interval.ALL, 0, copies, spares));
+    List<Destination> destinations = List.of(destination);
     return run(
         stage(plan, Optional.empty(), Map.of()),
         tasks,

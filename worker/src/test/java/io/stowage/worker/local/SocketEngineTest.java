@@ -137,6 +137,19 @@ class SocketEngineTest extends EngineContract {
         .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(3))));
   }
 
+  /** As after a run of lost packets, the first two connections stall, and later ones work. */
+  @Test
+  void aWorkerWhoseConnectionsStallIsNotLost() throws IOException {
+    Stages.Ran input = stages.generate(1000, 3);
+    Address real = Objects.requireNonNull(addresses.get(WORKERS.get(2)));
+    try (StallingProxy proxy = new StallingProxy(real, 2, Duration.ofSeconds(9))) {
+      addresses.put(WORKERS.get(2), proxy.address());
+      assertThat(stages.repartition(input, hash(2), N).bytes()).isEqualTo(input.bytes());
+    } finally {
+      addresses.put(WORKERS.get(2), real);
+    }
+  }
+
   @Test
   void aSpareStandsInForASlowMember() throws IOException {
     try (ServerSocket _ = silence(WORKERS.get(1))) {

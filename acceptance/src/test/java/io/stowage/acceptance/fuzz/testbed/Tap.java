@@ -8,6 +8,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
@@ -90,6 +91,11 @@ final class Tap implements Execution {
   @Override
   public CompletableFuture<Boolean> ping(WorkerId worker) {
     return execution.ping(worker);
+  }
+
+  @Override
+  public ClusterLoad clusterLoad() {
+    return execution.clusterLoad();
   }
 
   @Override

@@ -75,7 +75,15 @@ final class Cluster {
     List<Address> seeds = catalog.nodes().stream().map(node -> address(node.name())).toList();
     var config =
         new CoordinatorConfig(
-            name, address(name), address(name), seeds, name, disk.root(), SECRETS, MAX_QUEUED);
+            name,
+            address(name),
+            address(name),
+            seeds,
+            name,
+            disk.root(),
+            SECRETS,
+            MAX_QUEUED,
+            Duration.ofHours(1));
     doors.put(name, door);
     door.node().start(() -> door.coordinator().complete(CoordinatorNode.start(config)));
   }

@@ -6,6 +6,7 @@ import io.stowage.acceptance.simulation.machine.World;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Service;
 import io.stowage.protocol.rpc.Switchboard;
+import io.stowage.protocol.rpc.TrafficClass;
 import io.stowage.protocol.rpc.Transport;
 import java.time.Duration;
 import java.util.Optional;
@@ -21,7 +22,12 @@ public final class TransportTwins {
   }
 
   public static CompletableFuture<byte[]> send(
-      Transport real, Address peer, String subject, byte[] question, Optional<Duration> deadline) {
+      Transport real,
+      Address peer,
+      TrafficClass traffic,
+      String subject,
+      byte[] question,
+      Optional<Duration> deadline) {
     return new Call(World.current(), peer.host(), subject).start(question, deadline);
   }
 

@@ -1,0 +1,127 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.request.Copies;
+import io.stowage.coordinator.membership.LoadMonitor;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.link.Pending;
+import io.stowage.protocol.link.Priority;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.Workers;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/** Files that one worker has been told to copy to another, and what has come of it. */
+final class RepairTransfer {
+  private static final Duration LEAST_WAIT = Duration.ofSeconds(30);
+  private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;
+
+  private final RepairPlan.Route route;
+  private final List<DataFile> files;
+  private final Priority priority;
+  private final Topology topology;
+  private final long asOf;
+  private final Pending calls = new Pending();
+  private final List<FileId> made = new CopyOnWriteArrayList<>();
+  private final List<FileId> damaged = new CopyOnWriteArrayList<>();
+  private final CompletableFuture<Void> ended;
+  private Duration patienceFrom;
+
+  /** Starts at once. The topology and {@code asOf} are those that the files were listed under. */
+  RepairTransfer(
+      RepairPlan.Route route,
+      List<DataFile> files,
+      Priority priority,
+      Workers workers,
+      Topology topology,
+      long asOf,
+      Duration now) {
+    this.route = route;
+    this.files = files;
+    this.priority = priority;
+    this.topology = topology;
+    this.asOf = asOf;
+    this.patienceFrom = now;
+    this.ended = copy(workers.link(route.from()), files).exceptionally(_ -> null);
+  }
+
+  /** One damaged file does not hold up the others. */
+  private CompletableFuture<Void> copy(WorkerLink source, List<DataFile> wanted) {
+    return calls
+        .add(source.copy(wanted, route.to(), priority))
+        .thenCompose(
+            fault -> {
+              if (fault.isEmpty()) {
+                made.addAll(wanted.stream().map(DataFile::id).toList());
+              }
+              return fault.filter(Fault.BadCopy.class::isInstance).isPresent()
+                  ? copySoundFiles(source, wanted)
+                  : CompletableFuture.completedFuture(null);
+            });
+  }
+
+  private CompletableFuture<Void> copySoundFiles(WorkerLink source, List<DataFile> wanted) {
+    return calls
+        .add(source.verify(wanted))
+        .thenCompose(
+            bad -> {
+              damaged.addAll(bad);
+              List<DataFile> rest =
+                  wanted.stream().filter(file -> !bad.contains(file.id())).toList();
+              return bad.isEmpty() || rest.isEmpty()
+                  ? CompletableFuture.completedFuture(null)
+                  : copy(source, rest);
+            });
+  }
+
+  RepairPlan.Route route() {
+    return route;
+  }
+
+  List<DataFile> files() {
+    return files;
+  }
+
+  Priority priority() {
+    return priority;
+  }
+
+  long bytes() {
+    return files.stream().mapToLong(DataFile::size).sum();
+  }
+
+  CompletableFuture<Void> ended() {
+    return ended;
+  }
+
+  /** Gives the transfer up if it has taken too long, unless a busy link explains that. */
+  void cancelIfStuck(LoadMonitor load, Duration now) {
+    Duration patience = LEAST_WAIT.plus(Pace.timeFor(bytes(), SLOWEST_BYTES_PER_SECOND));
+    if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {
+      patienceFrom = now;
+    } else if (now.minus(patienceFrom).compareTo(patience) > 0) {
+      cancel();
+    }
+  }
+
+  void cancel() {
+    calls.failAll(new StowageException(SqlState.QUERY_CANCELED, "the copy was given up"));
+  }
+
+  /** The copies that the target has gained. */
+  Stream<Copies> made() {
+    return Findings.of(route.to(), made, topology, asOf);
+  }
+
+  /** The copies that the source has found damaged. */
+  Stream<Copies> damaged() {
+    return Findings.of(route.from(), damaged, topology, asOf);
+  }
+}

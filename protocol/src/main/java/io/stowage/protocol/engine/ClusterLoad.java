@@ -1,0 +1,26 @@
+package io.stowage.protocol.engine;
+
+import io.stowage.model.table.WorkerId;
+
+/** How busy the workers have lately been, with the work of all jobs. Never blocks. */
+public interface ClusterLoad {
+  /** For workers that report nothing, such as those of one process. */
+  ClusterLoad UNKNOWN =
+      new ClusterLoad() {
+        @Override
+        public boolean networkMayDelay(WorkerId worker) {
+          return false;
+        }
+
+        @Override
+        public double tasksPerCore(WorkerId worker) {
+          return 0;
+        }
+      };
+
+  /** Whether a task on this worker may be late only because the network is busy. */
+  boolean networkMayDelay(WorkerId worker);
+
+  /** The worker's unfinished tasks for each of its cores, averaged over some seconds. */
+  double tasksPerCore(WorkerId worker);
+}

@@ -1,0 +1,173 @@
+package io.stowage.protocol.remote;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Directory;
+import io.stowage.protocol.link.Pending;
+import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.DeadlineException;
+import io.stowage.protocol.rpc.Method;
+import io.stowage.protocol.rpc.Peer;
+import io.stowage.protocol.rpc.StalledConnectionException;
+import io.stowage.protocol.rpc.TrafficClass;
+import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.wire.WorkerProto;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The calls under way to one worker, and the judgement of whether it can be reached from here.
+ *
+ * <p>A task may take hours and a congested link may deliver nothing for seconds, so no deadline can
+ * tell a slow worker from one that is cut off. A worker that owes answers and has been silent for a
+ * second is pinged on the control connection. If it stays silent, it is pinged on three new
+ * connections too. Packet loss stalls each connection independently, whereas a cut stops them all,
+ * so the calls fail only if none of them brings an answer. A call whose own connection stalls is
+ * sent again, if that is safe.
+ *
+ * <p>Silence is counted in checks and not by the clock, so a pause of this process blames nobody.
+ */
+final class WorkerConnection {
+  static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
+
+  private static final int CHECKS_BEFORE_PING = 2;
+  private static final int CHECKS_BEFORE_PROBE = 4;
+  private static final int CHECKS_BETWEEN_PROBES = 3;
+  private static final int CHECKS_BEFORE_UNREACHABLE = 12;
+
+  /** Calls to an unreachable worker fail at once, until it answers or is no longer probed. */
+  private static final int CHECKS_BEFORE_FORGETTING = 72;
+
+  private static final Duration PING_DEADLINE = Duration.ofSeconds(8);
+  private static final int MOST_RESENDS = 8;
+
+  private final WorkerId worker;
+  private final Transport transport;
+  private final Directory directory;
+  private final Pending pending = new Pending();
+  private final AtomicInteger silentChecks = new AtomicInteger();
+
+  /**
+   * How a call is sent.
+   *
+   * @param idempotent whether it may be sent again when it is unknown if the worker received it
+   */
+  record Options(TrafficClass traffic, Optional<Duration> deadline, boolean idempotent) {}
+
+  WorkerConnection(WorkerId worker, Transport transport, Directory directory) {
+    this.worker = worker;
+    this.transport = transport;
+    this.directory = directory;
+  }
+
+  /** Cancelling the result cancels the call. */
+  <Q, A, R> CompletableFuture<R> call(
+      Options options, Method<Q, A> method, Q question, Function<A, R> decoder) {
+    Optional<Address> address = directory.addressOf(worker);
+    if (address.isEmpty() || isUnreachable()) {
+      return CompletableFuture.failedFuture(lost(address.isEmpty() ? "is down" : "is silent"));
+    }
+    Peer peer = peerAt(address.get(), options.traffic());
+    CompletableFuture<R> result = pending.add(new CompletableFuture<>());
+    send(
+        () -> peer.start(method, question, options.deadline(), decoder),
+        options.idempotent(),
+        MOST_RESENDS,
+        result);
+    return result;
+  }
+
+  private <R> void send(
+      Supplier<CompletableFuture<R>> call,
+      boolean idempotent,
+      int resendsLeft,
+      CompletableFuture<R> result) {
+    CompletableFuture<R> answer = call.get();
+    var _ = result.whenComplete((_, _) -> answer.cancel(false));
+    var _ =
+        answer.whenComplete(
+            (value, failure) -> {
+              if (failure == null) {
+                silentChecks.set(0);
+                result.complete(value);
+              } else if (resendsLeft > 0
+                  && !result.isDone()
+                  && failure.getCause() instanceof StalledConnectionException stall
+                  && (idempotent || !stall.wasEstablished())) {
+                send(call, idempotent, resendsLeft - 1, result);
+              } else {
+                result.completeExceptionally(failure);
+              }
+            });
+  }
+
+  /** To be called once in each {@link #CHECK_INTERVAL}, by one thread. */
+  void check() {
+    if (pending.isEmpty() && !isUnreachable()) {
+      silentChecks.set(0);
+      return;
+    }
+    Optional<Address> address = directory.addressOf(worker);
+    if (address.isEmpty()) {
+      giveUp("has been declared dead");
+      return;
+    }
+    int checks = silentChecks.incrementAndGet();
+    if (checks == CHECKS_BEFORE_PING) {
+      ping(peerAt(address.get(), TrafficClass.CONTROL));
+    } else if (checks == CHECKS_BEFORE_FORGETTING) {
+      giveUp("does not answer");
+    } else if (checks >= CHECKS_BEFORE_PROBE
+        && (checks - CHECKS_BEFORE_PROBE) % CHECKS_BETWEEN_PROBES == 0) {
+      ping(peerAt(address.get(), TrafficClass.PROBE));
+    }
+    if (isUnreachable()) {
+      pending.failAll(lost("does not answer"));
+    }
+  }
+
+  private boolean isUnreachable() {
+    return silentChecks.get() >= CHECKS_BEFORE_UNREACHABLE;
+  }
+
+  private void ping(Peer peer) {
+    var _ =
+        peer.start(
+                WorkerCalls.RENEW,
+                WorkerProto.Attempts.getDefaultInstance(),
+                Optional.of(PING_DEADLINE),
+                answer -> answer)
+            .whenComplete(
+                (_, failure) -> {
+                  if (failure == null) {
+                    silentChecks.set(0);
+                  } else if (!isTimeout(failure) && silentChecks.get() >= CHECKS_BEFORE_PING) {
+                    giveUp("refuses calls");
+                  }
+                });
+  }
+
+  private static boolean isTimeout(Throwable failure) {
+    return failure instanceof DeadlineException
+        || failure.getCause() instanceof StalledConnectionException;
+  }
+
+  /** Fails the calls under way, and lets later ones try afresh. */
+  private void giveUp(String problem) {
+    silentChecks.set(0);
+    pending.failAll(lost(problem));
+  }
+
+  private Peer peerAt(Address address, TrafficClass traffic) {
+    return new Peer(transport, address, WorkerCalls.serviceOf(worker), traffic);
+  }
+
+  private StowageException lost(String problem) {
+    return new StowageException(SqlState.CONNECTION_FAILURE, "worker " + worker + " " + problem);
+  }
+}

@@ -1,0 +1,53 @@
+package io.stowage.worker.transfer;
+
+import java.time.Duration;
+
+/**
+ * How many bytes one worker may have in flight, over all its connections together.
+ *
+ * <p>TCP limits each connection alone, and a hundred of them still overflow a link's queue. This
+ * window is steered by delay: it grows while requests take less than {@link #TARGET_DELAY}, and
+ * shrinks while they take longer. So it settles at what the link carries in that time, whatever the
+ * link's speed and whoever shares it. At 100 Mbit/s that is 3 MB.
+ */
+final class CongestionWindow {
+  /** Long enough to keep a link busy through short pauses, such as a peer's sync or collection. */
+  static final Duration TARGET_DELAY = Duration.ofMillis(250);
+
+  private static final long SMALLEST_BYTES = 192 << 10;
+
+  private final long largest;
+  private long bytes;
+
+  CongestionWindow(long largest) {
+    this.largest = largest;
+    this.bytes = Math.max(SMALLEST_BYTES, largest / 8);
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  /** Whether the link, and not the memory for messages, is what limits the window. */
+  boolean isSmall() {
+    return bytes < largest / 2;
+  }
+
+  /** About how long the link would take to carry so many bytes. */
+  long nanosFor(long transferBytes) {
+    return (long) ((double) transferBytes / bytes * TARGET_DELAY.toNanos());
+  }
+
+  /**
+   * Learns from one finished request. Each moves the window by at most its own size, so one slow
+   * peer among many has little effect.
+   *
+   * @param wasFull whether the window was holding transfers back. If not, a quick answer says
+   *     nothing about a larger window.
+   */
+  void observe(long requestBytes, long delayNanos, boolean wasFull) {
+    double ratio = (double) delayNanos / TARGET_DELAY.toNanos();
+    double change = ratio > 1 ? 1 / ratio - 1 : wasFull ? 1 - ratio : 0;
+    bytes = Math.clamp(bytes + (long) (change * requestBytes), SMALLEST_BYTES, largest);
+  }
+}

@@ -1,0 +1,200 @@
+package io.stowage.worker.transfer;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Futures;
+import io.stowage.protocol.link.LinkLoad;
+import io.stowage.protocol.link.Priority;
+import io.stowage.protocol.link.WorkerLink;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/**
+ * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
+ * or a parcel of a file's copy. A transfer makes one request at a time. A link carries both
+ * directions at once, so downloads and uploads each have a {@link RequestQueue} with its own
+ * window.
+ *
+ * <p>Waiting requests go in the order of their {@link Rank}. Suppose that the link carries 10 MB/s,
+ * and a download of 100 MB starts at 0 s: it is due at 10 s. One of 1 MB that starts at 3 s is due
+ * at 3.1 s and overtakes it, but nothing that starts after 10 s does. So small jobs are not held up
+ * by large ones, and large ones do not starve.
+ *
+ * <p>Background requests wait while the foreground has more to move than a window holds. That goes
+ * for downloads too: in an exchange, a worker sends about as much as it receives.
+ */
+public final class TransferScheduler {
+  /**
+   * A peer discards the start of a file whose sender seems gone, so a parcel never waits longer.
+   */
+  private static final Duration LONGEST_PARCEL_WAIT = WorkerLink.LEASE.dividedBy(4);
+
+  /** With fewer requests in flight, too many peers' links would be idle by chance. */
+  private static final int DOWNLOADS_PER_WINDOW = 16;
+
+  /** Copies go to few peers, and a transfer has one parcel in flight, so parcels are larger. */
+  private static final int UPLOADS_PER_WINDOW = 2;
+
+  private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
+  private static final double PRESSURE_MEMORY_NANOS = 10e9;
+
+  private final LongSupplier nanoClock;
+  private final int largestRequest;
+  private final RequestQueue downloads;
+  private final RequestQueue uploads;
+  private double pressure;
+  private long pressureAt;
+
+  /** A transfer's place in the order. Transfers that are useful only together share one. */
+  public record Rank(Priority priority, long dueNanos) {}
+
+  /**
+   * One step of a transfer.
+   *
+   * @param bytesLeft of the whole transfer, this request included
+   */
+  public record Request(Rank rank, WorkerId peer, long bytes, long bytesLeft) {
+    long foregroundBytes() {
+      return rank.priority() == Priority.FOREGROUND ? bytesLeft : 0;
+    }
+  }
+
+  /** A window never grows beyond sixteen of the largest requests. */
+  public TransferScheduler(int largestRequest, LongSupplier nanoClock) {
+    long largestWindow = (long) DOWNLOADS_PER_WINDOW * largestRequest;
+    this.largestRequest = largestRequest;
+    this.nanoClock = nanoClock;
+    this.downloads = new RequestQueue(new CongestionWindow(largestWindow));
+    this.uploads = new RequestQueue(new CongestionWindow(largestWindow));
+    this.pressureAt = nanoClock.getAsLong();
+  }
+
+  /** The rank of a download of about so many bytes that starts now. */
+  public synchronized Rank downloadRank(long bytes) {
+    return new Rank(
+        Priority.FOREGROUND, nanoClock.getAsLong() + downloads.window().nanosFor(bytes));
+  }
+
+  /** The rank of an upload of so many bytes that starts now. */
+  public synchronized Rank uploadRank(Priority priority, long bytes) {
+    return new Rank(priority, nanoClock.getAsLong() + uploads.window().nanosFor(bytes));
+  }
+
+  /** How much one fetch should ask for. */
+  public synchronized int downloadBytes() {
+    return requestBytes(downloads, DOWNLOADS_PER_WINDOW);
+  }
+
+  /** How much one parcel should carry. */
+  public synchronized int uploadBytes(Priority priority) {
+    return priority == Priority.BACKGROUND && isBacklogged()
+        ? SMALLEST_REQUEST_BYTES
+        : requestBytes(uploads, UPLOADS_PER_WINDOW);
+  }
+
+  private int requestBytes(RequestQueue queue, int perWindow) {
+    return Math.clamp(queue.window().bytes() / perWindow, SMALLEST_REQUEST_BYTES, largestRequest);
+  }
+
+  /** How much may be asked for without a turn, so that a small exchange takes one round trip. */
+  public synchronized long unscheduledBytes() {
+    return Math.max(0, downloads.spareBytes()) / 2;
+  }
+
+  public synchronized LinkLoad load() {
+    updatePressure();
+    return new LinkLoad(pressure);
+  }
+
+  /** Whether the link is slow and busy enough that compressing costs less time than it saves. */
+  public synchronized boolean compressionPays() {
+    return downloads.window().isSmall() && uploads.window().isSmall() && load().isBusy();
+  }
+
+  /**
+   * Makes the call, on a virtual thread, when the request's turn has come. Cancelling the result
+   * withdraws the request or cancels the call.
+   */
+  public <R> CompletableFuture<R> download(Request request, Supplier<CompletableFuture<R>> call) {
+    return run(enqueue(downloads, request), call);
+  }
+
+  /** As {@link #download}, for a parcel. */
+  public <R> CompletableFuture<R> upload(Request request, Supplier<CompletableFuture<R>> call) {
+    RequestQueue.Entry entry = enqueue(uploads, request);
+    var _ =
+        entry.turn.completeOnTimeout(true, LONGEST_PARCEL_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+    return run(entry, call);
+  }
+
+  private synchronized RequestQueue.Entry enqueue(RequestQueue queue, Request request) {
+    updatePressure();
+    return queue.add(request);
+  }
+
+  private <R> CompletableFuture<R> run(
+      RequestQueue.Entry entry, Supplier<CompletableFuture<R>> call) {
+    CompletableFuture<R> result = new CompletableFuture<>();
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              update(entry::leave);
+              entry.turn.cancel(false);
+              startWaiting();
+            });
+    var _ = entry.turn.thenRunAsync(() -> start(entry, call, result), Thread::startVirtualThread);
+    startWaiting();
+    return result;
+  }
+
+  private <R> void start(
+      RequestQueue.Entry entry, Supplier<CompletableFuture<R>> call, CompletableFuture<R> result) {
+    if (result.isDone()) {
+      return;
+    }
+    update(entry::start);
+    long startedAt = nanoClock.getAsLong();
+    try {
+      CompletableFuture<R> answer = call.get();
+      var _ = result.whenComplete((_, _) -> answer.cancel(false));
+      Futures.forward(
+          answer.thenApply(
+              value -> {
+                update(() -> entry.succeeded(nanoClock.getAsLong() - startedAt));
+                return value;
+              }),
+          result);
+    } catch (RuntimeException | OutOfMemoryError e) {
+      result.completeExceptionally(e);
+    }
+  }
+
+  private void startWaiting() {
+    for (var next = startNext(); next.isPresent(); next = startNext()) {
+      next.get().turn.complete(true);
+    }
+  }
+
+  private synchronized Optional<RequestQueue.Entry> startNext() {
+    return downloads.startNext(false).or(() -> uploads.startNext(!isBacklogged()));
+  }
+
+  private synchronized void update(Runnable change) {
+    updatePressure();
+    change.run();
+  }
+
+  private boolean isBacklogged() {
+    return downloads.spareBytes() < 0 || uploads.spareBytes() < 0;
+  }
+
+  private void updatePressure() {
+    long now = nanoClock.getAsLong();
+    double weight = 1 - Math.exp((pressureAt - now) / PRESSURE_MEMORY_NANOS);
+    pressure += weight * ((isBacklogged() ? 1 : 0) - pressure);
+    pressureAt = now;
+  }
+}

@@ -1,0 +1,197 @@
+package io.stowage.worker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Interval;
+import io.stowage.model.plan.Movement;
+import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.Source;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.BlockRange;
+import io.stowage.protocol.link.Parcel;
+import io.stowage.protocol.link.WorkerLink;
+import io.stowage.worker.core.Stages.Ran;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Workers whose fetches and parcels the test holds back, as a full or broken link would. */
+class SlowLinkTest {
+  private static final WorkerId A = new WorkerId("a");
+  private static final WorkerId B = new WorkerId("b");
+  private static final WorkerId C = new WorkerId("c");
+  private static final List<WorkerId> ALL = List.of(A, B, C);
+  private static final int ROWS = 450_000;
+
+  private final Map<WorkerId, Worker> workers = new HashMap<>();
+  private final NativeEngine engine = new NativeEngine(this::worker);
+  private final Stages stages = new Stages(engine, 7, ALL);
+  private final Map<WorkerId, CompletableFuture<Void>> gates = new ConcurrentHashMap<>();
+  private final Map<WorkerId, AtomicLong> fetchedBlocks = new ConcurrentHashMap<>();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void start() {
+    for (WorkerId id : ALL) {
+      Equipment equipment = new Equipment(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(id, new Worker(equipment, this::gated, InstantSource.system(), Observers.NONE));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    engine.close();
+    workers.values().forEach(Worker::close);
+  }
+
+  @Test
+  void aTaskThatWaitsForItsInputLeavesItsSlotToOthers() {
+    CompletableFuture<Void> gate = close(B);
+    var gathering = gather(gatherStage(stages.generate(ROWS, 3)));
+
+    assertThat(new Stages(engine, 8, ALL).generate(10, 1).reports()).hasSize(1);
+    assertThat(gathering).isNotDone();
+    gate.complete(null);
+    assertThat(gathering.join().reports().getFirst().output().rows()).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aSaturatedLinkCompressesAndLeavesAThirdCopyThatMayWaitToRepair()
+      throws InterruptedException {
+    assertThat(holdersAfterWriting(8, true)).containsExactlyInAnyOrder(A, B, C);
+
+    Stage gather = gatherStage(stages.generate(ROWS, 3));
+    CompletableFuture<Void> gate = close(B);
+    gates.put(C, gate);
+    var gathering = gather(gather);
+    while (worker(A).currentLoad().link().pressure() < 0.6) {
+      Thread.sleep(50);
+    }
+    gate.complete(null);
+
+    TaskReport compressed = gathering.join().reports().getFirst();
+    Ran plain = gather(gather, B).join();
+    assertThat(compressed.fingerprint()).isEqualTo(plain.reports().getFirst().fingerprint());
+    assertThat(compressed.counters().wireBytes()).isLessThan(plain.counters().wireBytes());
+    assertThat(holdersAfterWriting(10, true)).containsExactly(A, B);
+    assertThat(holdersAfterWriting(11, false)).containsExactlyInAnyOrder(A, B, C);
+  }
+
+  @Test
+  void aTaskThatIsRunAgainFetchesNothingTwice() throws InterruptedException {
+    Stage gather = gatherStage(stages.generate(ROWS, 3));
+    gather(gather).join();
+    long wholeLane = fetchedFrom(B).getAndSet(0);
+
+    CompletableFuture<Void> gate = close(C);
+    var failing = gather(gather);
+    while (fetchedFrom(B).get() < wholeLane / 2) {
+      Thread.sleep(1);
+    }
+    gate.completeExceptionally(new StowageException(SqlState.CONNECTION_FAILURE, "cut off"));
+    assertThat(failing.join().outcomes())
+        .containsExactly(new TaskOutcome.Failed(new Fault.WorkerLost(C)));
+    gates.clear();
+
+    assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
+    assertThat(fetchedFrom(B).get()).isLessThan(wholeLane * 14 / 10);
+  }
+
+  @Test
+  void aWriteWaitsForTheCopyInAnotherRack() throws InterruptedException {
+    CompletableFuture<Void> gate = close(B);
+    var policy = new Destination.CopyPolicy(false, List.of(C));
+    var writing =
+        CompletableFuture.supplyAsync(
+            () -> stages.write(10, 1, destination(policy)), Thread::startVirtualThread);
+    while (worker(C).store().inventory().isEmpty()) {
+      Thread.sleep(1);
+    }
+    Thread.sleep(200);
+
+    assertThat(writing).isNotDone();
+    gate.complete(null);
+    assertThat(writing.join().reports().getFirst().files().getFirst().holders()).contains(B);
+  }
+
+  private List<WorkerId> holdersAfterWriting(long attempt, boolean thirdMayWait) {
+    Stages writer = new Stages(engine, attempt, ALL);
+    writer.write(1000, 1, destination(new Destination.CopyPolicy(thirdMayWait, List.of())));
+    DataFile file = writer.execution().finishCopies().join().getFirst();
+    file.holders().forEach(holder -> worker(holder).store().verify(file));
+    return file.holders();
+  }
+
+  private static Destination destination(Destination.CopyPolicy policy) {
+    return new Destination(Interval.ALL, 0, 1, List.of(B, C), List.of(), policy);
+  }
+
+  private Stage gatherStage(Ran input) {
+    return stages.stage(
+        Stages.exchange(new Movement.Gather()), Optional.empty(), Map.of(0, input.pieces()));
+  }
+
+  private CompletableFuture<Ran> gather(Stage stage) {
+    return gather(stage, A);
+  }
+
+  private CompletableFuture<Ran> gather(Stage stage, WorkerId receiver) {
+    return CompletableFuture.supplyAsync(
+        () ->
+            stages.run(
+                stage,
+                1,
+                _ -> stages.task(receiver, 0, Map.of(0, Source.Senders.OF_STAGE), List.of())),
+        Thread::startVirtualThread);
+  }
+
+  private CompletableFuture<Void> close(WorkerId peer) {
+    return gates.computeIfAbsent(peer, _ -> new CompletableFuture<>());
+  }
+
+  private AtomicLong fetchedFrom(WorkerId peer) {
+    return fetchedBlocks.computeIfAbsent(peer, _ -> new AtomicLong());
+  }
+
+  private Worker worker(WorkerId id) {
+    return Objects.requireNonNull(workers.get(id));
+  }
+
+  private WorkerLink gated(WorkerId peer) {
+    return (WorkerLink)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {WorkerLink.class},
+            (_, method, arguments) -> {
+              var gate = gates.getOrDefault(peer, CompletableFuture.completedFuture(null));
+              return switch (arguments[0]) {
+                case Parcel parcel -> gate.thenCompose(_ -> worker(peer).store(parcel));
+                case BlockRange range ->
+                    gate.thenCompose(_ -> worker(peer).fetch(range))
+                        .whenComplete(
+                            (_, _) -> fetchedFrom(peer).addAndGet(range.to() - range.from()));
+                default -> method.invoke(worker(peer), arguments);
+              };
+            });
+  }
+}

@@ -1,0 +1,53 @@
+package io.stowage.worker.local;
+
+import io.stowage.protocol.rpc.Address;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.time.Duration;
+
+/** Forwards connections, of which the first few carry nothing for a while. */
+final class StallingProxy implements AutoCloseable {
+  private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
+
+  StallingProxy(Address target, int stalled, Duration stall) throws IOException {
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            for (int accepted = 0; ; accepted++) {
+              Socket caller = listener.accept();
+              Socket callee = new Socket(target.host(), target.port());
+              forward(caller, callee, accepted < stalled ? stall : Duration.ZERO);
+              forward(callee, caller, Duration.ZERO);
+            }
+          } catch (IOException _) {
+            // The proxy has been closed.
+          }
+        });
+  }
+
+  Address address() {
+    return Address.loopback(listener.getLocalPort());
+  }
+
+  private static void forward(Socket from, Socket to, Duration delay) {
+    Thread.startVirtualThread(
+        () -> {
+          try (InputStream in = from.getInputStream();
+              OutputStream out = to.getOutputStream()) {
+            Thread.sleep(delay);
+            in.transferTo(out);
+          } catch (IOException | InterruptedException _) {
+            // One of the two ends has closed its connection.
+          }
+        });
+  }
+
+  @Override
+  public void close() throws IOException {
+    listener.close();
+  }
+}

@@ -1,0 +1,119 @@
+package io.stowage.worker.transfer;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.Priority;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.assertj.core.data.Percentage;
+import org.junit.jupiter.api.Test;
+
+/** The scheduler in front of a link that carries requests one after the other, on a test clock. */
+class TransferSchedulerTest {
+  private static final int MB = 1 << 20;
+  private static final WorkerId A = new WorkerId("a");
+  private static final WorkerId B = new WorkerId("b");
+
+  private final AtomicLong clock = new AtomicLong();
+
+  /** Its window starts at 4 MB. */
+  private final TransferScheduler scheduler = new TransferScheduler(2 * MB, clock::get);
+
+  private final BlockingQueue<Started> started = new LinkedBlockingQueue<>();
+
+  private record Started(String name, CompletableFuture<Void> answer) {}
+
+  @Test
+  void theWindowSettlesAtWhatTheLinkCarriesInTheTargetDelay() {
+    CongestionWindow window = new CongestionWindow(32 * MB);
+    for (int bytesPerSecond : List.of(12 * MB, MB, 1000 * MB, 4 * MB)) {
+      for (int request = 0; request < 2000; request++) {
+        window.observe(window.bytes() / 16, window.bytes() * 1_000_000_000L / bytesPerSecond, true);
+      }
+      assertThat((double) window.bytes())
+          .isCloseTo(Math.min(32 * MB, bytesPerSecond / 4), Percentage.withPercentage(1));
+    }
+  }
+
+  @Test
+  void aSmallTransferOvertakesALargeOneUntilThatIsDue() throws InterruptedException {
+    List<Started> filling = fillWindow();
+    submit("large", Priority.FOREGROUND, new WorkerId("c"), 160 * MB);
+    clock.set(TimeUnit.SECONDS.toNanos(1));
+    submit("early", Priority.FOREGROUND, new WorkerId("d"), MB);
+    clock.set(TimeUnit.SECONDS.toNanos(11));
+    submit("late", Priority.FOREGROUND, new WorkerId("e"), MB);
+
+    List<String> order = new ArrayList<>();
+    for (Started request : filling.subList(0, 3)) {
+      request.answer().cancel(false);
+      order.add(started.take().name());
+    }
+    assertThat(order).containsExactly("early", "large", "late");
+  }
+
+  @Test
+  void aPeerThatHangsTakesOnlyHalfTheWindow() throws InterruptedException {
+    for (int i = 0; i < 10; i++) {
+      submit("a", Priority.FOREGROUND, A, MB);
+    }
+    submit("b", Priority.FOREGROUND, B, MB);
+
+    assertThat(List.of(started.take(), started.take(), started.take()))
+        .extracting(Started::name)
+        .containsExactlyInAnyOrder("a", "a", "b");
+    assertThat(started.poll(100, TimeUnit.MILLISECONDS)).isNull();
+  }
+
+  @Test
+  void theBackgroundWaitsForABacklogWhichAlsoRaisesThePressure() throws InterruptedException {
+    submit("job", Priority.FOREGROUND, A, 100 * MB);
+    submit("third copy", Priority.BACKGROUND, B, MB);
+    Started job = started.take();
+    assertThat(started.poll(100, TimeUnit.MILLISECONDS)).isNull();
+    assertThat(scheduler.unscheduledBytes()).isZero();
+
+    clock.set(TimeUnit.SECONDS.toNanos(10));
+    assertThat(scheduler.load().isSaturated()).isTrue();
+    assertThat(scheduler.compressionPays()).isTrue();
+
+    job.answer().complete(null);
+    assertThat(started.take().name()).isEqualTo("third copy");
+    clock.set(TimeUnit.SECONDS.toNanos(60));
+    assertThat(scheduler.load().isBusy()).isFalse();
+  }
+
+  private List<Started> fillWindow() throws InterruptedException {
+    List<Started> requests = new ArrayList<>();
+    for (WorkerId peer : List.of(A, A, B, B)) {
+      submit("filler", Priority.FOREGROUND, peer, MB);
+      requests.add(started.take());
+    }
+    return requests;
+  }
+
+  /** The first request, of one megabyte, of a download or of a background upload. */
+  private void submit(String name, Priority priority, WorkerId peer, long bytes) {
+    Supplier<CompletableFuture<Void>> call =
+        () -> {
+          CompletableFuture<Void> answer = new CompletableFuture<>();
+          started.add(new Started(name, answer));
+          return answer;
+        };
+    var _ =
+        priority == Priority.FOREGROUND
+            ? scheduler.download(
+                new TransferScheduler.Request(scheduler.downloadRank(bytes), peer, MB, bytes), call)
+            : scheduler.upload(
+                new TransferScheduler.Request(
+                    scheduler.uploadRank(priority, bytes), peer, MB, bytes),
+                call);
+  }
+}

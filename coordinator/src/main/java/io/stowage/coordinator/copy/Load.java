@@ -27,6 +27,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
@@ -40,6 +41,19 @@ public final class Load {
   private static final int MOST_CHUNKS_UNDER_WAY = 16;
   private static final Duration WATCH = Duration.ofMillis(250);
 
+  /**
+   * A chunk is in memory twice while it is sent, so all loads together take a quarter of the heap.
+   */
+  private static final int ALL_KILOBYTES = (int) (Runtime.getRuntime().maxMemory() / 8 / 1024);
+
+  private static final Semaphore KILOBYTES_UNDER_WAY =
+      new Semaphore(ALL_KILOBYTES, /* fair= */ true);
+
+  /** One load's chunks on their way to a worker take this part of its memory, at most. */
+  private static final int WORKER_MEMORY_SHARE = 8;
+
+  private final long mostKilobytes;
+  private int kilobytes;
   private final Spool spool;
   private final List<Field> fields;
   private final Execution execution;
@@ -63,21 +77,38 @@ public final class Load {
     Topology topology = topologies.get();
     this.workers = new ArrayList<>(topology.up().stream().map(Worker::id).toList());
     this.partitions = Math.clamp(spool.chunks(), 1, topology.placement().slices());
+    this.mostKilobytes =
+        topology.up().stream().mapToLong(worker -> worker.spec().memory()).sum()
+            / WORKER_MEMORY_SHARE
+            / 1024;
     Collections.rotate(workers, Long.hashCode(attempt));
   }
 
   /** Takes the answers in the input's order, so that the first bad line is the one reported. */
   public Manifest run() throws InterruptedException {
+    try {
+      return manifest(sendAll());
+    } finally {
+      KILOBYTES_UNDER_WAY.release(kilobytes);
+      kilobytes = 0;
+    }
+  }
+
+  private List<TaskReport> sendAll() throws InterruptedException {
     Deque<Sent> underWay = new ArrayDeque<>();
     List<TaskReport> reports = new ArrayList<>();
     int next = 0;
     while (reports.size() < spool.chunks()) {
-      while (next < spool.chunks() && underWay.size() < MOST_CHUNKS_UNDER_WAY) {
+      while (next < spool.chunks() && underWay.size() < MOST_CHUNKS_UNDER_WAY && reserve(next)) {
         underWay.add(send(next++));
       }
       Sent first = underWay.remove();
       switch (await(first)) {
-        case TaskOutcome.Done(TaskReport report) -> reports.add(report);
+        case TaskOutcome.Done(TaskReport report) -> {
+          reports.add(report);
+          kilobytes -= kilobytesOf(first.chunk());
+          KILOBYTES_UNDER_WAY.release(kilobytesOf(first.chunk()));
+        }
         case TaskOutcome.Failed(Fault.JobError(SqlState state, String message)) ->
             throw new StowageException(state, message);
         case TaskOutcome.Failed _ -> {
@@ -86,7 +117,27 @@ public final class Load {
         }
       }
     }
-    return manifest(reports);
+    return reports;
+  }
+
+  /**
+   * Takes memory for a chunk. Only a load that holds none waits for it, so loads cannot deadlock.
+   */
+  private boolean reserve(int chunk) throws InterruptedException {
+    int wanted = kilobytesOf(chunk);
+    if (kilobytes == 0) {
+      KILOBYTES_UNDER_WAY.acquire(wanted);
+    } else if (kilobytes + wanted > mostKilobytes
+        || KILOBYTES_UNDER_WAY.hasQueuedThreads()
+        || !KILOBYTES_UNDER_WAY.tryAcquire(wanted)) {
+      return false;
+    }
+    kilobytes += wanted;
+    return true;
+  }
+
+  private int kilobytesOf(int chunk) {
+    return Math.min(Math.ceilDiv(spool.length(chunk), 1 << 10), ALL_KILOBYTES);
   }
 
   /** How many task ids it has used. */

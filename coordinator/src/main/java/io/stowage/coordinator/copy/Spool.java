@@ -110,6 +110,10 @@ public final class Spool implements AutoCloseable {
     return stretches.size();
   }
 
+  int length(int chunk) {
+    return stretches.get(chunk).length();
+  }
+
   InputChunk chunk(int index) {
     Cutter.Stretch stretch = stretches.get(index);
     byte[] bytes = new byte[stretch.length()];

@@ -23,12 +23,16 @@ import java.util.stream.StreamSupport;
 final class ResultPages extends Spliterators.AbstractSpliterator<TextRows> {
   private static final int PAGES_AHEAD = 4;
 
+  /** Fewer pages are asked for ahead if they are large, and none if one holds a very wide row. */
+  private static final int BYTES_AHEAD = 2 << 20;
+
   private final WorkerLink holder;
   private final long attempt;
   private final Piece piece;
   private final RowForm form;
   private final Deque<CompletableFuture<TextPage>> ahead = new ArrayDeque<>();
   private int asked;
+  private int pages = 1;
   private long rows;
 
   private ResultPages(WorkerLink holder, long attempt, Piece piece, RowForm form) {
@@ -49,14 +53,19 @@ final class ResultPages extends Spliterators.AbstractSpliterator<TextRows> {
   @Override
   public boolean tryAdvance(Consumer<? super TextRows> action) {
     if (ahead.isEmpty()) {
-      return false;
+      if (asked >= pages) {
+        return false;
+      }
+      ask();
     }
     TextPage page = await(ahead.remove());
     rows += page.rows().rows();
-    while (asked < page.pages() && ahead.size() < PAGES_AHEAD) {
+    pages = page.pages();
+    int wanted = Math.min(PAGES_AHEAD, BYTES_AHEAD / Math.max(1, page.rows().values().size()));
+    while (asked < pages && ahead.size() < wanted) {
       ask();
     }
-    if (ahead.isEmpty() && rows != piece.measure().rows()) {
+    if (ahead.isEmpty() && asked >= pages && rows != piece.measure().rows()) {
       throw FaultException.lost(
           piece.worker(), "sent %d of %d rows".formatted(rows, piece.measure().rows()), null);
     }

@@ -1,7 +1,6 @@
 package io.stowage.storage.foreign;
 
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.Marks;
 import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
@@ -11,8 +10,11 @@ import java.io.InputStream;
 final class RowBytes {
   static final int END = -1;
 
-  /** No row is much longer, so input without line breaks cannot exhaust memory. */
-  private static final int MAX_ROW_BYTES = 64 << 20;
+  /**
+   * No row is much longer, so input without line breaks cannot exhaust memory. Quotes and escapes
+   * may double a row's text.
+   */
+  private final long mostRowBytes = 2L * WorkLimits.current().rowBytes();
 
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
@@ -79,8 +81,8 @@ final class RowBytes {
   }
 
   private boolean refill() throws IOException {
-    if (offset() - rowOffset > MAX_ROW_BYTES) {
-      throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the row is too long");
+    if (offset() - rowOffset > mostRowBytes) {
+      throw WorkLimits.current().exceededBy("the row");
     }
     bufferOffset = offset();
     position = 0;

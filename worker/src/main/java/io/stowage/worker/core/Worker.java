@@ -37,6 +37,7 @@ import io.stowage.worker.replica.Replicator;
 import io.stowage.worker.slot.Slots;
 import io.stowage.worker.text.ChunkLoad;
 import io.stowage.worker.text.RowText;
+import io.stowage.worker.text.WaitingChunk;
 import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
@@ -150,16 +151,21 @@ public final class Worker implements WorkerLink, AutoCloseable {
         1 + chunk.bytes().size() / LOAD_BYTES_PER_TASK,
         () -> {
           Attempt attempt = attempts.join(number);
+          WaitingChunk waiting = new WaitingChunk(chunk, shop.space());
           return CompletableFuture.supplyAsync(
-                  () ->
-                      keep(
-                          attempt,
-                          shop.facilities()
-                              .limits(attempt.cancellation())
-                              .apply(() -> ChunkLoad.run(store, number, task, fields, chunk))),
+                  () -> keep(attempt, parse(attempt, number, task, fields, waiting)),
                   shop.slots().of(number))
               .exceptionally(failure -> new TaskOutcome.Failed(shop.faultOf(failure)));
         });
+  }
+
+  private TaskReport parse(
+      Attempt attempt, long number, int task, List<Field> fields, WaitingChunk chunk) {
+    try (chunk) {
+      return shop.facilities()
+          .limits(attempt.cancellation())
+          .apply(() -> ChunkLoad.run(store, number, task, fields, chunk.read()));
+    }
   }
 
   private TaskOutcome keep(Attempt attempt, TaskReport report) {

@@ -1,10 +1,10 @@
 package io.stowage.execution.hash;
 
 import io.stowage.columns.compare.ValueOrder;
-import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextEntries;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.layout.KeyHash;
+import io.stowage.model.limit.WorkLimits;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +136,7 @@ final class TextTable {
 
   /** The array that another batch of strings could make it take, beside the one that it has. */
   long growthBytes() {
-    return bytes.length - offsets[count] > Batch.TARGET_BYTES
+    return bytes.length - offsets[count] > WorkLimits.current().rowBytes()
         ? 0
         : bytes.length + bytes.length / 2L;
   }

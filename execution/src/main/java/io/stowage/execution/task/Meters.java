@@ -1,6 +1,7 @@
 package io.stowage.execution.task;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.Reservation;
 import io.stowage.execution.operator.BoundedBatches;
 import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.Operator;
@@ -17,10 +18,16 @@ import org.jspecify.annotations.Nullable;
  * size, and where a task is cancelled.
  */
 final class Meters {
+  /** A row is read, computed, copied and encoded, and no operator reserves memory for that. */
+  private static final int COPIES_IN_HAND = 6;
+
+  private final Reservation inHand;
   private final Measure[] measures;
   private final TaskLinks links;
 
-  Meters(int nodes, TaskLinks links) {
+  /** {@code inHand} stands for the copies of wide rows that pass between operators. */
+  Meters(int nodes, TaskLinks links, Reservation inHand) {
+    this.inHand = inHand;
     this.measures = new Measure[nodes];
     this.links = links;
     Arrays.fill(measures, Measure.ZERO);
@@ -34,6 +41,12 @@ final class Meters {
         links.cancellation().check();
         Batch batch = input.next();
         if (batch != null) {
+          if (batch.rows() == 1) {
+            inHand.resize(
+                Math.max(
+                    inHand.bytes(),
+                    COPIES_IN_HAND * Math.max(0, batch.expandedBytes() - Batch.TARGET_BYTES)));
+          }
           add(node, node.weighed() ? batch.measure(types) : new Measure(batch.rows(), 0));
           if (node.plan().operator() instanceof Exchange) {
             add(node.input(), new Measure(batch.rows(), 0));

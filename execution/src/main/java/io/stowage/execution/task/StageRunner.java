@@ -40,9 +40,11 @@ public final class StageRunner implements Resource {
   }
 
   private TaskResult compute(Task task, TaskLinks links) {
-    Meters meters = new Meters(root.end(), links);
+    Reservation inHand = new Reservation(facilities.memory());
+    Meters meters = new Meters(root.end(), links, inHand);
     Leaves leaves = new Leaves(stage, task, facilities.reader(), links.inputs());
-    try (TaskContext context = facilities.newContext(links.cancellation());
+    try (inHand;
+        TaskContext context = facilities.newContext(links.cancellation());
         Operator rows = new Coalesce(new Assembly(context, leaves, meters, builds).build(root))) {
       Output output =
           stage.plan().operator() instanceof TableWrite write

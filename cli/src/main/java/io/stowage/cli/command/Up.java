@@ -59,6 +59,18 @@ public final class Up extends Subcommand {
   Optional<Size> workerMemory = Optional.empty();
 
   @Option(
+      names = "--coordinator-memory",
+      paramLabel = "SIZE",
+      description = "Likewise. Default: a share of a tenth of this machine, from 640m to 5g.")
+  Optional<Size> coordinatorMemory = Optional.empty();
+
+  @Option(
+      names = "--catalog-memory",
+      paramLabel = "SIZE",
+      description = "Likewise. Default: a share of a tenth of this machine, from 320m to 5g.")
+  Optional<Size> catalogMemory = Optional.empty();
+
+  @Option(
       names = "--max-queued",
       paramLabel = "N",
       description =
@@ -121,6 +133,8 @@ public final class Up extends Subcommand {
             workersPerMachine,
             workerCores,
             workerMemory.map(size -> new Budget(size).process()),
+            coordinatorMemory.map(size -> new Budget(size).process()),
+            catalogMemory.map(size -> new Budget(size).process()),
             maxQueued,
             copyDeadlineSeconds,
             port);

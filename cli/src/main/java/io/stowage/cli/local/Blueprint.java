@@ -1,5 +1,6 @@
 package io.stowage.cli.local;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonProperty;
 import io.stowage.cli.node.Budget;
 import io.stowage.cli.node.Hardware;
@@ -22,19 +23,25 @@ import org.jspecify.annotations.Nullable;
  * The nodes of a local cluster, as kept between starts. The names in the annotations are those of
  * its file, and never change.
  *
- * @param workerCores null if it is to follow from the machine, and likewise {@code workerMemory}
+ * @param workerCores null if it is to follow from the machine, and likewise each memory
  */
 record Blueprint(
     @JsonProperty("seats") List<Seat> seats,
     @JsonProperty("workersPerMachine") int workersPerMachine,
     @JsonProperty("workerCores") @Nullable Integer workerCores,
     @JsonProperty("workerMemory") @Nullable Size workerMemory,
+    @JsonProperty("coordinatorMemory") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Size coordinatorMemory,
+    @JsonProperty("catalogMemory") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Size catalogMemory,
     @JsonProperty("maxQueued") int maxQueued,
     @JsonProperty("copyDeadlineSeconds") int copyDeadlineSeconds) {
   static final Blueprint EMPTY =
       new Blueprint(
           List.of(),
           1,
+          null,
+          null,
           null,
           null,
           JobOptions.DEFAULT_MAX_QUEUED,
@@ -111,6 +118,8 @@ record Blueprint(
             perMachine,
             wishes.workerCores().orElse(workerCores),
             wishes.workerMemory().orElse(workerMemory),
+            wishes.coordinatorMemory().orElse(coordinatorMemory),
+            wishes.catalogMemory().orElse(catalogMemory),
             wishes.maxQueued().orElse(maxQueued),
             wishes.copyDeadlineSeconds().orElse(copyDeadlineSeconds));
     int firstPort = granted.seats(Role.COORDINATOR).getFirst().sqlPort();
@@ -135,8 +144,10 @@ record Blueprint(
   Size memory(Role role, Hardware machine) {
     int nodes = seats(role).size();
     return switch (role) {
-      case CATALOG -> machine.share(0.1, nodes, 320, 5120);
-      case COORDINATOR -> machine.share(0.1, nodes, 640, 5120);
+      case CATALOG ->
+          Objects.requireNonNullElse(catalogMemory, machine.share(0.1, nodes, 320, 5120));
+      case COORDINATOR ->
+          Objects.requireNonNullElse(coordinatorMemory, machine.share(0.1, nodes, 640, 5120));
       case WORKER ->
           Objects.requireNonNullElse(
               workerMemory,

@@ -11,6 +11,8 @@ public record Wishes(
     Optional<Integer> workersPerMachine,
     Optional<Integer> workerCores,
     Optional<Size> workerMemory,
+    Optional<Size> coordinatorMemory,
+    Optional<Size> catalogMemory,
     Optional<Integer> maxQueued,
     Optional<Integer> copyDeadlineSeconds,
     int port) {}

@@ -52,6 +52,8 @@ final class BlueprintTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
+        Optional.empty(),
         0);
   }
 }

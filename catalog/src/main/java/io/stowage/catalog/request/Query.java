@@ -49,7 +49,7 @@ public sealed interface Query<R> extends Request<R> {
    */
   record FindAlike(Layout layout) implements Query<List<Layout>> {}
 
-  /** None if there is no such table. */
+  /** The partitions that have files, and the last one. None if there is no such table. */
   record ListPartitions(String table) implements Query<List<PartitionSummary>> {}
 
   /** Finds a job that is unfinished or still in the history. */

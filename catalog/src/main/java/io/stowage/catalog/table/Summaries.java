@@ -49,7 +49,11 @@ public final class Summaries {
                                 .map(partitioned.scheme()::partitionOf)
                                 .orElse(0)
                             : file.partition()));
-    return IntStream.range(0, spread.partitions())
+    return IntStream.concat(
+            byPartition.keySet().stream().mapToInt(Integer::intValue),
+            IntStream.of(spread.partitions() - 1))
+        .sorted()
+        .distinct()
         .mapToObj(index -> partition(index, byPartition.getOrDefault(index, List.of()), topology))
         .toList();
   }

@@ -9,6 +9,7 @@ import static io.stowage.catalog.client.Scenario.statistics;
 import static io.stowage.catalog.client.Scenario.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.stowage.catalog.client.Scenario;
 import io.stowage.catalog.job.Change;
@@ -164,8 +165,8 @@ class CommitTest {
     assertThat(s.files("t")).containsExactly(half, old.getLast());
     assertThat(s.table("t").layoutVersion()).isGreaterThan(before.layoutVersion());
     assertThat(catalog.call(new Query.ListPartitions("t")))
-        .extracting(PartitionSummary::rows)
-        .containsExactly(0L, 10L, 10L);
+        .extracting(PartitionSummary::index, PartitionSummary::rows)
+        .containsExactly(tuple(1, 10L), tuple(2, 10L));
     assertThat(
             catalog
                 .call(new Query.FindGarbage(w(0), 0, old.stream().map(DataFile::id).toList()))

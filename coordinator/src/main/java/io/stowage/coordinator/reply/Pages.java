@@ -15,19 +15,20 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns values into pages of a result, and back. */
 public final class Pages {
   private static final int ROWS_PER_PAGE = 1024;
+  private static final int PAGE_BYTES = 1 << 18;
 
   private Pages() {}
 
   public static Stream<TextRows> encode(List<Field> fields, List<List<Value>> rows, RowForm form) {
-    return rows.stream()
-        .gather(Gatherers.windowFixed(ROWS_PER_PAGE))
+    return IntStream.iterate(0, from -> from < rows.size(), from -> endOfPage(rows, from))
+        .mapToObj(from -> rows.subList(from, endOfPage(rows, from)))
         .map(
             page ->
                 switch (form) {
@@ -36,6 +37,23 @@ public final class Pages {
                       CopyLines.of(page(fields, page), fields.size(), lines);
                   case RowForm.Blocks _ -> block(fields.stream().map(Field::type).toList(), page);
                 });
+  }
+
+  /** The length of a row's texts. */
+  public static long charactersOf(List<Value> row) {
+    return row.stream()
+        .mapToLong(value -> value instanceof Value.Text(String text) ? text.length() : 0)
+        .sum();
+  }
+
+  private static int endOfPage(List<List<Value>> rows, int from) {
+    int end = from;
+    for (long size = 0;
+        end < Math.min(rows.size(), from + ROWS_PER_PAGE) && size < PAGE_BYTES;
+        end++) {
+      size += charactersOf(rows.get(end)) + (long) Long.BYTES * rows.get(end).size();
+    }
+    return end;
   }
 
   private static TextRows block(List<DataType> types, List<List<Value>> rows) {

@@ -20,7 +20,10 @@ import io.stowage.protocol.version.Release;
 import io.stowage.sql.bind.LayoutText;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** {@code system.tables}, {@code system.partitions} and {@code system.nodes}. */
@@ -120,8 +123,17 @@ final class ClusterTables {
         .filter(sought.sight()::takesIn)
         .flatMap(
             table ->
-                catalog.call(new Query.ListPartitions(table)).stream()
+                withEmptyOnes(catalog.call(new Query.ListPartitions(table)))
                     .map(summary -> new Partition(table, summary)));
+  }
+
+  /** The catalog leaves out partitions without files, but for the last. There may be a million. */
+  private static Stream<PartitionSummary> withEmptyOnes(List<PartitionSummary> listed) {
+    Map<Integer, PartitionSummary> byIndex =
+        listed.stream().collect(Collectors.toMap(PartitionSummary::index, summary -> summary));
+    return IntStream.rangeClosed(0, listed.isEmpty() ? -1 : listed.getLast().index())
+        .mapToObj(
+            index -> byIndex.getOrDefault(index, new PartitionSummary(index, 0, 0, List.of())));
   }
 
   private static Stream<Node> nodes(Catalog catalog) {

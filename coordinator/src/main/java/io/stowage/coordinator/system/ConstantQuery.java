@@ -1,9 +1,11 @@
 package io.stowage.coordinator.system;
 
+import io.stowage.coordinator.reply.Pages;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
@@ -23,6 +25,11 @@ import java.util.stream.Stream;
  * plain look at a system table need no worker, and still work when none is up.
  */
 public final class ConstantQuery {
+  /** A larger answer is left to the workers, whose memory is bounded. */
+  private static final long MOST_VALUES = 1 << 22;
+
+  private static final long MOST_ROW_CHARACTERS = 1 << 20;
+
   private ConstantQuery() {}
 
   /** The rows of a plan; empty if it takes a worker to find them. */
@@ -59,14 +66,21 @@ public final class ConstantQuery {
 
   private static Optional<List<List<Value>>> evaluate(
       List<? extends Expr> exprs, List<Column> columns, List<List<Value>> rows) {
+    if ((long) rows.size() * exprs.size() > MOST_VALUES) {
+      return Optional.empty();
+    }
     List<List<Value>> results = new ArrayList<>();
     for (List<Value> row : rows) {
+      WorkLimits.checkCancelled();
       List<Value> result = new ArrayList<>();
       for (Expr expr : exprs) {
         if (!(Simplifier.value(at(expr, columns, row)) instanceof Literal literal)) {
           return Optional.empty();
         }
         result.add(literal.value());
+      }
+      if (Pages.charactersOf(result) > MOST_ROW_CHARACTERS) {
+        return Optional.empty();
       }
       results.add(result);
     }

@@ -4,6 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
@@ -48,6 +49,7 @@ final class RowCollector {
   }
 
   private boolean mayPass(List<Value> row) {
+    WorkLimits.checkCancelled();
     Expr verdict = Simplifier.condition(ConstantQuery.at(scan.filter(), scan.columns(), row));
     undecided |= !(verdict instanceof Literal);
     return !(verdict instanceof Literal) || verdict.equals(Literal.TRUE);
@@ -74,9 +76,11 @@ final class RowCollector {
   }
 
   private static long weight(List<Value> row) {
-    return row.stream()
-        .mapToLong(
-            value -> Long.BYTES + (value instanceof Value.Text(String text) ? text.length() : 0))
-        .sum();
+    return Long.BYTES
+        + row.stream()
+            .mapToLong(
+                value ->
+                    Long.BYTES + (value instanceof Value.Text(String text) ? text.length() : 0))
+            .sum();
   }
 }

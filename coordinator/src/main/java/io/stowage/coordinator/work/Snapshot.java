@@ -20,6 +20,7 @@ import io.stowage.model.table.Tables;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.Settings;
 import io.stowage.sql.bind.Binder;
+import io.stowage.sql.bind.PlanSize;
 import io.stowage.sql.statement.Statement;
 import java.time.Instant;
 import java.util.List;
@@ -85,6 +86,7 @@ public record Snapshot(Tables tables, Topology topology, Instant now, Principal 
 
   Plan plan(Query query, Settings settings) {
     Cluster cluster = cluster();
+    PlanSize.check(query, cluster);
     return new Plan(
         new Optimizer(tables, cluster, settings).plan(query),
         settings,

@@ -57,6 +57,11 @@ public final class Scheme {
     return new Scheme(routing, List.of(), partitions);
   }
 
+  /** Bounds at these hashes, which take no more memory than the array. */
+  public static List<Point> hashBounds(long[] hashes) {
+    return HashBounds.of(hashes);
+  }
+
   public static List<Point> evenHashBounds(int partitions) {
     return HashBounds.even(partitions);
   }

@@ -87,7 +87,11 @@ public final class LayoutWire {
     return switch (decode(message.getRouting())) {
       case Routing.Hash hash when message.getHashBoundsCount() == 0 ->
           Scheme.of(hash, Scheme.evenHashBounds(message.getPartitions()));
-      case Routing.Hash hash -> Scheme.of(hash, each(message.getHashBoundsList(), Point::ofHash));
+      case Routing.Hash hash ->
+          Scheme.of(
+              hash,
+              Scheme.hashBounds(
+                  message.getHashBoundsList().stream().mapToLong(Long::longValue).toArray()));
       case Routing.Range range when message.getRangeBoundsCount() == 0 ->
           Scheme.open(range, message.getPartitions());
       case Routing.Range range ->

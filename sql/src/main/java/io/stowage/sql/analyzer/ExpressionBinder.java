@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.table.Field;
 import io.stowage.sql.syntax.Expression;
 import io.stowage.sql.text.Token;
@@ -20,6 +21,7 @@ import java.util.Optional;
  */
 record ExpressionBinder(StatementContext context, Scope scope) {
   Term bind(Expression expression) {
+    WorkLimits.checkCancelled();
     return expression.token().blame(() -> meaning(expression));
   }
 

@@ -1,6 +1,7 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.syntax.Expression;
 import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.text.Token;
@@ -14,6 +15,9 @@ import java.util.stream.IntStream;
 
 /** The items of a select list with their stars expanded, and how other clauses refer to them. */
 final class SelectList {
+  /** As in PostgreSQL. */
+  private static final int MOST_COLUMNS = 1664;
+
   private final List<String> names = new ArrayList<>();
 
   /**
@@ -34,6 +38,11 @@ final class SelectList {
             values.add(binder -> binder.scope().read(column, star.token()));
           }
         }
+      }
+      if (names.size() > MOST_COLUMNS) {
+        throw new StowageException(
+            SqlState.TOO_MANY_COLUMNS,
+            "a select list may have %d columns at most; split the query".formatted(MOST_COLUMNS));
       }
     }
   }

@@ -49,6 +49,7 @@ record Roots(Cluster cluster) {
     LayoutBinder binder = new LayoutBinder(fields, cluster);
     Optional<Spread> spread = create.layout().spreading().map(binder::spread);
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
+    Field.requireFewEnough(fields);
     Write declared = new Write(create.table(), fields, columns, spread, sortedBy, List.of());
     return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
   }

@@ -101,6 +101,7 @@ public final class StatementParser {
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
       List<Field> fields = tokens.list(() -> FieldParser.parse(tokens, () -> newName(taken)));
+      Field.requireFewEnough(fields);
       var definition = new Statement.CreateTable(text, table, ifExists, fields, layout());
       if (!tokens.accept("from")) {
         return definition;

@@ -1,6 +1,7 @@
 package io.stowage.sql.text;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.text.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,13 @@ final class Lexer {
   private static final Pattern NUMERIC_ESCAPE =
       Pattern.compile("([0-7]{1,3})|x(\\p{XDigit}{1,2})|u(\\p{XDigit}{4})|U00(\\p{XDigit}{6})");
 
+  /**
+   * A token takes about half a kilobyte once it is parsed and bound, so this is a quarter of the
+   * heap.
+   */
+  private static final long MOST_TOKENS =
+      Math.max(200_000, Runtime.getRuntime().maxMemory() / 2048);
+
   private final String source;
   private int start;
   private int next;
@@ -33,6 +41,12 @@ final class Lexer {
     do {
       lexer.skipSpace();
       tokens.add(lexer.read());
+      if (tokens.size() > MOST_TOKENS) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED,
+            "the text has more than %d words and symbols; split it, or load its values with COPY"
+                .formatted(MOST_TOKENS));
+      }
     } while (tokens.getLast().kind() != Kind.END);
     return tokens;
   }

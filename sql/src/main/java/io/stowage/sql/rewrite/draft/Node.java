@@ -2,6 +2,7 @@ package io.stowage.sql.rewrite.draft;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -73,6 +74,7 @@ public record Node(LogicalOperator operator, List<Node> inputs, ColumnSet visibl
   /** This node over rewritten inputs. */
   @SuppressWarnings("ReferenceEquality") // Spares the copy where a rule changed nothing.
   public Node mapInputs(UnaryOperator<Node> rewrite) {
+    WorkLimits.checkCancelled();
     List<Node> rewritten = new ArrayList<>(inputs.size());
     boolean changed = false;
     for (Node input : inputs) {

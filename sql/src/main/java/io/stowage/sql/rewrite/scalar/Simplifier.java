@@ -12,6 +12,7 @@ import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -47,6 +48,7 @@ public final class Simplifier {
   }
 
   private static Expr simplify(Call call) {
+    WorkLimits.checkCancelled();
     ScalarFunction function = call.function();
     List<Expr> arguments = call.arguments();
     Expr first = arguments.getFirst();

@@ -1,5 +1,6 @@
 package io.stowage.bench.hostile;
 
+import io.stowage.bench.hostile.HostileClient.Leeway;
 import java.time.Duration;
 import java.util.List;
 
@@ -41,6 +42,7 @@ final class EndlessStatements {
         .client()
         .abandon(
             attack.oneOf(ALL).replace("$t", attack.table()),
+            Leeway.LIMIT,
             Duration.ofMillis(attack.size(100, 3000)));
   }
 }

@@ -1,5 +1,6 @@
 package io.stowage.bench.hostile;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,22 @@ final class Findings {
 
   private final Map<String, Integer> outcomes = new TreeMap<>();
   private final List<String> problems = new ArrayList<>();
+
+  private Duration latest = Duration.ZERO;
+  private String latestStatement = "";
+
+  /** Notes how long after its timeout a statement was answered. */
+  synchronized void timedOut(Duration late, String sql) {
+    if (late.compareTo(latest) > 0) {
+      latest = late;
+      latestStatement = abbreviated(sql);
+    }
+  }
+
+  synchronized String latestTimeout() {
+    return "latest answer to a timeout, after %d ms: %.100s"
+        .formatted(latest.toMillis(), latestStatement);
+  }
 
   synchronized void count(String outcome) {
     outcomes.merge(outcome, 1, Integer::sum);

@@ -1,6 +1,7 @@
 package io.stowage.bench.hostile;
 
 import io.stowage.bench.freight.Freight;
+import io.stowage.bench.hostile.HostileClient.Leeway;
 import io.stowage.bench.night.Answers;
 import io.stowage.bench.night.Night;
 import io.stowage.bench.night.Outcome;
@@ -83,6 +84,12 @@ public final class Hostile implements Callable<Integer> {
       description = "The number of the first episode, to repeat one.")
   int first;
 
+  @Option(
+      names = "--step",
+      paramLabel = "N",
+      description = "From one episode's number to the next. 12 keeps to one kind.")
+  int step = 1;
+
   @Option(names = "--seed", paramLabel = "N", description = "Decides the episodes.")
   long seed = 1;
 
@@ -141,7 +148,11 @@ public final class Hostile implements Callable<Integer> {
               "--worker-cores",
               "2",
               "--worker-memory",
-              "300m"));
+              "300m",
+              "--coordinator-memory",
+              "640m",
+              "--catalog-memory",
+              "320m"));
       List<LocalCluster.Node> nodes = cluster.nodes();
       List<URI> urls = cluster.urls();
       try {
@@ -149,6 +160,7 @@ public final class Hostile implements Callable<Integer> {
         out.printf(
             "episodes=%d statements=%s right_night_jobs=%d%n",
             episodes, findings.outcomes(), rightJobs);
+        out.println(findings.latestTimeout());
         var _ = awaitIdle(nodes, "the episodes");
         if (timeCancels) {
           timeCancels(urls, nodes, out);
@@ -216,7 +228,7 @@ public final class Hostile implements Callable<Integer> {
     for (int next = started.getAndIncrement();
         next < episodes && nodes.stream().allMatch(Hostile::isAlive);
         next = started.getAndIncrement()) {
-      int episode = first + next;
+      int episode = first + next * step;
       try (HostileClient client =
           new HostileClient(urls, findings, line -> trace("episode " + episode + ": " + line))) {
         Random random = new Random(new SplittableRandom(seed << 32 | episode).nextLong());
@@ -234,7 +246,7 @@ public final class Hostile implements Callable<Integer> {
       for (String statement : EndlessStatements.ALL) {
         String sql = statement.replace("$t", "endless");
         long start = System.nanoTime();
-        client.abandon(sql, TIMEOUT);
+        client.abandon(sql, Leeway.LIMIT, TIMEOUT);
         Duration answered = Duration.ofNanos(System.nanoTime() - start).minus(TIMEOUT);
         out.printf(
             "answered %5d ms and idle %5d ms after the timeout: %.100s%n",

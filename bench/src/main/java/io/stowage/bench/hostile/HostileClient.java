@@ -32,7 +32,10 @@ final class HostileClient implements AutoCloseable {
     NONE,
     /** Fail because it exceeds a documented limit. */
     LIMIT,
-    /** Fail with any error that blames the statement, and not the cluster. */
+    /**
+     * Fail with any error that blames the statement, or be refused because large ones are under
+     * way.
+     */
     ERROR
   }
 
@@ -65,8 +68,8 @@ final class HostileClient implements AutoCloseable {
   }
 
   /** Runs a statement that would take hours, until its timeout ends it. */
-  void abandon(String sql, Duration timeout) {
-    var _ = judge(sql, Leeway.LIMIT, timeout, connection -> execute(connection, sql));
+  void abandon(String sql, Leeway leeway, Duration timeout) {
+    var _ = judge(sql, leeway, timeout, connection -> execute(connection, sql));
   }
 
   void bind(String sql, List<String> parameters) {
@@ -130,6 +133,9 @@ final class HostileClient implements AutoCloseable {
               ? Objects.requireNonNullElse(known.getSQLState(), "08000")
               : "08000";
       outcome = state;
+      if (state.equals(CANCELLED)) {
+        findings.timedOut(Duration.ofNanos(System.nanoTime() - start).minus(timeout), sql);
+      }
       if (!allows(leeway, state)) {
         findings.problem(state + " " + e.getMessage(), sql);
       }
@@ -150,7 +156,7 @@ final class HostileClient implements AutoCloseable {
         || switch (leeway) {
           case NONE -> false;
           case LIMIT -> LIMITS.contains(state);
-          case ERROR -> state.matches("(0A|22|42|54)...");
+          case ERROR -> state.matches("(0A|22|42|54)...|53000");
         };
   }
 

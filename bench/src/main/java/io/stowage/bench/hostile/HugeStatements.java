@@ -3,6 +3,7 @@ package io.stowage.bench.hostile;
 import static io.stowage.bench.hostile.Attack.list;
 
 import io.stowage.bench.hostile.HostileClient.Leeway;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
@@ -15,7 +16,7 @@ final class HugeStatements {
 
   static void run(Attack attack) {
     int deep = attack.size(20, 20_000);
-    int many = attack.size(1000, 300_000);
+    int many = attack.size(1000, attack.random().nextBoolean() ? 100_000 : 700_000);
     int some = attack.size(20, 2000);
     String text = "x".repeat(attack.size(10_000, 12_000_000));
     List<Supplier<String>> statements =
@@ -98,7 +99,9 @@ final class HugeStatements {
                     + "' AS v, i FROM generate_series(1, 3) g(i)) c",
             () -> "SELECT " + list(some, ", ", _ -> "v") + " FROM (SELECT '" + text + "' AS v) c",
             () -> "SELECT " + text.substring(0, many / 100).replace('x', '9') + " + i" + SERIES);
-    var _ = attack.client().run(attack.oneOf(statements).get(), Leeway.ERROR);
+    String sql = attack.oneOf(statements).get();
+    attack.client().abandon(sql, Leeway.ERROR, Duration.ofMillis(attack.size(10, 1000)));
+    var _ = attack.client().run(sql, Leeway.ERROR);
   }
 
   static void parameters(Attack attack) {
@@ -129,6 +132,16 @@ final class HugeStatements {
               "SELECT count(*) FROM %s a JOIN %1$s b USING (i)".formatted(attack.table()),
               Leeway.NONE,
               Integer.toString(rows));
+      for (String next :
+          List.of(
+              "INSERT INTO $t SELECT 7",
+              "ALTER TABLE $t SPLIT PARTITION 0",
+              "SELECT count(*) FROM $t JOIN generate_series(1, 3000000) g(i) USING (i)",
+              "SELECT count(*) FROM $t a JOIN $t b ON a.i = b.i + 1",
+              "SELECT i, count(*) FROM $t GROUP BY i ORDER BY i",
+              "SELECT sum(row_count) FROM system.partitions")) {
+        var _ = attack.client().run(next.replace("$t", attack.table()), Leeway.ERROR);
+      }
     }
   }
 }

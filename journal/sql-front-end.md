@@ -1,7 +1,7 @@
 # A direct front end, and one general decorrelation
 
 ## The problem
-A review found six queries with wrong rows and nine with false errors, all between the text and the logical plan. Twelve of the
+A review found six queries with wrong rows and nine with false errors, all between the text and the logical plan. Ten of the
 fifteen had a subquery. A query was respelled token by token, parsed by Calcite, masked so that Calcite saw no types, validated,
 converted, and only then typed. Subqueries went through our own pull-up and, where that failed, through Calcite's decorrelator,
 which [calcite.md](calcite.md) shows being overruled again and again. One fault was elsewhere: `StrengthenOuterJoins` passed a

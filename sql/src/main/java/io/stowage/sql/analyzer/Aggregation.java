@@ -168,8 +168,7 @@ final class Aggregation {
 
   /** An argument is not computed for the rows that a FILTER leaves out. */
   private Expr guarded(Expr value, Optional<Expr> filter) {
-    boolean mayFail =
-        filter.isPresent() && (Risk.of(value) != Risk.NONE || subqueries.canFail(value));
+    boolean mayFail = filter.isPresent() && subqueries.risk(value) != Risk.NONE;
     return mayFail ? Logic.when(filter.get(), value) : value;
   }
 

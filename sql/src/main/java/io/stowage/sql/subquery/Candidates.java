@@ -13,13 +13,15 @@ import java.util.stream.Stream;
  */
 record Candidates(LogicalPlan plan, List<Expr> conditions) {
   Candidates {
-    conditions = conditions.stream().sorted(Comparator.comparing(Candidates::canFail)).toList();
+    conditions =
+        conditions.stream().sorted(Comparator.comparing(c -> Risk.of(c) != Risk.NONE)).toList();
   }
 
   Candidates and(List<Expr> more) {
     return new Candidates(plan, Stream.concat(conditions.stream(), more.stream()).toList());
   }
 
+  /** Whether it can fail for ordinary values, and not just by an overflow. */
   static boolean canFail(Expr condition) {
     return Risk.of(condition) == Risk.ERROR;
   }

@@ -25,6 +25,7 @@ import io.stowage.model.plan.Write;
 import io.stowage.sql.build.ColumnIds;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.build.Windowing;
+import io.stowage.sql.rewrite.scalar.Risk;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -70,7 +71,8 @@ public final class Decorrelator {
   /** Whether a plan reads the outer rows, or must not fail if there are none. */
   boolean dependsOn(LogicalPlan plan, OuterRows outer) {
     return !outer.equals(noOuterRows)
-        && (!calls.freeColumns(plan).isEmpty() || (outer.isConditional() && calls.canFail(plan)));
+        && (!calls.freeColumns(plan).isEmpty()
+            || (outer.isConditional() && calls.risk(plan) != Risk.NONE));
   }
 
   SubqueryEvaluator evaluator(UnnestedPlan rows) {
@@ -85,7 +87,8 @@ public final class Decorrelator {
     List<Expr> first = new ArrayList<>();
     List<Expr> later = new ArrayList<>();
     for (Expr conjunct : condition.conjuncts()) {
-      boolean waits = calls.hasSubquery(conjunct) || (!later.isEmpty() && calls.canFail(conjunct));
+      boolean waits =
+          calls.hasSubquery(conjunct) || (!later.isEmpty() && Risk.of(conjunct) == Risk.ERROR);
       (waits ? later : first).add(conjunct);
     }
     rows.filter(first);
@@ -122,7 +125,7 @@ public final class Decorrelator {
               .filter(
                   c ->
                       !calls.hasSubquery(c)
-                          && !calls.canFail(c)
+                          && Risk.of(c) != Risk.ERROR
                           && c.columns().noneMatch(right::contains))
               .toList();
       conjuncts.removeAll(early);
@@ -203,7 +206,8 @@ public final class Decorrelator {
     List<List<Column>> sources = new ArrayList<>();
     for (UnnestedPlan branch : branches) {
       List<Column> own = union.sources().get(sources.size());
-      sources.add(Stream.concat(own.stream(), branch.keyBy(outerColumns, false).stream()).toList());
+      sources.add(
+          Stream.concat(own.stream(), branch.keyBy(outerColumns, Risk.NONE).stream()).toList());
     }
     List<Column> keys = outerColumns.stream().map(ids::like).toList();
     LogicalPlan united =

@@ -16,6 +16,7 @@ import io.stowage.model.plan.Side;
 import io.stowage.sql.build.ColumnIds;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.rewrite.draft.Renaming;
+import io.stowage.sql.rewrite.scalar.Risk;
 import io.stowage.sql.typing.Logic;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -153,7 +154,7 @@ final class DependentJoins {
   /** A plan that reads columns of these rows in place of those of their own outer rows. */
   private LogicalPlan localized(UnnestedPlan rows, LogicalPlan plan) {
     return PlanCopier.redirect(
-        calls, plan, rows.localize(calls.freeColumns(plan).stream(), calls.canFail(plan)));
+        calls, plan, rows.localize(calls.freeColumns(plan).stream(), calls.risk(plan)));
   }
 
   /** Both sides are given the same outer columns as keys, and a row has them from either side. */
@@ -166,9 +167,9 @@ final class DependentJoins {
                     right.outerColumns().stream(),
                     calls.reads(join.residual()))
                 .flatMap(columns -> columns));
-    boolean canFail = calls.canFail(join.residual());
-    List<Column> leftKeys = left.keyBy(outerColumns, canFail);
-    List<Column> rightKeys = right.keyBy(outerColumns, canFail);
+    Risk risk = calls.risk(join.residual());
+    List<Column> leftKeys = left.keyBy(outerColumns, risk);
+    List<Column> rightKeys = right.keyBy(outerColumns, risk);
     Map<Column, Column> toLeft = new HashMap<>();
     List<Assignment> keys = new ArrayList<>();
     for (int i = 0; i < outerColumns.size(); i++) {

@@ -14,6 +14,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.sql.build.ColumnIds;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.rewrite.draft.Renaming;
+import io.stowage.sql.rewrite.scalar.Risk;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -97,8 +98,10 @@ final class OuterRows {
   /** Joins a subquery's rows to the outer rows. A condition that can fail comes after the guard. */
   void join(JoinKind kind, Candidates candidates) {
     List<Expr> conditions = candidates.conditions();
-    if (conditions.stream().anyMatch(Candidates::canFail)) {
-      conditions = Stream.concat(guardConditions().stream(), conditions.stream()).toList();
+    if (!guard.isEmpty() && conditions.stream().anyMatch(c -> Risk.of(c) != Risk.NONE)) {
+      conditions =
+          Stream.concat(guardConditions().stream(), conditions.stream().map(this::withGuardedKeys))
+              .toList();
     }
     plan.join(kind, candidates.plan(), conditions);
   }
@@ -107,6 +110,14 @@ final class OuterRows {
     return IntStream.range(0, left.size())
         .<Expr>mapToObj(i -> Call.predicate(ScalarFunction.NOT_DISTINCT, left.get(i), right.get(i)))
         .toList();
+  }
+
+  /** The outer side of an equality may become a join key, which is computed for every row. */
+  private Expr withGuardedKeys(Expr condition) {
+    return Comparison.of(condition, column -> !has(column))
+        .filter(Comparison::isEquality)
+        .map(c -> new Comparison(c.function(), c.inner(), guard.protect(c.outer())).with(c.inner()))
+        .orElse(condition);
   }
 
   private List<Expr> guardConditions() {

@@ -3,6 +3,7 @@ package io.stowage.sql.subquery;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.sql.rewrite.scalar.Risk;
 import java.util.List;
 
 /** A subquery as a function of its parameters. Two are the same only if they are one object. */
@@ -14,8 +15,8 @@ final class Subquery {
 
   final Answer answer;
 
-  /** Whether computing the plan's rows can raise an error. */
-  final boolean planCanFail;
+  /** How computing the plan's rows can fail. */
+  final Risk risk;
 
   /** What is made of the plan's rows. */
   sealed interface Answer {
@@ -26,10 +27,10 @@ final class Subquery {
     record Any(List<Expr> tests) implements Answer {}
   }
 
-  Subquery(LogicalPlan plan, List<Column> parameters, Answer answer, boolean planCanFail) {
+  Subquery(LogicalPlan plan, List<Column> parameters, Answer answer, Risk risk) {
     this.plan = plan;
     this.parameters = parameters;
     this.answer = answer;
-    this.planCanFail = planCanFail;
+    this.risk = risk;
   }
 }

@@ -47,7 +47,7 @@ public final class SubqueryCalls {
   /** A subquery, and a value for each of its parameters. */
   record SubqueryCall(Subquery subquery, List<Expr> arguments) {}
 
-  private record Summary(Set<Column> freeColumns, boolean canFail) {}
+  private record Summary(Set<Column> freeColumns, Risk risk) {}
 
   public SubqueryCalls(ColumnIds ids) {
     this.ids = ids;
@@ -122,10 +122,16 @@ public final class SubqueryCalls {
     return summary(plan).freeColumns();
   }
 
-  /** Whether an expression can raise an error for ordinary values, its subqueries included. */
-  public boolean canFail(Expr expr) {
-    return Risk.of(expr) == Risk.ERROR
-        || expr.columns().flatMap(column -> find(column).stream()).anyMatch(this::canFail);
+  /** How an expression can fail, its subqueries included. */
+  public Risk risk(Expr expr) {
+    return expr.columns()
+        .flatMap(column -> find(column).stream())
+        .map(
+            call ->
+                call.subquery().answer instanceof Answer.Scalar(Expr value)
+                    ? riskBeforeAnswer(call).or(Risk.of(value))
+                    : riskBeforeAnswer(call))
+        .reduce(Risk.of(expr), Risk::or);
   }
 
   /** The column itself, unless it is a placeholder: then one for a call with other arguments. */
@@ -159,14 +165,13 @@ public final class SubqueryCalls {
     return !calls.isEmpty() && expr.columns().anyMatch(calls::containsKey);
   }
 
-  boolean canFail(LogicalPlan plan) {
-    return summary(plan).canFail();
+  Risk risk(LogicalPlan plan) {
+    return summary(plan).risk();
   }
 
-  boolean canFail(SubqueryCall call) {
-    return call.subquery().planCanFail
-        || (call.subquery().answer instanceof Answer.Scalar(Expr value) && canFail(value))
-        || call.arguments().stream().anyMatch(this::canFail);
+  /** That of the arguments and the plan, which are computed ahead of the expression around them. */
+  Risk riskBeforeAnswer(SubqueryCall call) {
+    return call.arguments().stream().map(this::risk).reduce(call.subquery().risk, Risk::or);
   }
 
   ColumnIds ids() {
@@ -180,7 +185,7 @@ public final class SubqueryCalls {
   private Column call(LogicalPlan plan, Answer answer, Map<Column, Expr> tested, DataType type) {
     Map<Column, Expr> arguments = new LinkedHashMap<>(tested);
     freeColumns(plan).forEach(column -> arguments.put(column, column));
-    Subquery subquery = new Subquery(plan, List.copyOf(arguments.keySet()), answer, canFail(plan));
+    Subquery subquery = new Subquery(plan, List.copyOf(arguments.keySet()), answer, risk(plan));
     return placeholder(new SubqueryCall(subquery, List.copyOf(arguments.values())), type);
   }
 
@@ -197,18 +202,18 @@ public final class SubqueryCalls {
       return known;
     }
     Set<Column> free = new LinkedHashSet<>();
-    boolean canFail = false;
+    Risk risk = Risk.NONE;
     for (LogicalPlan input : plan.inputs()) {
       Summary below = summary(input);
       free.addAll(below.freeColumns());
-      canFail |= below.canFail();
+      risk = risk.or(below.risk());
     }
     for (Expr expr : Reads.of(plan.operator())) {
       reads(expr).forEach(free::add);
-      canFail |= canFail(expr);
+      risk = risk.or(risk(expr));
     }
     plan.inputs().forEach(input -> input.columns().forEach(free::remove));
-    Summary summary = new Summary(free.isEmpty() ? Set.of() : free, canFail);
+    Summary summary = new Summary(free.isEmpty() ? Set.of() : free, risk);
     summaries.put(plan, summary);
     return summary;
   }

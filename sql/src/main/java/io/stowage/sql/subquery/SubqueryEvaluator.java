@@ -100,7 +100,8 @@ final class SubqueryEvaluator {
   private List<Expr> localized(List<Expr> exprs) {
     Map<Column, Column> standIns =
         rows.localize(
-            exprs.stream().flatMap(calls::reads), exprs.stream().anyMatch(calls::canFail));
+            exprs.stream().flatMap(calls::reads),
+            exprs.stream().map(calls::risk).reduce(Risk.NONE, Risk::or));
     return standIns.isEmpty() ? exprs : exprs.stream().map(e -> calls.rename(e, standIns)).toList();
   }
 
@@ -148,8 +149,7 @@ final class SubqueryEvaluator {
   }
 
   private boolean needsGuard(SubqueryCall call) {
-    return call.subquery().planCanFail
-        || call.arguments().stream().anyMatch(a -> Risk.of(a) != Risk.NONE || calls.canFail(a));
+    return calls.riskBeforeAnswer(call) != Risk.NONE;
   }
 
   private Expr scalar(SubqueryCall call, Expr field, Guard guard) {

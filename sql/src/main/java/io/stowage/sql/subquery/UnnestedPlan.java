@@ -9,6 +9,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.rewrite.draft.Renaming;
+import io.stowage.sql.rewrite.scalar.Risk;
 import io.stowage.sql.typing.Logic;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -100,14 +101,17 @@ final class UnnestedPlan {
   }
 
   /**
-   * Prepares the plan for expressions that read these columns.
+   * Prepares the plan for expressions that read these columns. If they can fail, they are shown no
+   * row that belongs to no outer row. Only a mere overflow in an unguarded subquery's own columns
+   * is risked, or any {@code sum(price * quantity)} would need a domain.
    *
-   * @param canFail whether they must be shown no row that belongs to no outer row
    * @return for each outer column among those read, a column of the plan that can stand for it
    */
-  Map<Column, Column> localize(Stream<Column> read, boolean canFail) {
+  Map<Column, Column> localize(Stream<Column> read, Risk risk) {
     List<Column> wanted = outer.among(read);
-    if ((canFail && hasUnwantedRows()) || !equivalents().keySet().containsAll(wanted)) {
+    Risk tolerated = wanted.isEmpty() && !outer.isConditional() ? Risk.OVERFLOW : Risk.NONE;
+    if ((risk.compareTo(tolerated) > 0 && hasUnwantedRows())
+        || !equivalents().keySet().containsAll(wanted)) {
       joinDomain(wanted);
     }
     return equivalents();
@@ -136,11 +140,12 @@ final class UnnestedPlan {
    * Tests all the conditions, so that the plan can be combined with others.
    *
    * @param outerColumns at least those that the conditions read
+   * @param ahead that of the operator that will combine them
    * @return the columns that then hold their values
    */
-  List<Column> keyBy(List<Column> outerColumns, boolean canFail) {
-    boolean mayFail = canFail || conditions.stream().anyMatch(Candidates::canFail);
-    Renaming toKeys = new Renaming(localize(outerColumns.stream(), mayFail));
+  List<Column> keyBy(List<Column> outerColumns, Risk ahead) {
+    Risk risk = conditions.stream().map(Risk::of).reduce(ahead, Risk::or);
+    Renaming toKeys = new Renaming(localize(outerColumns.stream(), risk));
     plan.filter(toKeys.exprs(conditions).stream().flatMap(UnnestedPlan::withoutTautology).toList());
     List<Column> keys = toKeys.columns(outerColumns);
     conditions = new ArrayList<>(OuterRows.sameValues(outerColumns, keys));
@@ -155,7 +160,7 @@ final class UnnestedPlan {
     List<Expr> between = new ArrayList<>();
     for (Expr condition : right.conditions) {
       Expr local = toLeft.expr(condition);
-      if (readsOuter(local) || Candidates.canFail(local)) {
+      if (readsOuter(local) || Risk.of(local) != Risk.NONE) {
         exact &= right.exact && conditions.stream().allMatch(right.conditions::contains);
         conditions.add(condition);
       } else {

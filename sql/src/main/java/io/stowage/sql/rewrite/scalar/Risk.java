@@ -24,10 +24,14 @@ public enum Risk {
     }
     Risk worst = ofFunction(call);
     for (Expr argument : call.arguments()) {
-      Risk risk = of(argument);
-      worst = risk.compareTo(worst) > 0 ? risk : worst;
+      worst = worst.or(of(argument));
     }
     return worst;
+  }
+
+  /** The greater of two risks. */
+  public Risk or(Risk other) {
+    return other.compareTo(this) > 0 ? other : this;
   }
 
   private static Risk ofFunction(Call call) {

@@ -17,6 +17,7 @@ import io.stowage.sql.analyzer.AnalyzedQuery;
 import io.stowage.sql.analyzer.Environment;
 import io.stowage.sql.parser.ParsedQuery;
 import io.stowage.sql.rewrite.Normalizer;
+import io.stowage.sql.rewrite.PlanComplexity;
 import io.stowage.sql.statement.LayoutClauses;
 import io.stowage.sql.statement.QueryText;
 import io.stowage.sql.statement.Statement;
@@ -67,7 +68,9 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
   public Query bind(Statement.Planned statement, List<Parameter> parameters) {
     Query plan = plan(statement, parameters.stream().map(Binder::term).toList());
     try {
-      return Normalizer.normalize(plan);
+      Query normal = Normalizer.normalize(plan);
+      PlanComplexity.check(normal);
+      return normal;
     } catch (StackOverflowError e) {
       throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP, e);
     }

@@ -79,6 +79,7 @@ final class DistinctAggregates {
       Function<Column, Column> copy = column -> copies.computeIfAbsent(column, ids::like);
       levels.split(call, Optional.of(copy.apply(read.apply(call))), call.filter().map(copy));
     }
+    ids.budget().spend((long) arguments.size() * (arguments.size() + copies.size()));
     List<List<Operand>> variants = new ArrayList<>();
     for (Column argument : arguments) {
       variants.add(

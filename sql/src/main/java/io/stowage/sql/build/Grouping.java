@@ -176,6 +176,7 @@ public final class Grouping {
   }
 
   private void expand() {
+    input.ids().budget().spend((long) sets.size() * varied.size());
     List<Column> kept =
         Stream.concat(
                 outputKeys.stream().filter(key -> !varied.containsKey(key)),

@@ -14,6 +14,7 @@ import io.stowage.model.plan.Values;
 import io.stowage.sql.typing.Term;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,6 +30,7 @@ public final class PlanBuilder {
 
   private final ColumnIds ids;
   private final Map<Expr, Column> pending = new LinkedHashMap<>();
+  private final Set<Column> pendingColumns = new HashSet<>();
   private LogicalPlan plan;
   private Set<Column> columns;
 
@@ -56,13 +58,15 @@ public final class PlanBuilder {
   /** A column that holds an expression. One of an enclosing query is copied like any value. */
   public Column column(Expr expr, String name) {
     if (expr instanceof Column column
-        && (columns.contains(column) || pending.containsValue(column))) {
+        && (columns.contains(column) || pendingColumns.contains(column))) {
       return column;
     }
     if (!pending.isEmpty() && expr.columns().anyMatch(c -> !columns.contains(c))) {
       build();
     }
-    return pending.computeIfAbsent(expr, _ -> ids.fresh(name, expr.type()));
+    Column column = pending.computeIfAbsent(expr, _ -> ids.fresh(name, expr.type()));
+    pendingColumns.add(column);
+    return column;
   }
 
   /** The terms with even their constants in columns, which an outer join can then pad. */
@@ -113,6 +117,7 @@ public final class PlanBuilder {
   public PlanBuilder become(LogicalPlan next) {
     plan = next;
     columns = new LinkedHashSet<>(next.columns());
+    ids.budget().spendOnOperator(columns.size());
     return this;
   }
 
@@ -121,6 +126,7 @@ public final class PlanBuilder {
       List<Assignment> assignments = new ArrayList<>();
       pending.forEach((expr, column) -> assignments.add(new Assignment(column, expr)));
       pending.clear();
+      pendingColumns.clear();
       extend(assignments);
     }
     return plan;

@@ -19,6 +19,7 @@ import java.util.stream.Stream;
  */
 final class GroupByBuilder {
   private static final int MAX_SETS = 4096;
+  private static final int MAX_KEYS = 1664;
 
   private final GrammarTokens tokens;
   private final ExpressionBuilder expressions;
@@ -45,7 +46,7 @@ final class GroupByBuilder {
       case RollupOrCubeContext written -> {
         List<List<Integer>> steps =
             expressions.row(written.row()).fields().stream().map(this::positions).toList();
-        yield tokens.at(written.kind).is("cube") ? cube(steps, element) : rollup(steps, element);
+        yield tokens.at(written.kind).is("cube") ? cube(steps, element) : rollup(steps);
       }
       case GroupingSetsContext listed -> {
         List<List<Integer>> all = new ArrayList<>();
@@ -64,12 +65,18 @@ final class GroupByBuilder {
     if (key instanceof Expression.Row row) {
       return row.fields().stream().flatMap(field -> positions(field).stream()).toList();
     }
+    if (keys.size() == MAX_KEYS) {
+      throw key.token()
+          .error(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "GROUP BY can have at most %d keys".formatted(MAX_KEYS));
+    }
     keys.add(key);
     return List.of(keys.size() - 1);
   }
 
-  private List<List<Integer>> rollup(List<List<Integer>> steps, GroupingElementContext at) {
-    requireFew(steps.size() + 1L, at);
+  private static List<List<Integer>> rollup(List<List<Integer>> steps) {
+
     return IntStream.iterate(steps.size(), count -> count >= 0, count -> count - 1)
         .mapToObj(count -> steps.subList(0, count).stream().flatMap(List::stream).toList())
         .toList();

@@ -97,7 +97,7 @@ public final class Decorrelator {
   }
 
   private UnnestedPlan byOperator(LogicalPlan plan, OuterRows outer) {
-    calls.budget().spend(1);
+
     return switch (plan.operator()) {
       case Scan _, HeldScan _, Values _, Series _ -> new UnnestedPlan(outer, plan);
       case Filter filter -> filter(filter.condition(), plan.input(), outer);

@@ -122,7 +122,8 @@ final class OuterRows {
 
   private List<Expr> guardConditions() {
     List<Expr> conditions = guard.conditions();
-    shared.budget().spend(conditions.size());
+    conditions.forEach(
+        condition -> ids().budget().spendOnOperator((int) condition.columns().count()));
     return conditions;
   }
 
@@ -134,6 +135,7 @@ final class OuterRows {
     LogicalPlan source = plan.build();
     while (keepsEveryRow(source.operator()) && source.input().columns().containsAll(read)) {
       source = source.input();
+      ids().budget().spend(source.columns().size());
     }
     return SharedSubplans.isRereadable(source)
         ? source

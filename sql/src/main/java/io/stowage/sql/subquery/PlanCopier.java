@@ -62,7 +62,7 @@ public final class PlanCopier {
   }
 
   private LogicalPlan rewrite(LogicalPlan plan, boolean newColumns) {
-    calls.budget().spend(1);
+    calls.ids().budget().spendOnOperator(plan.columns().size());
     List<LogicalPlan> inputs = new ArrayList<>();
     for (LogicalPlan input : plan.inputs()) {
       inputs.add(rewrite(input, newColumns));

@@ -57,8 +57,4 @@ public final class SharedSubplans {
   PlanCopier.Copy copy(LogicalPlan rereadable) {
     return PlanCopier.copy(calls, rereadable);
   }
-
-  WorkBudget budget() {
-    return calls.budget();
-  }
 }

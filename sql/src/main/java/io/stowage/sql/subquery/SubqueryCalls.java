@@ -39,7 +39,7 @@ import java.util.stream.Stream;
  */
 public final class SubqueryCalls {
   private final ColumnIds ids;
-  private final WorkBudget budget = new WorkBudget();
+
   private final Map<SubqueryCall, Column> placeholders = new HashMap<>();
   private final Map<Column, SubqueryCall> calls = new HashMap<>();
   private final IdentityHashMap<LogicalPlan, Summary> summaries = new IdentityHashMap<>();
@@ -156,7 +156,7 @@ public final class SubqueryCalls {
   Optional<SubqueryCall> find(Column column) {
     SubqueryCall call = calls.get(column);
     if (call != null) {
-      budget.spend(1);
+      ids.budget().spendOnOperator(call.arguments().size());
     }
     return Optional.ofNullable(call);
   }
@@ -176,10 +176,6 @@ public final class SubqueryCalls {
 
   ColumnIds ids() {
     return ids;
-  }
-
-  WorkBudget budget() {
-    return budget;
   }
 
   private Column call(LogicalPlan plan, Answer answer, Map<Column, Expr> tested, DataType type) {

@@ -202,6 +202,13 @@ class BinderTest {
                 + "k"
                 + " WHEN 1 THEN 2 WHEN 2 THEN 1 END".repeat(60)
                 + " FROM t",
+            "SELECT 2 FROM t GROUP BY ROLLUP (" + repeated(1000, "k + %d", ",") + ")",
+            "SELECT "
+                + repeated(300, "(SELECT max(k) FROM t WHERE k = a.k + %d)", ",")
+                + " FROM t a",
+            "SELECT "
+                + repeated(1000, "k IN (SELECT k FROM t WHERE k > a.k + %d)", ",")
+                + " FROM t a",
             "SELECT 1 FROM t GROUP BY CUBE (" + repeated(40, "k + %d", ",") + ")")
         .map(
             sql ->

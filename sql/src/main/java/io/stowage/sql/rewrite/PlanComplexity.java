@@ -5,6 +5,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Query;
 import io.stowage.sql.rewrite.draft.Reads;
@@ -22,6 +23,9 @@ public final class PlanComplexity {
   private static final int EXPANDED_VALUE = 5;
   private static final int CALL = 4;
 
+  /** What is known of a shared subplan is carried through every operator above each reader. */
+  private static final int SHARED_READER_PER_LEVEL = 20;
+
   private long weight;
 
   private PlanComplexity() {}
@@ -38,7 +42,9 @@ public final class PlanComplexity {
       throw tooComplex("is more than %d operators deep".formatted(MAX_DEPTH));
     }
     add(OPERATOR + plan.columns().size());
-    if (plan.operator() instanceof Expand expand) {
+    if (plan.operator() instanceof HeldScan) {
+      add((long) SHARED_READER_PER_LEVEL * depth);
+    } else if (plan.operator() instanceof Expand expand) {
       add((long) EXPANDED_VALUE * expand.variants().size() * expand.varied().size());
     } else {
       Reads.of(plan.operator()).forEach(this::weigh);

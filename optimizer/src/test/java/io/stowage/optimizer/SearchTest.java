@@ -17,6 +17,7 @@ import io.stowage.optimizer.search.Goal;
 import io.stowage.optimizer.search.Recipe;
 import io.stowage.optimizer.search.Rules;
 import io.stowage.optimizer.search.Step;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -91,6 +92,21 @@ final class SearchTest {
     assertThat(thorough.budgetExhausted()).isFalse();
     assertThat(hurried.recipes()).isLessThan(thorough.recipes());
     assertThat(hurried.cost()).isGreaterThanOrEqualTo(thorough.cost());
+  }
+
+  @Test
+  void aSearchThatIsOverdrawnFromTheStartStillFindsPlansThatTheCheckerAccepts() {
+    RandomJobs jobs = new RandomJobs(4);
+    long greedy = 0;
+    long firstPass = 0;
+    for (int i = 0; i < 100; i++) {
+      Query query = Fixture.bind(jobs.next(1 + i % 12));
+      Settings settings =
+          Settings.DEFAULT.with(List.of(Planner.values()).get(i % Planner.values().length));
+      greedy += Fixture.optimizer(settings.withBudget(Long.MIN_VALUE)).plan(query).recipes();
+      firstPass += Fixture.optimizer(settings.withBudget(0)).plan(query).recipes();
+    }
+    assertThat(greedy).isLessThan(firstPass / 2);
   }
 
   /** For each join, the columns that it returns. */

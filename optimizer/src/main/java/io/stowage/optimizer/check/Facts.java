@@ -125,6 +125,8 @@ final class Facts {
   BitSet closure(BitSet given) {
     BitSet known = variables.literals();
     known.or(given);
+    // Chains of dependencies run both up and down the plan, so the passes alternate in direction.
+    List<Dependency> unused = dependencies;
     for (int size = -1; size != known.cardinality(); ) {
       size = known.cardinality();
       for (BitSet members : classes) {
@@ -132,9 +134,13 @@ final class Facts {
           known.or(members);
         }
       }
-      for (Dependency dependency : dependencies) {
+      List<Dependency> tried = unused;
+      unused = new ArrayList<>();
+      for (Dependency dependency : tried.reversed()) {
         if (dependency.appliesTo(known)) {
           known.or(dependency.to());
+        } else {
+          unused.add(dependency);
         }
       }
     }

@@ -5,7 +5,6 @@ import io.stowage.model.expr.Operand;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** An immutable set of columns, by id. */
@@ -31,7 +30,9 @@ public final class ColumnSet {
   }
 
   public static ColumnSet of(Column column) {
-    return of(List.of(column));
+    long[] words = new long[column.id() / Long.SIZE + 1];
+    words[words.length - 1] = 1L << column.id();
+    return new ColumnSet(words);
   }
 
   public boolean contains(Column column) {

@@ -12,6 +12,12 @@ public final class Budget {
 
   private static final double LEAST_SHARE = 0.1;
 
+  /** A first pass must finish, and so may try this many more recipes before it has to hurry. */
+  private static final long OVERDRAFT = 10_000;
+
+  /** A job is searched once for each shared subplan, and twice over if it has any. */
+  private static final int OVERDRAFTS_PER_JOB = 2;
+
   private final long recipes;
   private double costAtStake;
   private long spent;
@@ -33,6 +39,12 @@ public final class Budget {
 
   public long spent() {
     return spent;
+  }
+
+  /** Whether a search that began when so much was spent must now take any plan that it finds. */
+  boolean isOverdrawn(long spentAtStart) {
+    return spent - spentAtStart - OVERDRAFT > recipes
+        || spent / OVERDRAFTS_PER_JOB - OVERDRAFT > recipes;
   }
 
   public boolean isExhausted() {

@@ -3,6 +3,7 @@ package io.stowage.optimizer.search;
 import io.stowage.optimizer.memo.Expression;
 import io.stowage.optimizer.memo.Group;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -13,12 +14,18 @@ import org.jspecify.annotations.Nullable;
  * Finds the cheapest plan for a goal. The first pass takes one join order for each group and always
  * finishes, so there is a complete plan from the start. Each later pass considers more orders, and
  * keeps what the one before found unless it can do better within the budget.
+ *
+ * <p>Even one join order can have very many goals, where many windows and joins each pass on the
+ * orders and routings of all the others. A first pass that has overdrawn the budget therefore turns
+ * greedy: for each remaining goal it takes the first recipe that works, trying those with the
+ * lowest bounds first.
  */
 public final class Search {
   private static final List<Integer> BREADTHS = List.of(1, 2, 4, 16, Integer.MAX_VALUE);
 
   private final Rules rules;
   private final Budget budget;
+  private final long spentAtStart;
 
   /** The winners of this pass. Every other candidate for a goal is dominated by its winner. */
   private Map<Goal, Optional<Candidate>> winners = new HashMap<>();
@@ -30,6 +37,7 @@ public final class Search {
   private Search(Rules rules, Budget budget) {
     this.rules = rules;
     this.budget = budget;
+    this.spentAtStart = budget.spent();
   }
 
   /** The best plan found, or nothing if the goal cannot be met. */
@@ -80,7 +88,10 @@ public final class Search {
 
   private @Nullable Candidate cheapest(List<Recipe> recipes, @Nullable Candidate incumbent) {
     Candidate best = incumbent;
-    for (Recipe recipe : recipes) {
+    for (Recipe recipe : isGreedy() ? mostPromisingFirst(recipes) : recipes) {
+      if (best != null && isGreedy()) {
+        break;
+      }
       budget.spend();
       Candidate candidate = cook(recipe, costOf(best));
       if (candidate != null) {
@@ -143,6 +154,14 @@ public final class Search {
 
   private static double costOf(@Nullable Candidate candidate) {
     return candidate == null ? Double.POSITIVE_INFINITY : candidate.cost();
+  }
+
+  private List<Recipe> mostPromisingFirst(List<Recipe> recipes) {
+    return recipes.stream().sorted(Comparator.comparingDouble(this::floor)).toList();
+  }
+
+  private boolean isGreedy() {
+    return breadth == 1 && budget.isOverdrawn(spentAtStart);
   }
 
   private boolean mustStop() {

@@ -299,7 +299,7 @@ record ExpressionBuilder(
               List.of(
                   text(first, tokens.first(extract.label()).value()), of(extract.expression())));
       case PositionContext position ->
-          FunctionCall.scalar(first, position.operand().stream().map(this::of).toList());
+          FunctionCall.scalar(first, List.of(of(position.operand(1)), of(position.operand(0))));
       case SubstringContext substring -> substring(substring);
       case OverlayContext overlay ->
           FunctionCall.scalar(

@@ -31,8 +31,7 @@ final class TextFunctions {
     table.expr(
         "concat", 1, Definitions.MANY, a -> concat(a.terms().stream().map(TextFunctions::asText)));
     table.expr("concat_ws", 2, Definitions.MANY, TextFunctions::separated);
-    table.expr(
-        "position", 2, 2, a -> Call.of(ScalarFunction.STRPOS, INTEGER, a.text(1), a.text(0)));
+    table.alias("position", "strpos");
     table.expr("substring", 2, 3, TextFunctions::substring);
     table.alias("substr", "substring");
     table.expr("format", 1, Definitions.MANY, TextFunctions::format);

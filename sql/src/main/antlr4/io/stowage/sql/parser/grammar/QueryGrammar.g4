@@ -177,7 +177,7 @@ names : '(' name (',' name)* ')' ;
 
 qualifiedName : name ('.' label)* ;
 
-functionName : ('pg_catalog' '.')? (plainName | 'left' | 'right') ;
+functionName : plainName | 'left' | 'right' | 'pg_catalog' '.' label ;
 
 // Any word, even a reserved one.
 label : ~'*' ;

@@ -59,7 +59,7 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
     if (name.equals(GROUPING)) {
       return grouping();
     }
-    List<Term> arguments = expressions.bind(call.arguments());
+    List<Term> arguments = arguments(expressions);
     if (isSeries) {
       return clause()
           .series()
@@ -72,7 +72,7 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
   }
 
   private Term grouping() {
-    List<Term> arguments = ofOneRow().bind(call.arguments());
+    List<Term> arguments = arguments(ofOneRow());
     if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENTS) {
       throw error(
           SqlState.SYNTAX_ERROR,
@@ -85,7 +85,7 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
     if (call.distinct() && Aggregates.isOrdered(call.name())) {
       throw call.token().unsupported("DISTINCT in " + call.name());
     }
-    List<Term> arguments = new ArrayList<>(ofOneRow().bind(call.arguments()));
+    List<Term> arguments = new ArrayList<>(arguments(ofOneRow()));
     call.withinGroup()
         .ifPresent(
             item ->
@@ -136,7 +136,7 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
       throw call.token().unsupported("DISTINCT in a window function");
     }
     ExpressionBinder within = expressions.in(clause().withinWindow());
-    List<Term> arguments = within.bind(call.arguments());
+    List<Term> arguments = arguments(within);
     if (call.filter().isPresent()) {
       Term filter = Term.of(within.condition(call.filter().get()));
       arguments =
@@ -146,6 +146,10 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
                   .toList();
     }
     return windows.call(call.name(), arguments, window, within);
+  }
+
+  private List<Term> arguments(ExpressionBinder binder) {
+    return binder.context().constants.inlinedFor(call.name(), binder.bind(call.arguments()));
   }
 
   private ExpressionBinder ofOneRow() {

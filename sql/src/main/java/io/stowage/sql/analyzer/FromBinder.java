@@ -58,6 +58,7 @@ record FromBinder(StatementContext context, Scope outer) {
               return column;
             }
             copies.add(new Assignment(context.ids.fresh(fieldName, value.type()), value));
+            context.constants.add(copies.getLast().column(), value);
             return copies.getLast().column();
           };
       values.add((field instanceof Term.Untyped ? Term.of(field.value()) : field).map(ownColumn));
@@ -116,7 +117,9 @@ record FromBinder(StatementContext context, Scope outer) {
       throw name.error(SqlState.UNDEFINED_FUNCTION, "FROM takes no function but generate_series");
     }
     List<Term> arguments =
-        new ExpressionBinder(context, lateralScope(before)).bind(function.arguments());
+        context.constants.inlinedFor(
+            name.value(),
+            new ExpressionBinder(context, lateralScope(before)).bind(function.arguments()));
     String column =
         function
             .alias()
@@ -141,6 +144,11 @@ record FromBinder(StatementContext context, Scope outer) {
           .error(
               SqlState.INVALID_COLUMN_REFERENCE,
               "only an inner or a left join can have a LATERAL right side");
+    }
+    for (Side side : Side.values()) {
+      if (join.kind().pads(side)) {
+        context.constants.remove(side.of(List.of(left, right)).plan().columns());
+      }
     }
     Namespace names = left.names().beside(right.names());
     PlanBuilder plan = new PlanBuilder(context.ids, left.plan());

@@ -121,20 +121,34 @@ final class SelectBinder {
 
   /** In GROUP BY a bare name is a column of FROM if there is one, and only otherwise an output. */
   private void groupBy(GroupBy clause) {
+    if (clause.sets().size() > 1) {
+      context.constants.remove(scope.names().planColumns().toList());
+    }
     Clause plain = Clause.plain("GROUP BY");
-    IntFunction<Term> item = index -> list.bind(index, binder(plain));
+    IntFunction<Term> item =
+        index -> named(list.bind(index, binder(plain)), list.names().get(index));
     ExpressionBinder expressions = binder(plain.seeing(name -> list.named(name, item)));
     List<Expr> keys = new ArrayList<>();
-    for (Expression key : clause.keys()) {
+    for (GroupBy.Key written : clause.keys()) {
+      Expression key = written.value();
       boolean isInput =
           key instanceof Expression.ColumnName(List<Token> parts)
               && parts.size() == 1
               && scope.names().column(key.token()).isPresent();
       Optional<Term> output = isInput ? Optional.empty() : list.referredToBy(key, item);
       Term term = output.orElseGet(() -> expressions.bind(key));
+      written.alias().ifPresent(alias -> named(term, alias));
       keys.add(key.token().blame(() -> Spans.groupable(term)));
     }
     aggregation.groupBy(keys, clause);
+  }
+
+  /** Has the plan compute a key under the name that the user knows it by. */
+  private Term named(Term key, String name) {
+    if (key instanceof Term.Typed(Call value) && !name.equals(OutputNames.UNNAMED)) {
+      plan.column(value, name);
+    }
+    return key;
   }
 
   /** Adds the grouping and HAVING if there are any, and says how terms are read from then on. */

@@ -9,6 +9,7 @@ import io.stowage.sql.subquery.SubqueryCalls;
 final class StatementContext {
   final Environment environment;
   final ColumnIds ids = new ColumnIds();
+  final ConstantColumns constants = new ConstantColumns();
   final SubqueryCalls subqueries = new SubqueryCalls(ids);
   final SharedSubplans shared = new SharedSubplans(subqueries);
   final Decorrelator decorrelator = new Decorrelator(subqueries, shared);

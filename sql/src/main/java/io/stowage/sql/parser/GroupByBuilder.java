@@ -1,15 +1,22 @@
 package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupByContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingElementContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingKeyContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.GroupingSetsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OneColumnContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.RollupOrCubeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SelectItemContext;
 import io.stowage.sql.syntax.Expression;
 import io.stowage.sql.syntax.GroupBy;
+import io.stowage.sql.text.Token;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -23,14 +30,20 @@ final class GroupByBuilder {
 
   private final GrammarTokens tokens;
   private final ExpressionBuilder expressions;
-  private final List<Expression> keys = new ArrayList<>();
+  private final List<GroupBy.Key> keys = new ArrayList<>();
+  private final Map<List<String>, String> aliases = new HashMap<>();
 
   GroupByBuilder(GrammarTokens tokens, ExpressionBuilder expressions) {
     this.tokens = tokens;
     this.expressions = expressions;
   }
 
-  GroupBy build(GroupByContext clause) {
+  GroupBy build(GroupByContext clause, List<SelectItemContext> items) {
+    for (SelectItemContext item : items) {
+      if (item instanceof OneColumnContext one && one.getChildCount() > 1) {
+        aliases.putIfAbsent(text(one.expression()), tokens.last(one).value());
+      }
+    }
     List<List<Integer>> sets = List.of(List.of());
     for (GroupingElementContext element : clause.groupingElement()) {
       sets = product(sets, sets(element), element);
@@ -42,10 +55,10 @@ final class GroupByBuilder {
 
   private List<List<Integer>> sets(GroupingElementContext element) {
     return switch (element) {
-      case GroupingKeyContext key -> List.of(positions(expressions.of(key.expression())));
+      case GroupingKeyContext key -> List.of(positions(key.expression()));
       case RollupOrCubeContext written -> {
         List<List<Integer>> steps =
-            expressions.row(written.row()).fields().stream().map(this::positions).toList();
+            written.row().expressions().expression().stream().map(this::positions).toList();
         yield tokens.at(written.kind).is("cube") ? cube(steps, element) : rollup(steps);
       }
       case GroupingSetsContext listed -> {
@@ -61,9 +74,15 @@ final class GroupByBuilder {
   }
 
   /** A row, as in {@code ROLLUP ((a, b), c)}, is several keys that come and go together. */
-  private List<Integer> positions(Expression key) {
+  private List<Integer> positions(ExpressionContext key) {
+    return positions(expressions.of(key), Optional.ofNullable(aliases.get(text(key))));
+  }
+
+  private List<Integer> positions(Expression key, Optional<String> alias) {
     if (key instanceof Expression.Row row) {
-      return row.fields().stream().flatMap(field -> positions(field).stream()).toList();
+      return row.fields().stream()
+          .flatMap(field -> positions(field, Optional.empty()).stream())
+          .toList();
     }
     if (keys.size() == MAX_KEYS) {
       throw key.token()
@@ -71,7 +90,7 @@ final class GroupByBuilder {
               SqlState.STATEMENT_TOO_COMPLEX,
               "GROUP BY can have at most %d keys".formatted(MAX_KEYS));
     }
-    keys.add(key);
+    keys.add(new GroupBy.Key(key, alias));
     return List.of(keys.size() - 1);
   }
 
@@ -96,6 +115,10 @@ final class GroupByBuilder {
     return left.stream()
         .flatMap(a -> right.stream().map(b -> Stream.concat(a.stream(), b.stream()).toList()))
         .toList();
+  }
+
+  private List<String> text(ExpressionContext expression) {
+    return tokens.of(expression).stream().map(Token::value).toList();
   }
 
   private void requireFew(long sets, GroupingElementContext at) {

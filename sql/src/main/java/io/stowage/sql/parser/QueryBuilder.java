@@ -173,7 +173,9 @@ final class QueryBuilder {
         from(select.fromItem()),
         expressions.optional(select.where),
         Optional.ofNullable(select.groupBy())
-            .map(clause -> new GroupByBuilder(tokens, expressions).build(clause)),
+            .map(
+                clause ->
+                    new GroupByBuilder(tokens, expressions).build(clause, select.selectItem())),
         expressions.optional(select.having),
         select.namedWindow().stream()
             .map(w -> new QueryBody.NamedWindow(tokens.first(w), expressions.window(w.window())))

@@ -1,6 +1,7 @@
 package io.stowage.sql.syntax;
 
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A GROUP BY clause, with ROLLUP, CUBE and GROUPING SETS multiplied out. A plain one has one set.
@@ -9,4 +10,7 @@ import java.util.List;
  * @param sets for each grouping set, positions among the keys
  * @param distinct whether sets that repeat are dropped
  */
-public record GroupBy(List<Expression> keys, List<List<Integer>> sets, boolean distinct) {}
+public record GroupBy(List<Key> keys, List<List<Integer>> sets, boolean distinct) {
+  /** A key, and the alias of a select item with the same text, by which a plan can show it. */
+  public record Key(Expression value, Optional<String> alias) {}
+}

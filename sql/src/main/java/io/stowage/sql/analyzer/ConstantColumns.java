@@ -1,0 +1,51 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.sql.rewrite.scalar.Simplifier;
+import io.stowage.sql.text.Token;
+import io.stowage.sql.typing.Term;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * The columns of FROM that hold one constant, for the functions that take nothing else. This allows
+ * {@code WITH p AS (SELECT 'day' AS unit) SELECT date_trunc(unit, t) FROM p, ...}.
+ */
+final class ConstantColumns {
+  private static final Set<String> FUNCTIONS =
+      Token.words(
+          "date_trunc date_part date_bin to_char to_date to_timestamp format generate_series lag lead"
+              + " ntile nth_value percentile_cont percentile_disc");
+
+  private final Map<Column, Expr> values = new HashMap<>();
+
+  void add(Column column, Expr value) {
+    if (value instanceof Literal) {
+      values.put(column, value);
+    }
+  }
+
+  /** For columns that an outer join or a grouping set may make NULL from now on. */
+  void remove(List<Column> columns) {
+    columns.forEach(values::remove);
+  }
+
+  /** The arguments of a call, with constants in place of such columns if the function needs any. */
+  List<Term> inlinedFor(String function, List<Term> arguments) {
+    if (values.isEmpty() || !FUNCTIONS.contains(function)) {
+      return arguments;
+    }
+    return arguments.stream()
+        .map(
+            argument ->
+                argument.columns().allMatch(values::containsKey)
+                    ? argument.map(
+                        part -> Simplifier.value(part.substitute(c -> values.getOrDefault(c, c))))
+                    : argument)
+        .toList();
+  }
+}

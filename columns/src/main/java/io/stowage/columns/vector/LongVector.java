@@ -10,6 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /** BOOLEANs (0 or 1), integers, DATEs, TIMESTAMPs, and unscaled DECIMALs that fit 64 bits. */
 public final class LongVector extends Vector {
+  /**
+   * The values of every vector of only NULLs. A partial aggregate pads each row with many of them.
+   */
+  private static final long[] UNREAD = new long[Nulls.SHARED_ROWS];
+
   private final long[] values;
 
   public LongVector(long[] values, boolean @Nullable [] nulls, int size) {
@@ -29,6 +34,10 @@ public final class LongVector extends Vector {
     return of(values);
   }
 
+  private static LongVector ofNulls(int size) {
+    return new LongVector(size <= UNREAD.length ? UNREAD : new long[size], Nulls.all(size), size);
+  }
+
   public long[] values() {
     return values;
   }
@@ -40,11 +49,17 @@ public final class LongVector extends Vector {
 
   @Override
   public LongVector gather(int[] rows, int count) {
+    if (isAllNull()) {
+      return ofNulls(count);
+    }
     return new LongVector(gather(values, rows, count), Nulls.gather(nulls(), rows, count), count);
   }
 
   @Override
   public LongVector slice(int from, int to) {
+    if (isAllNull()) {
+      return ofNulls(to - from);
+    }
     return new LongVector(
         Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
   }
@@ -56,7 +71,7 @@ public final class LongVector extends Vector {
 
   @Override
   public LongVector repeat(int row, int count) {
-    return new LongVector(filled(values[row], count), Nulls.repeat(isNull(row), count), count);
+    return isNull(row) ? ofNulls(count) : of(filled(values[row], count));
   }
 
   @Override
@@ -65,8 +80,9 @@ public final class LongVector extends Vector {
   }
 
   @Override
+  @SuppressWarnings("ReferenceEquality")
   public long retainedBytes() {
-    return overheadBytes() + (long) Long.BYTES * values.length;
+    return overheadBytes() + (values == UNREAD ? 0 : (long) Long.BYTES * values.length);
   }
 
   @Override

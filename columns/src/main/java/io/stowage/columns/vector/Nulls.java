@@ -5,24 +5,49 @@ import org.jspecify.annotations.Nullable;
 
 /** Operations on a vector's NULL flags, where no array means no NULLs. */
 public final class Nulls {
+  /** Vectors of only NULLs share their arrays, up to this size. */
+  static final int SHARED_ROWS = 2 * Batch.TARGET_ROWS;
+
+  private static final boolean[] NONE = new boolean[SHARED_ROWS];
+  private static final boolean[] ALL = filled(SHARED_ROWS);
+
   private Nulls() {}
 
+  /** At least so many set flags, which nobody may change. */
   public static boolean[] all(int size) {
-    boolean[] nulls = new boolean[size];
-    Arrays.fill(nulls, true);
-    return nulls;
+    return size <= SHARED_ROWS ? ALL : filled(size);
   }
 
   /** The flags, or nothing if none is set. */
   public static boolean @Nullable [] ifAny(boolean @Nullable [] nulls, int size) {
-    if (nulls != null) {
-      for (int i = 0; i < size; i++) {
-        if (nulls[i]) {
-          return nulls;
-        }
+    return nulls == null || matches(nulls, size, NONE) ? null : nulls;
+  }
+
+  public static boolean areAll(boolean[] nulls, int size) {
+    return areShared(nulls) || matches(nulls, size, ALL);
+  }
+
+  /** Whether these are the flags that {@link #all} hands out. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean areShared(boolean @Nullable [] nulls) {
+    return nulls == ALL;
+  }
+
+  /** Compares by the JVM's own routine, which takes dozens of flags at a time. */
+  private static boolean matches(boolean[] nulls, int size, boolean[] uniform) {
+    for (int from = 0; from < size; from += uniform.length) {
+      int count = Math.min(size - from, uniform.length);
+      if (!Arrays.equals(nulls, from, from + count, uniform, 0, count)) {
+        return false;
       }
     }
-    return null;
+    return true;
+  }
+
+  private static boolean[] filled(int size) {
+    boolean[] nulls = new boolean[size];
+    Arrays.fill(nulls, true);
+    return nulls;
   }
 
   /** NULL where either is. The result may be one of the arguments. */
@@ -39,6 +64,9 @@ public final class Nulls {
   }
 
   static int count(boolean @Nullable [] nulls, int size) {
+    if (areShared(nulls)) {
+      return size;
+    }
     int count = 0;
     if (nulls != null) {
       for (int i = 0; i < size; i++) {
@@ -62,6 +90,9 @@ public final class Nulls {
     if (nulls == null) {
       return null;
     }
+    if (areShared(nulls)) {
+      return all(count);
+    }
     boolean[] gathered = new boolean[count];
     for (int i = 0; i < count; i++) {
       gathered[i] = nulls[rows[i]];
@@ -70,6 +101,9 @@ public final class Nulls {
   }
 
   static boolean @Nullable [] slice(boolean @Nullable [] nulls, int from, int to) {
+    if (areShared(nulls)) {
+      return ALL;
+    }
     return nulls == null ? null : ifAny(Arrays.copyOfRange(nulls, from, to), to - from);
   }
 

@@ -76,6 +76,11 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
     return nulls != null && nulls[row];
   }
 
+  /** Whether every row is known to be NULL without a look at them. False proves nothing. */
+  public final boolean isAllNull() {
+    return Nulls.areShared(nulls);
+  }
+
   public final int nullCount() {
     return Nulls.count(nulls, size);
   }
@@ -130,7 +135,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
 
   /** Object headers and the NULLs. */
   final long overheadBytes() {
-    return 64L + (nulls == null ? 0 : nulls.length);
+    return 64L + (nulls == null || isAllNull() ? 0 : nulls.length);
   }
 
   /** Whether an array of this length wastes enough to be worth copying. */

@@ -1,6 +1,7 @@
 package io.stowage.columns.codec;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
 import io.stowage.model.type.DataType;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -58,16 +59,24 @@ public final class BlockCodec {
           "%d rows of %d columns make no block of %s"
               .formatted(batch.rows(), batch.width(), types));
     }
-    BlockWriter out = new BlockWriter(HEADER_BYTES + 2L * (batch.rows() + 16) * batch.width());
-    out.advance(HEADER_BYTES);
-    batch.columns().forEach(column -> ColumnCodec.write(column, out));
-    byte[] block = out.toArray();
+    byte[] block = write(batch.columns());
     ByteBuffer.wrap(block)
         .order(ByteOrder.LITTLE_ENDIAN)
         .putInt(LENGTH_AT, block.length)
         .putInt(ROWS_AT, batch.rows())
         .putInt(0, computeChecksum(block, 0, block.length));
     return block;
+  }
+
+  private static byte[] write(List<Vector> columns) {
+    BlockWriter out = BlockWriter.acquire();
+    try {
+      out.advance(HEADER_BYTES);
+      columns.forEach(column -> ColumnCodec.write(column, out));
+      return out.toArray();
+    } finally {
+      out.release();
+    }
   }
 
   public Batch decode(byte[] block) {

@@ -4,15 +4,61 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Arrays;
 
-/** The growing bytes of a block. */
+/**
+ * The growing bytes of a block, and the working arrays of the encoders. Each thread uses the same
+ * one for all its blocks: filling an array that is in the cache costs a third of filling a new one.
+ */
 final class BlockWriter {
   private static final int MAX_BYTES = Integer.MAX_VALUE - 16;
 
-  private byte[] bytes;
+  /** No pool counts what a thread keeps, so a writer that has grown beyond this is dropped. */
+  private static final int MOST_KEPT_BYTES = 512 << 10;
+
+  private static final ThreadLocal<BlockWriter> OF_THREAD =
+      ThreadLocal.withInitial(BlockWriter::new);
+
+  private final long[] steps = new long[PackedLongs.FRAME];
+  private long[] numbers = new long[0];
+  private long[] quotients = new long[0];
+  private boolean[] flags = new boolean[0];
+  private byte[] bytes = new byte[1024];
   private int position;
 
-  BlockWriter(long capacity) {
-    bytes = new byte[(int) Math.min(capacity, MAX_BYTES)];
+  private BlockWriter() {}
+
+  /** This thread's writer, empty. Hand it back by {@link #release}. */
+  static BlockWriter acquire() {
+    BlockWriter writer = OF_THREAD.get();
+    writer.position = 0;
+    return writer;
+  }
+
+  void release() {
+    long words = (long) numbers.length + quotients.length;
+    if (bytes.length + Long.BYTES * words > MOST_KEPT_BYTES) {
+      OF_THREAD.remove();
+    }
+  }
+
+  /** Room for the steps of one frame. */
+  long[] steps() {
+    return steps;
+  }
+
+  /** Room for a column's numbers. Asking again for as many or fewer gives the same array. */
+  long[] numbers(int count) {
+    numbers = numbers.length < count ? new long[count] : numbers;
+    return numbers;
+  }
+
+  long[] quotients(int count) {
+    quotients = quotients.length < count ? new long[count] : quotients;
+    return quotients;
+  }
+
+  boolean[] flags(int count) {
+    flags = flags.length < count ? new boolean[count] : flags;
+    return flags;
   }
 
   int position() {

@@ -7,91 +7,142 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 import io.stowage.model.type.DataType;
-import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** One column of a block: which rows are NULL, and then the values of the others only. */
 final class ColumnCodec {
+  private static final int NO_NULLS = 0;
+  private static final int SOME_NULLS = 1;
+  private static final int ONLY_NULLS = 2;
+
   private ColumnCodec() {}
 
   static void write(Vector column, BlockWriter out) {
-    boolean[] nulls = Nulls.ifAny(column.nulls(), column.size());
-    out.writeFlag(nulls != null);
+    int rows = column.size();
+    boolean[] nulls = Nulls.ifAny(column.nulls(), rows);
     if (nulls == null) {
-      writeValues(column, out);
+      out.writeNumber(NO_NULLS);
+    } else if (Nulls.areAll(nulls, rows)) {
+      out.writeNumber(ONLY_NULLS);
       return;
+    } else {
+      out.writeNumber(SOME_NULLS);
+      Bitmaps.write(nulls, rows, out);
     }
-    long[] flags = new long[column.size()];
-    int[] present = new int[flags.length];
-    int count = 0;
-    for (int i = 0; i < flags.length; i++) {
-      int flag = nulls[i] ? 1 : 0;
-      flags[i] = flag;
-      present[count] = i;
-      count += 1 - flag;
+    switch (column) {
+      case LongVector longs -> {
+        out.writeFlag(false);
+        writeNumbers(longs.values(), nulls, rows, out);
+      }
+      case WideVector wide -> {
+        out.writeFlag(true);
+        writeNumbers(wide.high(), nulls, rows, out);
+        writeNumbers(wide.low(), nulls, rows, out);
+      }
+      case DoubleVector doubles ->
+          writeNumbers(bitsOf(doubles.values(), rows, out.numbers(rows)), nulls, rows, out);
+      case TextVector text -> TextCodec.write(nulls == null ? text : present(text, nulls), out);
     }
-    PackedLongs.write(flags, flags.length, out);
-    writeValues(column.gather(present, count), out);
   }
 
   static Vector read(DataType type, int rows, BlockReader in) {
     in.expandBy((long) rows * Math.max(type.width(), Long.BYTES));
-    if (!in.readFlag()) {
-      return readValues(type, rows, in);
+    int kind = in.readCount(ONLY_NULLS);
+    if (kind == ONLY_NULLS) {
+      return Vector.allNull(type, rows);
     }
-    long[] flags = PackedLongs.read(rows, in);
-    int[] positions = new int[rows];
-    int count = 0;
-    for (int i = 0; i < rows; i++) {
-      int flag = (int) flags[i] & 1;
-      positions[i] = count | -flag;
-      count += 1 - flag;
+    boolean[] nulls = null;
+    int count = rows;
+    if (kind == SOME_NULLS) {
+      int bitmap = Bitmaps.skip(rows, in);
+      nulls = Bitmaps.toFlags(in.bytes(), bitmap, rows);
+      count -= Bitmaps.countSet(in.bytes(), bitmap, rows);
     }
-    return readValues(type, count, in).gatherOrNull(positions, rows);
-  }
-
-  private static void writeValues(Vector column, BlockWriter out) {
-    int count = column.size();
-    switch (column) {
-      case LongVector longs -> {
-        out.writeFlag(false);
-        PackedLongs.write(longs.values(), count, out);
-      }
-      case WideVector wide -> {
-        out.writeFlag(true);
-        PackedLongs.write(wide.high(), count, out);
-        PackedLongs.write(wide.low(), count, out);
-      }
-      case DoubleVector doubles -> {
-        long[] bits = new long[count];
-        Arrays.setAll(bits, i -> Double.doubleToRawLongBits(doubles.values()[i]));
-        PackedLongs.write(bits, count, out);
-      }
-      case TextVector text -> TextCodec.write(text, out);
-    }
-  }
-
-  private static Vector readValues(DataType type, int count, BlockReader in) {
     return switch (type.kind()) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL ->
-          readWhole(type, count, in);
-      case DOUBLE -> {
-        long[] bits = PackedLongs.read(count, in);
-        double[] values = new double[count];
-        Arrays.setAll(values, i -> Double.longBitsToDouble(bits[i]));
-        yield DoubleVector.of(values);
+          readWhole(type, nulls, rows, count, in);
+      case DOUBLE -> new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
+      case TEXT, BYTES -> {
+        TextVector present = TextCodec.read(count, in);
+        yield nulls == null ? present : present.gatherOrNull(positionsOf(nulls), rows);
       }
-      case TEXT, BYTES -> TextCodec.read(count, in);
     };
   }
 
-  private static Vector readWhole(DataType type, int count, BlockReader in) {
+  private static Vector readWhole(
+      DataType type, boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
     if (!in.readFlag()) {
-      return LongVector.of(PackedLongs.read(count, in));
+      return new LongVector(readNumbers(nulls, rows, count, in), nulls, rows);
     }
     if (type.width() <= Long.BYTES) {
       throw BlockReader.corrupt("it has 128-bit values for a " + type);
     }
-    long[] high = PackedLongs.read(count, in);
-    return new WideVector(high, PackedLongs.read(count, in), null, count).narrow();
+    long[] high = readNumbers(nulls, rows, count, in);
+    return new WideVector(high, readNumbers(nulls, rows, count, in), nulls, rows).narrow();
+  }
+
+  private static void writeNumbers(
+      long[] values, boolean @Nullable [] nulls, int rows, BlockWriter out) {
+    if (nulls == null) {
+      NumberCodec.write(values, rows, out);
+      return;
+    }
+    long[] present = out.numbers(rows);
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      present[count] = values[row];
+      count += nulls[row] ? 0 : 1;
+    }
+    NumberCodec.write(present, count, out);
+  }
+
+  /** Reads {@code count} values to the front, and spreads them out to their rows from the back. */
+  private static long[] readNumbers(
+      boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
+    long[] values = new long[rows];
+    NumberCodec.read(values, count, in);
+    if (nulls != null) {
+      for (int row = rows - 1, before = count; row >= before; row--) {
+        before -= nulls[row] ? 0 : 1;
+        values[row] = values[before];
+      }
+    }
+    return values;
+  }
+
+  private static TextVector present(TextVector text, boolean[] nulls) {
+    int[] rows = new int[text.size()];
+    int count = 0;
+    for (int row = 0; row < rows.length; row++) {
+      rows[count] = row;
+      count += nulls[row] ? 0 : 1;
+    }
+    return text.gather(rows, count);
+  }
+
+  /** For each row its position among those that are not NULL, or else -1. */
+  private static int[] positionsOf(boolean[] nulls) {
+    int[] positions = new int[nulls.length];
+    for (int row = 0, count = 0; row < positions.length; row++) {
+      int flag = nulls[row] ? 1 : 0;
+      positions[row] = count | -flag;
+      count += 1 - flag;
+    }
+    return positions;
+  }
+
+  private static long[] bitsOf(double[] values, int count, long[] bits) {
+    for (int i = 0; i < count; i++) {
+      bits[i] = Double.doubleToRawLongBits(values[i]);
+    }
+    return bits;
+  }
+
+  private static double[] doublesOf(long[] bits) {
+    double[] values = new double[bits.length];
+    for (int i = 0; i < values.length; i++) {
+      values[i] = Double.longBitsToDouble(bits[i]);
+    }
+    return values;
   }
 }

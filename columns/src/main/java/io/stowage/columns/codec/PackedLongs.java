@@ -6,16 +6,19 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Numbers as distances from their least, each in as many bits as the greatest distance needs. If
- * the steps from one to the next need fewer, as in a sorted key, those are packed instead. All
+ * Bit-packs numbers in frames of 512. A frame holds each number's distance from its least, in as
+ * many bits as the greatest distance needs. If the steps from one number to the next need fewer, as
+ * in a sorted key, those are packed instead. So an outlier or a jump widens only its own frame. All
  * arithmetic wraps, so any longs will do.
  */
 final class PackedLongs {
+  static final int FRAME = 512;
+
   /** The most bits that one unaligned word is sure to hold. Wider numbers take all 64. */
   private static final int MAX_PACKED_BITS = 56;
 
-  /** So many steps are looked at before all are. */
-  private static final int SAMPLE = 32;
+  /** So many steps are looked at before all of a frame's are. */
+  private static final int SAMPLE = 16;
 
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
@@ -23,10 +26,10 @@ final class PackedLongs {
   private PackedLongs() {}
 
   private record Span(long least, int bits) {
-    static Span of(long[] values, int count) {
-      long least = values[0];
+    static Span of(long[] values, int from, int to) {
+      long least = values[from];
       long most = least;
-      for (int i = 1; i < count; i++) {
+      for (int i = from + 1; i < to; i++) {
         least = Math.min(least, values[i]);
         most = Math.max(most, values[i]);
       }
@@ -36,104 +39,159 @@ final class PackedLongs {
   }
 
   static void write(long[] values, int count, BlockWriter out) {
-    if (count == 0) {
-      return;
+    long previous = 0;
+    for (int from = 0; from < count; from += FRAME) {
+      writeFrame(values, from, Math.min(from + FRAME, count), previous, out);
+      previous = values[Math.min(from + FRAME, count) - 1];
     }
-    Span span = Span.of(values, count);
-    if (count > SAMPLE && Span.of(steps(values, SAMPLE), SAMPLE).bits() < span.bits()) {
-      long[] steps = steps(values, count - 1);
-      Span stepSpan = Span.of(steps, steps.length);
+  }
+
+  /**
+   * A frame starts with its bits, negated if it has steps. Its base is told from the last value.
+   */
+  private static void writeFrame(long[] values, int from, int to, long previous, BlockWriter out) {
+    Span span = Span.of(values, from, to);
+    long[] steps = out.steps();
+    if (to - from > SAMPLE && stepsOf(values, from, SAMPLE, steps).bits() < span.bits()) {
+      Span stepSpan = stepsOf(values, from, to - from - 1, steps);
       if (stepSpan.bits() < span.bits()) {
-        out.writeFlag(true);
-        out.writeNumber(values[0]);
-        pack(steps, steps.length, stepSpan, out);
+        out.writeNumber(~stepSpan.bits());
+        out.writeNumber(values[from] - previous);
+        out.writeNumber(stepSpan.least());
+        pack(steps, 0, to - from - 1, stepSpan.least(), stepSpan.bits(), out);
         return;
       }
     }
-    out.writeFlag(false);
-    pack(values, count, span, out);
+    out.writeNumber(span.bits());
+    out.writeNumber(span.least() - previous);
+    pack(values, from, to, span.least(), span.bits(), out);
   }
 
   static long[] read(int count, BlockReader in) {
     long[] values = new long[count];
-    if (count == 0) {
-      return values;
-    }
-    if (in.readFlag()) {
-      long sum = in.readNumber();
-      unpack(values, 1, in);
-      for (int i = 0; i < count; i++) {
-        sum += values[i];
-        values[i] = sum;
-      }
-    } else {
-      unpack(values, 0, in);
-    }
+    read(values, count, in);
     return values;
   }
 
-  private static long[] steps(long[] values, int count) {
-    long[] steps = new long[count];
-    for (int i = 0; i < count; i++) {
-      steps[i] = values[i + 1] - values[i];
+  /** Reads into the start of {@code values}. */
+  static void read(long[] values, int count, BlockReader in) {
+    long previous = 0;
+    for (int from = 0; from < count; from += FRAME) {
+      int to = Math.min(from + FRAME, count);
+      int bits = BlockReader.within(in.readNumber(), ~Long.SIZE, Long.SIZE);
+      long base = previous + in.readNumber();
+      if (bits < 0) {
+        values[from] = base;
+        unpack(values, from + 1, to, in.readNumber(), ~bits, in);
+        accumulate(values, from, to);
+      } else {
+        unpack(values, from, to, base, bits, in);
+      }
+      previous = values[to - 1];
     }
-    return steps;
   }
 
-  private static void pack(long[] values, int count, Span span, BlockWriter out) {
-    long least = span.least();
-    int bits = span.bits();
-    out.writeNumber(least);
-    out.writeNumber(bits);
-    int length = packedLength(count, bits);
+  private static Span stepsOf(long[] values, int from, int count, long[] steps) {
+    for (int i = 0; i < count; i++) {
+      steps[i] = values[from + i + 1] - values[from + i];
+    }
+    return Span.of(steps, 0, count);
+  }
+
+  private static void accumulate(long[] values, int from, int to) {
+    long sum = 0;
+    for (int i = from; i < to; i++) {
+      sum += values[i];
+      values[i] = sum;
+    }
+  }
+
+  private static void pack(long[] values, int from, int to, long least, int bits, BlockWriter out) {
+    int length = packedLength(to - from, bits);
     byte[] bytes = out.reserve((long) length + Long.BYTES);
     int at = out.position();
     if (bits == Long.SIZE) {
-      for (int i = 0; i < count; i++) {
-        WORDS.set(bytes, at + i * Long.BYTES, values[i] - least);
+      for (int i = from; i < to; i++) {
+        WORDS.set(bytes, at + (i - from) * Long.BYTES, values[i] - least);
       }
     } else if (bits > 0) {
-      long pending = 0;
-      int held = 0;
-      for (int i = 0; i < count; i++) {
-        pending |= (values[i] - least) << held;
-        held += bits;
-        WORDS.set(bytes, at, pending);
-        at += held >>> 3;
-        pending >>>= held & ~7;
-        held &= 7;
-      }
+      packNarrow(values, from, to, least, bits, bytes, at);
     }
     out.advance(length);
   }
 
-  private static void unpack(long[] values, int first, BlockReader in) {
-    long least = in.readNumber();
-    int bits = in.readCount(Long.SIZE);
-    if (bits == 0) {
-      Arrays.fill(values, first, values.length, least);
-      return;
-    }
-    int count = values.length - first;
-    int at = in.take(packedLength(count, bits));
-    byte[] bytes = in.bytes();
-    long mask = -1L >>> (Long.SIZE - bits);
-    // A whole word is read for each number, until that would run off the array.
-    int whole = Math.clamp(Byte.SIZE * ((long) bytes.length - at - Long.BYTES) / bits, 0, count);
-    for (int i = 0, bit = 0; i < whole; i++, bit += bits) {
-      values[first + i] = least + ((long) WORDS.get(bytes, at + (bit >>> 3)) >>> (bit & 7) & mask);
-    }
-    for (int i = whole, bit = whole * bits; i < count; i++, bit += bits) {
-      values[first + i] = least + (lastWord(bytes, at + (bit >>> 3)) >>> (bit & 7) & mask);
+  /** Puts as many numbers into each store as their width allows. */
+  private static void packNarrow(
+      long[] values, int from, int to, long least, int bits, byte[] bytes, int at) {
+    long pending = 0;
+    int held = 0;
+    for (int i = from; i < to; ) {
+      long word = values[i++] - least;
+      int width = bits;
+      if (bits <= MAX_PACKED_BITS / 4 && i + 2 < to) {
+        word |= (values[i] - least) << bits;
+        word |= (values[i + 1] - least) << (2 * bits);
+        word |= (values[i + 2] - least) << (3 * bits);
+        width = 4 * bits;
+        i += 3;
+      } else if (bits <= MAX_PACKED_BITS / 2 && i < to) {
+        word |= (values[i++] - least) << bits;
+        width = 2 * bits;
+      }
+      pending |= word << held;
+      held += width;
+      WORDS.set(bytes, at, pending);
+      at += held >>> 3;
+      pending >>>= held & ~7;
+      held &= 7;
     }
   }
 
-  private static long lastWord(byte[] bytes, int at) {
-    long word = 0;
-    for (int i = Math.min(bytes.length - at, Long.BYTES) - 1; i >= 0; i--) {
-      word = word << Byte.SIZE | (bytes[at + i] & 0xFF);
+  private static void unpack(
+      long[] values, int from, int to, long least, int bits, BlockReader in) {
+    if (bits == 0) {
+      Arrays.fill(values, from, to, least);
+      return;
     }
-    return word;
+    int length = packedLength(to - from, bits);
+    int at = in.take(length);
+    byte[] bytes = in.bytes();
+    if (bytes.length - at - length < Long.BYTES) {
+      // A whole word is read for each number, which would run off the array.
+      bytes = Arrays.copyOfRange(bytes, at, at + length + Long.BYTES);
+      at = 0;
+    }
+    unpack(values, from, to, least, bits, bytes, at);
+  }
+
+  /** Takes as many numbers from each load as their width allows. */
+  private static void unpack(
+      long[] values, int from, int to, long least, int bits, byte[] bytes, int at) {
+    long mask = -1L >>> (Long.SIZE - bits);
+    int i = from;
+    int bit = 0;
+    if (bits <= MAX_PACKED_BITS / 4) {
+      for (; i < to - 3; i += 4, bit += 4 * bits) {
+        long word = load(bytes, at, bit);
+        values[i] = least + (word & mask);
+        values[i + 1] = least + (word >>> bits & mask);
+        values[i + 2] = least + (word >>> (2 * bits) & mask);
+        values[i + 3] = least + (word >>> (3 * bits) & mask);
+      }
+    } else if (bits <= MAX_PACKED_BITS / 2) {
+      for (; i < to - 1; i += 2, bit += 2 * bits) {
+        long word = load(bytes, at, bit);
+        values[i] = least + (word & mask);
+        values[i + 1] = least + (word >>> bits & mask);
+      }
+    }
+    for (; i < to; i++, bit += bits) {
+      values[i] = least + (load(bytes, at, bit) & mask);
+    }
+  }
+
+  private static long load(byte[] bytes, int at, int bit) {
+    return (long) WORDS.get(bytes, at + (bit >>> 3)) >>> (bit & 7);
   }
 
   private static int packedLength(int count, int bits) {

@@ -14,6 +14,9 @@ final class TextCodec {
 
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
 
+  /** Longer values are not ids, and LZ4 may do far better than to halve them. */
+  private static final int LONGEST_MEAN_TO_PACK = 64;
+
   /** LZ4 refuses input of nearly 2 GB. */
   private static final int MOST_BYTES_TO_COMPRESS = 1 << 30;
 
@@ -27,7 +30,7 @@ final class TextCodec {
     out.writeFlag(dictionary.isPresent());
     if (dictionary.isPresent()) {
       out.writeNumber(dictionary.get().values().size());
-      PackedLongs.write(dictionary.get().codes().values(), text.size(), out);
+      NumberCodec.write(dictionary.get().codes().values(), text.size(), out);
     }
     writeEntries(dictionary.map(Dictionary::values).orElse(text), out);
   }
@@ -37,7 +40,8 @@ final class TextCodec {
       return new TextVector(readEntries(count, in), null, null, count);
     }
     int entries = in.readCount(count);
-    long[] packed = PackedLongs.read(count, in);
+    long[] packed = new long[count];
+    NumberCodec.read(packed, count, in);
     int[] codes = new int[count];
     for (int i = 0; i < count; i++) {
       codes[i] = BlockReader.within(packed[i], 0, entries - 1);
@@ -48,12 +52,13 @@ final class TextCodec {
   private static void writeEntries(TextVector text, BlockWriter out) {
     TextVector flat = text.codes() == null ? text : text.flatten();
     int[] offsets = flat.entries().offsets();
-    long[] lengths = new long[flat.size()];
-    for (int i = 0; i < lengths.length; i++) {
+    int count = flat.size();
+    long[] lengths = out.numbers(count);
+    for (int i = 0; i < count; i++) {
       lengths[i] = (long) offsets[i + 1] - offsets[i];
     }
-    PackedLongs.write(lengths, lengths.length, out);
-    writeBytes(flat.bytes(), offsets[0], offsets[lengths.length] - offsets[0], out);
+    PackedLongs.write(lengths, count, out);
+    writeBytes(flat.bytes(), offsets[0], offsets[count] - offsets[0], count, out);
   }
 
   private static TextEntries readEntries(int count, BlockReader in) {
@@ -63,11 +68,27 @@ final class TextCodec {
       offsets[i + 1] =
           offsets[i] + BlockReader.within(lengths[i], 0, Integer.MAX_VALUE - offsets[i]);
     }
-    return new TextEntries(readBytes(offsets[count], in), offsets, count);
+    in.expandBy(offsets[count]);
+    byte[] bytes =
+        in.readFlag() ? NibblePacking.read(offsets[count], in) : decompress(offsets[count], in);
+    return new TextEntries(bytes, offsets, count);
+  }
+
+  private static void writeBytes(byte[] bytes, int from, int length, int count, BlockWriter out) {
+    Optional<NibblePacking.Alphabet> alphabet =
+        LEAST_BYTES_TO_COMPRESS <= length && length <= (long) LONGEST_MEAN_TO_PACK * count
+            ? NibblePacking.alphabetOf(bytes, from, length)
+            : Optional.empty();
+    out.writeFlag(alphabet.isPresent());
+    if (alphabet.isPresent()) {
+      NibblePacking.write(alphabet.get(), bytes, from, length, out);
+    } else {
+      compress(bytes, from, length, out);
+    }
   }
 
   /** Stores the bytes compressed only if that saves an eighth; the stored length tells which. */
-  private static void writeBytes(byte[] bytes, int from, int length, BlockWriter out) {
+  private static void compress(byte[] bytes, int from, int length, BlockWriter out) {
     if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
       LZ4Compressor compressor = LZ4.fastCompressor();
       byte[] compressed = new byte[compressor.maxCompressedLength(length)];
@@ -82,10 +103,9 @@ final class TextCodec {
     out.writeBytes(bytes, from, length);
   }
 
-  private static byte[] readBytes(int length, BlockReader in) {
+  private static byte[] decompress(int length, BlockReader in) {
     int stored = in.readCount(length);
     int at = in.take(stored);
-    in.expandBy(length);
     if (stored == length) {
       return Arrays.copyOfRange(in.bytes(), at, at + length);
     }

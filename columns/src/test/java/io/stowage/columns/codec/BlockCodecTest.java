@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Samples;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -16,6 +17,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Random;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import net.jqwik.api.ForAll;
@@ -84,7 +88,68 @@ class BlockCodecTest {
                     List.of(
                         new Value.Whole((1L << 50) + i / 3), new Value.Text("depot " + i * i % 7)))
             .toList();
-    assertThat(new BlockCodec(types).encode(Batch.ofRows(types, rows))).hasSizeLessThan(1600);
+    assertThat(new BlockCodec(types).encode(Batch.ofRows(types, rows))).hasSizeLessThan(1650);
+  }
+
+  /** Columns with divisors, runs, steps, outliers and NULLs, of every width and across frames. */
+  @Property(tries = 3000)
+  void decodesNumbersOfEveryShape(@ForAll long seed) {
+    Random random = new Random(seed);
+    int rows = 1 + random.nextInt(1200);
+    long divisor = random.nextBoolean() ? 1 : random.nextLong() >> random.nextInt(64);
+    int unusedBits = random.nextInt(64);
+    int runLength = 1 + random.nextInt(2) * random.nextInt(9);
+    boolean stepping = random.nextBoolean();
+    long base = random.nextLong() >> random.nextInt(64);
+    long[] values = new long[rows];
+    boolean[] nulls = new boolean[rows];
+    int nullPercent = List.of(0, 0, 1, 50, 99, 100).get(random.nextInt(6));
+    for (int row = 0; row < rows; row++) {
+      long previous = row == 0 ? base : values[row - 1];
+      long fresh = (stepping ? previous : base) + (random.nextLong() >>> unusedBits) * divisor;
+      values[row] = random.nextInt(runLength) == 0 ? fresh : previous;
+      nulls[row] = random.nextInt(100) < nullPercent;
+    }
+    if (random.nextInt(3) == 0) {
+      values[random.nextInt(rows)] += random.nextLong() >> random.nextInt(64);
+    }
+    List<DataType> types = List.of(DataType.BIGINT);
+    Batch batch = Batch.of(rows, new LongVector(values, nulls, rows));
+    BlockCodec codec = new BlockCodec(types);
+    assertThat(codec.decode(codec.encode(batch)).toRows(types)).isEqualTo(batch.toRows(types));
+  }
+
+  @Test
+  void wholeSecondsRunsAndHexadecimalIdsTakeOnlyTheBitsThatVary() {
+    Random random = new Random(1);
+    int rows = 4001;
+    assertThat(
+            bitsPerRow(
+                DataType.BIGINT, rows, _ -> new Value.Whole(random.nextInt(1 << 16) * 1_000_000L)))
+        .isLessThan(17);
+    assertThat(
+            bitsPerRow(
+                DataType.BIGINT,
+                rows,
+                row -> new Value.Whole(new Random(row / 8 * 7919L).nextLong() >>> 32)))
+        .isLessThan(6);
+    assertThat(
+            bitsPerRow(
+                DataType.TEXT,
+                rows,
+                _ -> new Value.Text("%015x".formatted(random.nextLong() >>> 4))))
+        .isLessThan(61);
+  }
+
+  /** Also checks that the values come back. */
+  private static double bitsPerRow(DataType type, int rows, IntFunction<Value> valueOfRow) {
+    List<DataType> types = List.of(type);
+    List<List<Value>> values =
+        IntStream.range(0, rows).mapToObj(row -> List.of(valueOfRow.apply(row))).toList();
+    BlockCodec codec = new BlockCodec(types);
+    byte[] block = codec.encode(Batch.ofRows(types, values));
+    assertThat(codec.decode(block).toRows(types)).isEqualTo(values);
+    return 8.0 * block.length / rows;
   }
 
   @Test

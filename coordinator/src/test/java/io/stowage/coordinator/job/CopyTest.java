@@ -51,16 +51,16 @@ class CopyTest extends OnCluster {
   @Test
   void blocksComeBackInAndAreCutBetweenChunks() {
     client.run(
-        "CREATE TABLE t AS SELECT n, md5(n::text) AS v FROM generate_series(1, 300000) g(n)");
+        "CREATE TABLE t AS SELECT n, md5(n::text) AS v FROM generate_series(1, 600000) g(n)");
     byte[] blocks =
         Client.copied(((Reply.CopyOut) client.reply("COPY t TO STDOUT (FORMAT blocks)")).rows());
     String create = "CREATE OR REPLACE TABLE u (n BIGINT, v TEXT) FROM STDIN (FORMAT blocks)";
     assertThat(blocks.length).isGreaterThan(8 << 20);
-    assertThat(client.copy(create, blocks)).isEqualTo("COPY 300000");
+    assertThat(client.copy(create, blocks)).isEqualTo("COPY 600000");
     assertThatThrownBy(() -> client.copy(create, Arrays.copyOf(blocks, blocks.length - 1)))
         .hasMessageContaining("unfinished");
     assertThat(client.run("SELECT count(DISTINCT n) FROM u WHERE v = md5(n::text)"))
-        .isEqualTo("300000");
+        .isEqualTo("600000");
 
     byte[] constant =
         Client.copied(

@@ -113,8 +113,15 @@ public final class Stages {
   public static PhysicalPlan numbers(long count) {
     Expr digest =
         Call.of(ScalarFunction.MD5, DataType.TEXT, Call.of(ScalarFunction.CAST, DataType.TEXT, N));
+    // With a seventeenth character the text stays large in blocks, and zstd can still shrink it.
+    Expr text =
+        Call.of(
+            ScalarFunction.CONCAT,
+            DataType.TEXT,
+            digest,
+            new Literal(new Value.Text("#"), DataType.TEXT));
     return node(
-        new Project(List.of(Project.Assignment.keep(N), new Project.Assignment(TEXT, digest))),
+        new Project(List.of(Project.Assignment.keep(N), new Project.Assignment(TEXT, text))),
         node(new Series(N, 0, 1, count)));
   }
 

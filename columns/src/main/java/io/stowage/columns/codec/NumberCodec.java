@@ -1,0 +1,161 @@
+package io.stowage.columns.codec;
+
+/**
+ * Numbers without NULLs. Two kinds of redundancy are taken out before the rest is bit-packed.
+ *
+ * <ul>
+ *   <li>Runs, as a join leaves in the columns of its "one" side: a bit for each row tells whether
+ *       it repeats the row before, and only the other rows' values follow.
+ *   <li>A common divisor, as TIMESTAMPs of whole seconds or prices in steps of five have. The
+ *       values 1000, 1060 and 1180 become the base 1000, the divisor 60, and 0, 1 and 3.
+ * </ul>
+ */
+final class NumberCodec {
+  /** Fewer values are just packed. */
+  private static final int FEWEST_TO_EXAMINE = 32;
+
+  /** So many values, spread over the column, tell whether it is worth a look at all of them. */
+  private static final int SAMPLE = 32;
+
+  /** Runs must promise to save so many bits a row, for the one that their flags cost. */
+  private static final int LEAST_BITS_SAVED_BY_RUNS = 3;
+
+  private NumberCodec() {}
+
+  /** May overwrite {@link BlockWriter#numbers}, which {@code values} may be. */
+  static void write(long[] values, int count, BlockWriter out) {
+    boolean runs = count >= FEWEST_TO_EXAMINE && runsPay(values, count);
+    out.writeFlag(runs);
+    if (!runs) {
+      writeDivided(values, count, out);
+      return;
+    }
+    long[] heads = out.numbers(count);
+    boolean[] repeats = out.flags(count);
+    int kept = 0;
+    long previous = ~values[0];
+    for (int i = 0; i < count; i++) {
+      long value = values[i];
+      long difference = value ^ previous;
+      int changed = (int) ((difference | -difference) >>> 63);
+      repeats[i] = changed == 0;
+      heads[kept] = value;
+      kept += changed;
+      previous = value;
+    }
+    Bitmaps.write(repeats, count, out);
+    writeDivided(heads, kept, out);
+  }
+
+  /** Reads into the start of {@code values}. */
+  static void read(long[] values, int count, BlockReader in) {
+    if (!in.readFlag()) {
+      readDivided(values, count, in);
+      return;
+    }
+    int repeats = Bitmaps.skip(count, in);
+    byte[] bytes = in.bytes();
+    if (count == 0 || Bitmaps.bit(bytes, repeats, 0) == 1) {
+      throw BlockReader.corrupt("its first value repeats nothing");
+    }
+    int heads = count - Bitmaps.countSet(bytes, repeats, count);
+    readDivided(values, heads, in);
+    for (int i = count - 1, head = heads - 1; i > head; i--) {
+      values[i] = values[head];
+      head -= 1 - Bitmaps.bit(bytes, repeats, i);
+    }
+  }
+
+  /** Compares the bits that sampled repeats would take, as steps, with the cost of the flags. */
+  private static boolean runsPay(long[] values, int count) {
+    int stride = (count - 1) / (SAMPLE - 1);
+    int repeats = 0;
+    long anyBits = 0;
+    for (int i = 0, at = 0; i < SAMPLE - 1; i++, at += stride) {
+      long step = values[at + 1] - values[at];
+      repeats += step == 0 ? 1 : 0;
+      anyBits |= Math.abs(step);
+    }
+    // Trailing zeros come from a divisor, and cost nothing.
+    int bits =
+        Long.SIZE - Long.numberOfLeadingZeros(anyBits >>> Long.numberOfTrailingZeros(anyBits));
+    return repeats * bits >= LEAST_BITS_SAVED_BY_RUNS * SAMPLE;
+  }
+
+  private static void writeDivided(long[] values, int count, BlockWriter out) {
+    long divisor = count < FEWEST_TO_EXAMINE ? 1 : sampledDivisor(values, count);
+    if (divisor > 1) {
+      long base = values[0];
+      long[] quotients = out.quotients(count);
+      if (divide(values, count, base, divisor, quotients)) {
+        out.writeNumber(divisor);
+        out.writeNumber(base);
+        PackedLongs.write(quotients, count, out);
+        return;
+      }
+    }
+    out.writeNumber(1);
+    PackedLongs.write(values, count, out);
+  }
+
+  private static void readDivided(long[] values, int count, BlockReader in) {
+    long divisor = in.readNumber();
+    long base = divisor == 1 ? 0 : in.readNumber();
+    PackedLongs.read(values, count, in);
+    if (divisor != 1) {
+      for (int i = 0; i < count; i++) {
+        values[i] = base + values[i] * divisor;
+      }
+    }
+  }
+
+  /** The greatest common divisor of some distances from the first value; at most 1 if useless. */
+  private static long sampledDivisor(long[] values, int count) {
+    long divisor = 0;
+    for (int i = count - 1; i > 0 && divisor != 1; i -= count / SAMPLE) {
+      long other = Math.abs(values[i] - values[0]);
+      while (other != 0) {
+        long remainder = divisor % other;
+        divisor = other;
+        other = remainder;
+      }
+      divisor = Math.abs(divisor);
+    }
+    return divisor;
+  }
+
+  /**
+   * Divides without a division: it shifts out the divisor's factors of two, and multiplies by the
+   * inverse of the odd rest, modulo 2^64. Multiplying back restores any value whose low bits were
+   * zero, and the quotient is small only if the division was exact.
+   *
+   * @return whether the quotients restore the values, and are small
+   */
+  private static boolean divide(
+      long[] values, int count, long base, long divisor, long[] quotients) {
+    int shift = Long.numberOfTrailingZeros(divisor);
+    long inverse = inverseOf(divisor >>> shift);
+    long anyBits = 0;
+    long magnitudes = 0;
+    for (int i = 0; i < count; i++) {
+      long distance = values[i] - base;
+      long quotient = (distance >> shift) * inverse;
+      quotients[i] = quotient;
+      anyBits |= distance;
+      magnitudes |= quotient ^ quotient >> 63;
+    }
+    return Long.numberOfTrailingZeros(anyBits) >= shift
+        && Long.numberOfLeadingZeros(magnitudes) > Long.SIZE - Long.numberOfLeadingZeros(divisor);
+  }
+
+  /**
+   * Newton's method: an odd number is its own inverse in three bits, and each step doubles them.
+   */
+  private static long inverseOf(long odd) {
+    long inverse = odd;
+    for (int step = 0; step < 5; step++) {
+      inverse *= 2 - odd * inverse;
+    }
+    return inverse;
+  }
+}

@@ -43,7 +43,8 @@ public final class RowHashes {
     }
   }
 
-  private static long[] words(Vector key) {
+  /** Each row's word, which is arbitrary at a NULL. Nobody may change the array. */
+  public static long[] words(Vector key) {
     return switch (key) {
       case LongVector longs -> longs.values();
       case DoubleVector doubles -> words(doubles.values(), key.size());

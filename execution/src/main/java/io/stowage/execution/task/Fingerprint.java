@@ -2,23 +2,68 @@ package io.stowage.execution.task;
 
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.layout.KeyHash;
+import java.util.Arrays;
 
-/** The sum of the hashes of some rows, which neither their order nor their batching changes. */
+/**
+ * The sum of the hashes of some rows, which neither their order nor their batching changes. Every
+ * held value is hashed, so a column costs one multiplication, and only the whole row is mixed well.
+ */
 final class Fingerprint {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int ROTATION = 29;
+
   private long[] hashes = new long[0];
   private long sum;
 
   void add(Batch batch) {
-    if (hashes.length < batch.rows()) {
-      hashes = new long[batch.rows()];
+    int rows = batch.rows();
+    if (hashes.length < rows) {
+      hashes = new long[rows];
     }
-    RowHashes.fill(batch, hashes);
-    for (int row = 0; row < batch.rows(); row++) {
-      sum += hashes[row];
+    Arrays.fill(hashes, 0, rows, KeyHash.SEED);
+    for (int c = 0; c < batch.width(); c++) {
+      fold(batch.column(c), hashes);
     }
+    sum += mixedSum(hashes, rows);
   }
 
   long value() {
     return sum;
+  }
+
+  private static void fold(Vector column, long[] hashes) {
+    int rows = column.size();
+    if (column.isAllNull()) {
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = fold(hashes[row], KeyHash.NULL_WORD);
+      }
+      return;
+    }
+    long[] words = RowHashes.words(column);
+    boolean[] nulls = column.nulls();
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = fold(hashes[row], words[row]);
+      }
+    } else {
+      for (int row = 0; row < rows; row++) {
+        long word = words[row];
+        hashes[row] = fold(hashes[row], nulls[row] ? KeyHash.NULL_WORD : word);
+      }
+    }
+  }
+
+  private static long fold(long hash, long word) {
+    return Long.rotateLeft(hash * MULTIPLIER + word, ROTATION);
+  }
+
+  private static long mixedSum(long[] hashes, int rows) {
+    long total = 0;
+    for (int row = 0; row < rows; row++) {
+      total += KeyHash.combine(hashes[row], 0);
+    }
+    return total;
   }
 }

@@ -2,7 +2,7 @@ package io.stowage.columns.route;
 
 /**
  * Ascending numbers, possibly repeated, with a table over the span from the first to the last. A
- * search is needed only for a value in a bucket that one of them cuts.
+ * search is needed only for a value in a bucket that several of them cut.
  */
 final class Boundaries {
   /** With 2^5 buckets for each boundary, few values land in a bucket that is cut. */
@@ -38,20 +38,33 @@ final class Boundaries {
   int[] countUpTo(long[] values) {
     int[] counts = new int[values.length];
     for (int i = 0; i < counts.length; i++) {
-      int bucket = bucket(values[i]);
+      long value = values[i];
+      int bucket = bucket(value);
       int low = before[bucket];
       int high = before[bucket + 1];
-      while (low < high) {
-        int middle = (low + high) >>> 1;
-        if (boundaries[middle] <= values[i]) {
-          low = middle + 1;
-        } else {
-          high = middle;
-        }
-      }
-      counts[i] = low;
+      // The last bucket has the last boundary, so there is always one at low.
+      counts[i] =
+          high - low > 1 ? search(value, low, high) : low + 1 - isLess(value, boundaries[low]);
     }
     return counts;
+  }
+
+  private int search(long value, int low, int high) {
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (boundaries[middle] <= value) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  /** One or zero, without a branch: among few partitions no processor could predict it. */
+  private static int isLess(long a, long b) {
+    long difference = a - b;
+    return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> 63);
   }
 
   private int bucket(long value) {

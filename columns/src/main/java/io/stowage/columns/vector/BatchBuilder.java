@@ -67,6 +67,14 @@ public final class BatchBuilder {
     return batch;
   }
 
+  /** Starts again in the same arrays. What was built before must not be read any more. */
+  public void clear() {
+    for (VectorBuilder column : columns) {
+      column.clear();
+    }
+    rows = 0;
+  }
+
   public long retainedBytes() {
     long bytes = 0;
     for (VectorBuilder column : columns) {

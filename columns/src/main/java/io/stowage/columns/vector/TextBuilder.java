@@ -103,6 +103,12 @@ public final class TextBuilder extends VectorBuilder {
   }
 
   @Override
+  public void clear() {
+    super.clear();
+    used = 0;
+  }
+
+  @Override
   public long retainedBytes() {
     return overheadBytes() + bytes.length + (long) Integer.BYTES * offsets.length;
   }

@@ -67,6 +67,11 @@ public abstract sealed class VectorBuilder
   public final void appendRows(Vector source, int[] rows, int from, int to) {
     int count = to - from;
     reserve(count);
+    if (source instanceof LongVector && source.isAllNull()) {
+      Arrays.fill(nullFlags(), size, size + count, true);
+      size += count;
+      return;
+    }
     copyRows(source, rows, from, count);
     boolean[] sourceNulls = source.nulls();
     if (sourceNulls != null) {
@@ -80,6 +85,14 @@ public abstract sealed class VectorBuilder
 
   /** The rows so far, without copying. Appending may go on, and does not change the result. */
   public abstract Vector build();
+
+  /** Starts again in the same arrays. What was built before must not be read any more. */
+  public void clear() {
+    if (nulls != null) {
+      Arrays.fill(nulls, 0, size, false);
+    }
+    size = 0;
+  }
 
   public abstract long retainedBytes();
 

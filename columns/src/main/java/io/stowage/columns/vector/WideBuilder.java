@@ -64,6 +64,13 @@ public final class WideBuilder extends VectorBuilder {
 
   @Override
   void copyRows(Vector source, int[] rows, int from, int count) {
+    if (high == null && source instanceof LongVector narrow) {
+      long[] values = narrow.values();
+      for (int i = 0; i < count; i++) {
+        low[size + i] = values[rows[from + i]];
+      }
+      return;
+    }
     for (int i = 0; i < count; i++) {
       copy(source, rows[from + i], size + i);
     }

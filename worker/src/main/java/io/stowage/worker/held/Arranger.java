@@ -18,11 +18,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Routes a piece in one stable pass. Each batch is dealt out while it is in the cache, to a block
- * under way for each partition. A block is encoded when it is full, and all are when together they
- * weigh too much, so memory does not grow with the partitions.
+ * under way for each partition. A block is encoded when it is full, and its builder used again. If
+ * the builders together weigh too much they are all emptied and dropped, so memory does not grow
+ * with the partitions.
  */
 final class Arranger {
   private static final long MOST_UNFINISHED_BYTES = 16 << 20;
+
+  /** However many partitions share the memory, a block is not full with fewer rows. */
+  private static final int FEWEST_BLOCK_ROWS = 256;
 
   private final Arrangement arrangement;
   private final List<Column> columns;
@@ -66,14 +70,13 @@ final class Arranger {
     Router router = Router.of(route.cuts());
     // A NULL weighs nothing, but takes its place in a builder.
     long rowBytes = Math.max((long) Long.BYTES * types.size(), 1 + all.bytes() / (1 + all.rows()));
-    long rowsAtOnce = Math.min(all.rows(), byteLimit / 2 / rowBytes);
-    int share =
-        (int)
-            Math.min(
-                rowsAtOnce / unfinished.length,
-                Batch.TARGET_ROWS + Batch.TARGET_ROWS / unfinished.length);
+    int blockRows =
+        Math.clamp(byteLimit * 2 / 3 / rowBytes / unfinished.length, 1, Batch.TARGET_ROWS);
+    long share = all.rows() / unfinished.length;
+    int capacity = (int) Math.min(share + share / 8 + 1, blockRows);
+    int fullRows = Math.max(blockRows, FEWEST_BLOCK_ROWS);
     for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-      if (deal(batch, split(batch, route, router), share + share / 8 + 1, byteLimit) > byteLimit) {
+      if (deal(batch, split(batch, route, router), capacity, fullRows, byteLimit) > byteLimit) {
         finishAll();
       }
     }
@@ -93,19 +96,25 @@ final class Arranger {
     return Split.of(partitions, arrangement.partitions());
   }
 
-  /** Returns what the unfinished blocks weigh. A new one starts with room for so many rows. */
-  private long deal(Batch batch, Split split, int capacity, long byteLimit) {
+  /** Returns what the builders weigh. A new one starts with room for {@code capacity} rows. */
+  private long deal(Batch batch, Split split, int capacity, int fullRows, long byteLimit) {
     long bytes = 0;
     for (int partition = 0; partition < unfinished.length; partition++) {
       BatchBuilder block = unfinished[partition];
-      if (split.count(partition) > 0) {
+      for (int from = split.start(partition); from < split.end(partition); ) {
         if (block == null) {
           block = new BatchBuilder(types, capacity);
           unfinished[partition] = block;
         }
-        block.appendRows(batch, split.rows(), split.start(partition), split.end(partition));
+        int to = Math.min(split.end(partition), from + fullRows - block.rows());
+        block.appendRows(batch, split.rows(), from, to);
+        from = to;
+        if (block.rows() == fullRows) {
+          emit(partition, block.build());
+          block.clear();
+        }
       }
-      if (block != null && (block.rows() >= Batch.TARGET_ROWS || bytes > byteLimit)) {
+      if (bytes > byteLimit) {
         finish(partition);
       } else if (block != null) {
         bytes += block.retainedBytes();
@@ -123,7 +132,7 @@ final class Arranger {
   private void finish(int partition) {
     BatchBuilder block = unfinished[partition];
     unfinished[partition] = null;
-    if (block != null) {
+    if (block != null && block.rows() > 0) {
       emit(partition, block.build());
     }
   }

@@ -142,19 +142,27 @@ final class Aggregation implements Resource {
     return Stream.concat(aggregate.keys().stream(), states).toList();
   }
 
-  /** A table that is small, or was well filled, is cheaper to empty than to make again. */
+  /**
+   * A table that is small, or was well filled, is cheaper to empty than to make again: the next
+   * bucket or file has about as many groups. It keeps its reservation.
+   */
   private void recycle() {
-    long worthKeeping =
-        Math.min(
-            context.pool().minimum(), ALWAYS_KEPT_BYTES + KEPT_BYTES_PER_GROUP * groups.size());
-    if (groups.size() > 0 && groups.bytesWith(0) <= worthKeeping) {
-      groups.clear();
+    if (groups.size() == 0) {
+      return;
     }
-    clear();
+    long bytes = groups.bytesWith(0);
+    if (bytes <= ALWAYS_KEPT_BYTES + KEPT_BYTES_PER_GROUP * groups.size()
+        && memory.tryResize(bytes)) {
+      groups.clear();
+      returned = 0;
+    } else {
+      clear();
+    }
   }
 
-  private void clear() {
-    if (groups.size() > 0) {
+  /** Drops the table, and gives back its memory. */
+  void clear() {
+    if (groups.size() > 0 || memory.bytes() > 0) {
       groups = new Groups(aggregate, columns);
     }
     returned = 0;

@@ -44,6 +44,9 @@ public final class HashAggregateOperator extends Pipe {
     while (results == null && buckets.passNext()) {
       results = aggregation.next();
     }
+    if (results == null) {
+      aggregation.clear();
+    }
     return results;
   }
 

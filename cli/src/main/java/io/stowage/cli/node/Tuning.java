@@ -14,6 +14,20 @@ record Tuning(Role role, int cores, Budget budget) {
   private static final List<String> MODEST_INLINING =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
+  /** Survivor spaces that hold a job's tables and pieces let them die young, as its batches do. */
+  private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
+
+  /**
+   * On one core a job's tables and pieces outlive many collections. So they are copied once, to the
+   * old generation, and large arrays start there. See journal/worker-cpu.md.
+   */
+  private static final List<String> SERIAL =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:SurvivorRatio=60",
+          "-XX:PretenureSizeThreshold=1m");
+
   List<String> flags() {
     List<String> always = List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + budget.heap());
     return Stream.of(always, whenHeapIsFull(), compilers(), collector())
@@ -59,13 +73,10 @@ record Tuning(Role role, int cores, Budget budget) {
         "-XX:TrimNativeHeapInterval=5000");
   }
 
-  /** Survivor spaces that hold a job's tables and pieces let them die young, as its batches do. */
   private List<String> forThroughput() {
-    return List.of(
-        cores > 1 ? "-XX:+UseParallelGC" : "-XX:+UseSerialGC",
-        "-Xms" + budget.heap(),
-        "-XX:-UseAdaptiveSizePolicy",
-        "-XX:SurvivorRatio=3",
-        "-XX:+UseTransparentHugePages");
+    List<String> heap =
+        List.of(
+            "-Xms" + budget.heap(), "-XX:-UseAdaptiveSizePolicy", "-XX:+UseTransparentHugePages");
+    return Stream.concat(heap.stream(), (cores > 1 ? PARALLEL : SERIAL).stream()).toList();
   }
 }

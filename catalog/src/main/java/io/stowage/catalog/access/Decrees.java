@@ -40,7 +40,10 @@ public final class Decrees {
     User actor = rights.acting(job.submission().principal());
     switch (decree) {
       case Decree.CreateUser create ->
-          create(actor, new User(create.name(), create.password(), create.superuser(), job.id()));
+          create(
+              actor,
+              new User(
+                  create.name(), create.password(), create.superuser(), job.id(), create.limits()));
       case Decree.AlterUser alter -> alter(actor, alter);
       case Decree.DropUser drop -> drop(actor, drop);
       case Decree.SetOwner(String table, String owner) -> {
@@ -71,7 +74,9 @@ public final class Decrees {
   }
 
   private void alter(User actor, Decree.AlterUser alter) {
-    if (!alter.name().equals(actor.name()) || alter.superuser().isPresent()) {
+    if (!alter.name().equals(actor.name())
+        || alter.superuser().isPresent()
+        || !alter.limits().isEmpty()) {
       requireSuperuser(actor, "change more than their own password");
     }
     User old = changeable(alter.name());
@@ -81,7 +86,8 @@ public final class Decrees {
             old.name(),
             alter.setsPassword() ? alter.password() : old.password(),
             alter.superuser().orElse(old.superuser()),
-            old.since()));
+            old.since(),
+            old.limitsWith(alter.limits())));
   }
 
   private void drop(User actor, Decree.DropUser drop) {

@@ -88,19 +88,26 @@ public final class Rights {
 
   public Sight sight(Principal principal) {
     User user = acting(principal);
-    String name = user.name();
-    Set<String> tables = new TreeSet<>();
-    grants.stream()
-        .filter(grant -> grant.grantee().equals(name) || grant.grantee().equals(Users.PUBLIC))
-        .forEach(grant -> tables.add(grant.table()));
-    boolean all = user.superuser() || tables.contains(Grant.ALL_TABLES);
-    if (!all) {
-      ownedBy(name).forEach(tables::add);
-    }
     return new Sight(
         user,
         has(user, Privilege.SELECT, Privilege.JOBS),
-        all ? Optional.empty() : Optional.of(tables));
+        tablesOpenTo(user, _ -> true),
+        tablesOpenTo(user, Privilege.SELECT::equals));
+  }
+
+  /** Those that the user owns or has one of these privileges on, unless that is all of them. */
+  private Optional<Set<String>> tablesOpenTo(User user, Predicate<Privilege> counts) {
+    Set<String> tables = new TreeSet<>();
+    grants.stream()
+        .filter(
+            grant -> grant.grantee().equals(user.name()) || grant.grantee().equals(Users.PUBLIC))
+        .filter(grant -> counts.test(grant.privilege()))
+        .forEach(grant -> tables.add(grant.table()));
+    if (user.superuser() || tables.contains(Grant.ALL_TABLES)) {
+      return Optional.empty();
+    }
+    ownedBy(user.name()).forEach(tables::add);
+    return Optional.of(tables);
   }
 
   /** A session outlives its user, but can do no more, even if another user gets the name. */
@@ -117,7 +124,7 @@ public final class Rights {
     return tableExists.test(table);
   }
 
-  Stream<String> ownedBy(String name) {
+  public Stream<String> ownedBy(String name) {
     return owners.entrySet().stream()
         .filter(each -> each.getValue().equals(name))
         .map(Map.Entry::getKey);

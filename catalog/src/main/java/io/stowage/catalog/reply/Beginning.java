@@ -15,9 +15,14 @@ public sealed interface Beginning {
    * @param inputs by table name. Holders include workers that do not serve just now.
    * @param target as it is now, if it exists
    * @param topologyVersion a cached topology older than this should be read again
+   * @param maxTempBytes the limit of the job's user
    */
   record Begun(
-      long attempt, Map<String, Manifest> inputs, Optional<Table> target, long topologyVersion)
+      long attempt,
+      Map<String, Manifest> inputs,
+      Optional<Table> target,
+      long topologyVersion,
+      long maxTempBytes)
       implements Beginning {}
 
   /**

@@ -1,5 +1,7 @@
 package io.stowage.catalog.state;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.history.HistoryImage;
 import io.stowage.catalog.history.JobHistory;
@@ -37,12 +39,13 @@ final class JobBook {
 
   private static final long MAX_UNFINISHED_CHARS = 2 * ABRIDGE_BEYOND_CHARS;
   private static final int MAX_UNFINISHED = 100_000;
-  private static final int MAX_KEYS = 1_000_000;
+
   private static final int MAX_KEY_CHARS = 256;
 
   private final NavigableMap<Long, Job> unfinished = new TreeMap<>();
   private final Map<String, Long> unfinishedByToken = new HashMap<>();
   private final Map<ByteString, Long> unfinishedByKey = new HashMap<>();
+  private final Multiset<Long> unfinishedKeysByUser = HashMultiset.create();
   private final JobHistory history;
   private final JobKeys keys;
   private long lastId;
@@ -61,6 +64,14 @@ final class JobBook {
 
   HistoryImage historyImage() {
     return HistoryImage.of(history, keys);
+  }
+
+  int keys() {
+    return keys.size() + unfinishedByKey.size();
+  }
+
+  int keysOf(long userSince) {
+    return keys.countOf(userSince) + unfinishedKeysByUser.count(userSince);
   }
 
   Collection<Job> unfinished() {
@@ -138,13 +149,11 @@ final class JobBook {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a job key may have %d characters; shorten it".formatted(MAX_KEY_CHARS));
     }
-    if (unfinished.size() >= MAX_UNFINISHED
-        || unfinishedChars >= MAX_UNFINISHED_CHARS
-        || (submission.key().isPresent() && keys.size() >= MAX_KEYS)) {
+    if (unfinished.size() >= MAX_UNFINISHED || unfinishedChars >= MAX_UNFINISHED_CHARS) {
       throw new StowageException(
           SqlState.INSUFFICIENT_RESOURCES,
-          "the catalog is full, with %d unfinished jobs and %d job keys; try again later"
-              .formatted(unfinished.size(), keys.size()));
+          "the catalog is full, with %d unfinished jobs; try again later"
+              .formatted(unfinished.size()));
     }
     long room =
         unfinishedChars < ABRIDGE_BEYOND_CHARS ? Submission.MAX_CHARS : Submission.SHOWN_CHARS;
@@ -165,6 +174,7 @@ final class JobBook {
     unfinishedChars -= job.submission().chars();
     Optional<ByteString> key = JobKeys.digest(job.submission());
     key.ifPresent(unfinishedByKey::remove);
+    unfinishedKeysByUser.remove(job.submission().userSince(), key.isPresent() ? 1 : 0);
     if (key.isPresent() && job.state() != JobState.REFUSED) {
       keys.add(key.get(), job, now);
     }
@@ -177,7 +187,9 @@ final class JobBook {
     unfinished.put(job.id(), job);
     unfinishedByToken.put(job.submission().token(), job.id());
     unfinishedChars += job.submission().chars();
-    JobKeys.digest(job.submission()).ifPresent(key -> unfinishedByKey.put(key, job.id()));
+    Optional<ByteString> key = JobKeys.digest(job.submission());
+    key.ifPresent(digest -> unfinishedByKey.put(digest, job.id()));
+    unfinishedKeysByUser.add(job.submission().userSince(), key.isPresent() ? 1 : 0);
   }
 
   private static void requireRepeat(Submission submission, long job, Fingerprint first) {

@@ -2,6 +2,7 @@ package io.stowage.catalog.state;
 
 import io.stowage.catalog.access.Decrees;
 import io.stowage.catalog.access.Rights;
+import io.stowage.catalog.access.User;
 import io.stowage.catalog.job.Attempt;
 import io.stowage.catalog.job.Change;
 import io.stowage.catalog.job.Failure;
@@ -22,6 +23,7 @@ import io.stowage.catalog.table.Succession;
 import io.stowage.catalog.table.TableStore;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.Decree;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Assumption;
@@ -48,6 +50,7 @@ final class JobRules {
   private final JobBook book;
   private final Losses losses;
   private final Rights rights;
+  private final Quotas quotas;
   private final SortedMap<Long, Attempt> liveAttempts = new TreeMap<>();
 
   JobRules(
@@ -63,6 +66,7 @@ final class JobRules {
     this.roster = roster;
     this.tables = tables;
     this.book = book;
+    quotas = new Quotas(rights, tables, book);
     book.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 
@@ -153,14 +157,21 @@ final class JobRules {
     if (again.isPresent()) {
       return then.apply(again.get());
     }
-    var _ = rights.acting(submission.principal());
+    User user = rights.acting(submission.principal());
     Optional<Job> first = book.holderOfKey(submission, now);
     if (first.isPresent()) {
       return new Admission.Repeated(first.get());
     }
     return roster.isAlive(submission.coordinator())
-        ? then.apply(book.add(submission, now))
+        ? then.apply(record(submission, user, now))
         : new Admission.Disowned();
+  }
+
+  /** A job whose key there is no room for is recorded as refused. */
+  private Job record(Submission submission, User user, CatalogTime now) {
+    Job job = book.add(submission, now);
+    Optional<Failure> refusal = submission.key().flatMap(_ -> quotas.refusalOfKey(user));
+    return refusal.isPresent() ? end(job, JobState.REFUSED, refusal, Figures.NONE, now) : job;
   }
 
   private Beginning begin(JobCommand.Begin command, CatalogTime now) {
@@ -172,8 +183,9 @@ final class JobRules {
       return new Beginning.Superseded(job);
     }
     if (live.isPresent() && live.get().turn() == command.turn()) {
-      return begun(live.get());
+      return begun(job, live.get());
     }
+    var _ = rights.acting(job.submission().principal());
     Intent intent = command.intent();
     List<String> stale =
         intent.assumptions().stream()
@@ -202,10 +214,10 @@ final class JobRules {
     open(attempt);
     live.ifPresent(this::close);
     book.update(job.running(attempt));
-    return begun(attempt);
+    return begun(job, attempt);
   }
 
-  private Beginning begun(Attempt attempt) {
+  private Beginning begun(Job job, Attempt attempt) {
     Map<String, Manifest> inputs = new TreeMap<>();
     attempt
         .inputs()
@@ -213,7 +225,11 @@ final class JobRules {
             input ->
                 inputs.put(input.table(), tables.manifest(input.table(), input.dataVersion())));
     return new Beginning.Begun(
-        attempt.number(), inputs, attempt.target().flatMap(tables::table), roster.version());
+        attempt.number(),
+        inputs,
+        attempt.target().flatMap(tables::table),
+        roster.version(),
+        rights.acting(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES));
   }
 
   private Publication commit(JobCommand.Commit command, CatalogTime now) {
@@ -244,6 +260,7 @@ final class JobRules {
       return new Publication.Conflict(
           "the right to change table \"%s\" was lost".formatted(target));
     }
+    quotas.requireRoom(job.submission().user(), target, command.change());
     Optional<Job> senior =
         book.unfinished().stream()
             .takeWhile(other -> other.id() < job.id())

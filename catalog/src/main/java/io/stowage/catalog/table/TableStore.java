@@ -34,6 +34,9 @@ public final class TableStore {
   private final Multiset<Long> pins = HashMultiset.create();
   private final Multiset<WorkerId> holdings = HashMultiset.create();
 
+  /** Filled on demand, since only some tables count against a limit. */
+  private final Map<String, Long> sizes = new HashMap<>();
+
   private final LongConsumer onLoss;
 
   /** {@code onLoss} is told the attempt that wrote any files that stop being live. */
@@ -57,6 +60,18 @@ public final class TableStore {
 
   public Optional<Manifest> manifest(String name) {
     return lineage(name).current().map(lineage(name)::manifest);
+  }
+
+  /** The size of one copy of a table's files; 0 if there is no such table. */
+  public long bytes(String name) {
+    Lineage lineage = lineage(name);
+    return lineage
+        .current()
+        .map(
+            version ->
+                sizes.computeIfAbsent(
+                    name, _ -> lineage.files(version).mapToLong(DataFile::size).sum()))
+        .orElse(0L);
   }
 
   /** Of a version that is current or pinned. */
@@ -84,6 +99,7 @@ public final class TableStore {
    * @param files some of the present version's, and those that {@code attempt} wrote
    */
   public void publish(Table table, long attempt, List<DataFile> files) {
+    sizes.remove(table.name());
     Lineage lineage = lineage(table.name());
     List<DataFile> written = files.stream().filter(file -> file.id().attempt() == attempt).toList();
     if (!written.isEmpty()) {
@@ -101,6 +117,7 @@ public final class TableStore {
   }
 
   public void drop(String name) {
+    sizes.remove(name);
     store(name, lineage(name).succeededBy(Optional.empty()).pruned(this::isPinned));
   }
 

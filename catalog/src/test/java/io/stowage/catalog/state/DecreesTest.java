@@ -32,7 +32,7 @@ class DecreesTest {
   @BeforeEach
   void start() {
     s.write("t", w(0), w(1));
-    enact(new Decree.CreateUser("eve", PASSWORD, false));
+    enact(new Decree.CreateUser("eve", PASSWORD, false, List.of()));
   }
 
   @Test
@@ -49,7 +49,7 @@ class DecreesTest {
     s.write("secret", w(0), w(1));
     enact(new Decree.GrantPrivileges(READING));
     enact(new Decree.SetOwner("u", "eve"));
-    enact(new Decree.AlterUser("eve", false, Optional.empty(), Optional.of(false)));
+    enact(new Decree.AlterUser("eve", false, Optional.empty(), Optional.of(false), List.of()));
     catalog.state = new CatalogState(catalog.state.image().restoredAt(catalog.now));
 
     assertThat(catalog.call(new Query.ReadUser("eve")).flatMap(User::password)).isEqualTo(PASSWORD);

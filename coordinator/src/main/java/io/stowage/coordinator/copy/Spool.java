@@ -6,6 +6,7 @@ import com.google.common.hash.Hashing;
 import io.stowage.coordinator.reply.Presentation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.stage.Bytes;
 import io.stowage.protocol.engine.InputChunk;
 import io.stowage.sql.statement.CopyOptions;
@@ -21,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
@@ -34,6 +36,8 @@ public final class Spool implements AutoCloseable {
   private static final long SPARE_DISK_BYTES = 256 << 20;
 
   private final CopyOptions options;
+  private final TempSpace.Account account;
+  private final AtomicLong charged = new AtomicLong();
   private final Cutter cutter;
   private final File file;
   private final OutputStream out;
@@ -42,13 +46,14 @@ public final class Spool implements AutoCloseable {
   private List<Cutter.Stretch> stretches = List.of();
   private long bytesSinceCheck;
 
-  public Spool(Path folder, CopyOptions options) {
+  public Spool(Path folder, CopyOptions options, TempSpace.Account account) {
     if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
     }
     this.options = options;
+    this.account = account;
     this.cutter = Cutter.of(options, CHUNK_BYTES);
     try {
       file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
@@ -72,6 +77,8 @@ public final class Spool implements AutoCloseable {
   public void write(ByteBuffer bytes) {
     byte[] array = new byte[bytes.remaining()];
     bytes.get(array);
+    account.charge(array.length);
+    charged.addAndGet(array.length);
     cutter.scan(array);
     hasher.putBytes(array);
     bytesSinceCheck += array.length;
@@ -135,6 +142,7 @@ public final class Spool implements AutoCloseable {
       // What could not be flushed is about to be deleted.
     }
     var _ = file.delete();
+    account.release(charged.getAndSet(0));
   }
 
   private static StowageException failure(IOException cause) {

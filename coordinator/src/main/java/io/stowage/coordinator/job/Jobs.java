@@ -25,7 +25,9 @@ import io.stowage.model.access.Decree;
 import io.stowage.model.access.Principal;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.type.DataType;
+import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.Engine;
 import io.stowage.sql.bind.Description;
 import io.stowage.sql.statement.CopyOptions;
@@ -45,6 +47,7 @@ public final class Jobs implements Backend, AutoCloseable {
   private final InsistentCatalog catalog;
   private final Office office;
   private final Path spools;
+  private final TempSpace tempSpace;
   private final Gate gate;
   private final Gate lookups = new Gate(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
   private final Recovery recovery;
@@ -65,6 +68,7 @@ public final class Jobs implements Backend, AutoCloseable {
             new Recalls(this.catalog),
             options.patience());
     this.spools = options.spools();
+    this.tempSpace = new TempSpace(DiskCapacity.bytesOf(spools));
     this.gate = new Gate(capacity.jobs(), options.maxQueued(), System::nanoTime);
     this.recovery = new Recovery(office, gate);
     Spool.sweep(spools);
@@ -225,7 +229,8 @@ public final class Jobs implements Backend, AutoCloseable {
     return new Reply.CopyIn(
         columns,
         new Intake(
-            new Spool(spools, options),
+            new Spool(
+                spools, options, tempSpace.accountFor(office.tempQuotaOf(order.terms().user()))),
             cancellation,
             spool -> ((Reply.Done) admit(order, Optional.of(spool), cancellation)).tag(),
             failure ->

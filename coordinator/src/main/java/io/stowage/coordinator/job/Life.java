@@ -17,7 +17,9 @@ import io.stowage.coordinator.work.Tally;
 import io.stowage.coordinator.work.Work;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempQuota;
 import io.stowage.optimizer.Settings;
+import io.stowage.protocol.engine.Engine;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -144,9 +146,11 @@ final class Life {
 
   private Step run(Work work, Beginning.Begun begun) {
     var _ = office.standing().topology(begun.topologyVersion());
+    TempQuota quota = new TempQuota(order.terms().user().name(), begun.maxTempBytes());
+    Engine engine = QuotaExecution.engine(office.engine(order.terms().engine()), () -> quota);
     Site site =
         office.site(
-            deaths.watching(office.engine(order.terms().engine()), office.standing()::topology),
+            deaths.watching(engine, office.standing()::topology),
             begun.attempt(),
             begun.inputs(),
             tally);

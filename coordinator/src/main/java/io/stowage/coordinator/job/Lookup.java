@@ -1,5 +1,6 @@
 package io.stowage.coordinator.job;
 
+import com.google.common.base.Suppliers;
 import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
@@ -47,7 +48,14 @@ record Lookup(Office office, Order order, Cancellation cancellation, Instant now
       }
       inputs.put(assumption.table(), input.get());
     }
-    Site site = office.site(office.engine(Terms.NATIVE), Site.unlistedAttempt(), inputs, tally);
+    Site site =
+        office.site(
+            QuotaExecution.engine(
+                office.engine(Terms.NATIVE),
+                Suppliers.memoize(() -> office.tempQuotaOf(order.terms().user()))),
+            Site.unlistedAttempt(),
+            inputs,
+            tally);
     try {
       return new Step.Delivering(
           new Delivery(

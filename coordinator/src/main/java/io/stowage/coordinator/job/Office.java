@@ -1,6 +1,7 @@
 package io.stowage.coordinator.job;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Order;
@@ -11,8 +12,10 @@ import io.stowage.coordinator.work.Snapshot;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.coordinator.work.Work;
 import io.stowage.model.access.Principal;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempQuota;
 import io.stowage.model.table.Manifest;
 import io.stowage.optimizer.Settings;
 import io.stowage.protocol.engine.Engine;
@@ -45,6 +48,18 @@ record Office(
             snapshot(order.statement(), order.terms().user(), now),
             settings);
     return tally.planning(() -> preparation.of(order, input));
+  }
+
+  /** The admin has no limits, and so needs no answer from the catalog. */
+  TempQuota tempQuotaOf(Principal user) {
+    return user.equals(Principal.ADMIN)
+        ? TempQuota.UNLIMITED
+        : new TempQuota(
+            user.name(),
+            catalog
+                .call(new Query.ReadUser(user.name()))
+                .map(found -> found.limit(UserLimit.MAX_TEMP_BYTES))
+                .orElse(0L));
   }
 
   Engine engine(String engine) {

@@ -2,20 +2,14 @@ package io.stowage.coordinator.job;
 
 import io.stowage.catalog.node.Worker;
 import io.stowage.catalog.placement.Topology;
-import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
-import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.WorkerId;
-import io.stowage.model.type.DataType;
-import io.stowage.protocol.engine.ClusterLoad;
 import io.stowage.protocol.engine.Execution;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.InputChunk;
-import io.stowage.protocol.engine.RowForm;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.engine.TextRows;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,16 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * An attempt's execution that tells {@link WorkerDeaths} of the workers that die under its calls.
  */
-final class WatchedExecution implements Execution {
+final class WatchedExecution extends ForwardingExecution {
   /** In place of a stage's id. */
   private static final int LOADING = -1;
 
-  private final Execution execution;
   private final WorkerDeaths deaths;
   private final Supplier<Topology> topologies;
 
@@ -40,7 +32,7 @@ final class WatchedExecution implements Execution {
   private final Map<Integer, Integer> chains = new ConcurrentHashMap<>();
 
   WatchedExecution(Execution execution, WorkerDeaths deaths, Supplier<Topology> topologies) {
-    this.execution = execution;
+    super(execution);
     this.deaths = deaths;
     this.topologies = topologies;
   }
@@ -48,15 +40,14 @@ final class WatchedExecution implements Execution {
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     return tasks.isEmpty()
-        ? execution.run(stage, tasks)
-        : watch(
-            stage.id(), tasks.getFirst().worker(), () -> execution.run(stage, tasks), all -> all);
+        ? super.run(stage, tasks)
+        : watch(stage.id(), tasks.getFirst().worker(), () -> super.run(stage, tasks), all -> all);
   }
 
   @Override
   public CompletableFuture<TaskOutcome> load(
       WorkerId worker, int task, List<Field> fields, InputChunk chunk) {
-    return watch(LOADING, worker, () -> execution.load(worker, task, fields, chunk), List::of);
+    return watch(LOADING, worker, () -> super.load(worker, task, fields, chunk), List::of);
   }
 
   /** A death is noted before the caller learns of it, and so before it can retry. */
@@ -69,7 +60,7 @@ final class WatchedExecution implements Execution {
     int chain = chains.getOrDefault(stage, deaths.inherited());
     Optional<Long> incarnation = incarnationOf(worker);
     CompletableFuture<Boolean> wasAlive =
-        chain == 0 ? CompletableFuture.completedFuture(true) : execution.ping(worker);
+        chain == 0 ? CompletableFuture.completedFuture(true) : ping(worker);
     Runnable noteDeath =
         () -> {
           if (wasAlive.getNow(false)) {
@@ -113,40 +104,5 @@ final class WatchedExecution implements Execution {
 
   private Optional<Long> incarnationOf(WorkerId worker) {
     return topologies.get().worker(worker).filter(Worker::serves).map(Worker::incarnation);
-  }
-
-  @Override
-  public Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form) {
-    return execution.read(piece, types, form);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to) {
-    return execution.copy(file, from, to);
-  }
-
-  @Override
-  public CompletableFuture<Boolean> ping(WorkerId worker) {
-    return execution.ping(worker);
-  }
-
-  @Override
-  public ClusterLoad clusterLoad() {
-    return execution.clusterLoad();
-  }
-
-  @Override
-  public void release(List<Piece> pieces) {
-    execution.release(pieces);
-  }
-
-  @Override
-  public CompletableFuture<List<DataFile>> finishCopies() {
-    return execution.finishCopies();
-  }
-
-  @Override
-  public void close() {
-    execution.close();
   }
 }

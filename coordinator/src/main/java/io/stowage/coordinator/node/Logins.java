@@ -3,6 +3,7 @@ package io.stowage.coordinator.node;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.Query;
 import io.stowage.model.access.Account;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class Logins {
                                   user.principal(),
                                   password,
                                   user.superuser(),
-                                  Account.DEFAULT_MAX_SESSIONS)));
+                                  user.limit(UserLimit.MAX_SESSIONS))));
     } catch (StowageException e) {
       throw new StowageException(
           SqlState.CANNOT_CONNECT_NOW,

@@ -7,7 +7,11 @@ import static io.stowage.coordinator.system.SystemTable.truth;
 import io.stowage.catalog.access.Grant;
 import io.stowage.catalog.access.User;
 import io.stowage.catalog.request.Query;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.access.Users;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,7 +25,11 @@ final class AccessTables {
               truth("superuser", User::superuser),
               truth(
                   "can_login",
-                  user -> user.password().isPresent() || user.name().equals(Users.ADMIN))),
+                  user -> user.password().isPresent() || user.name().equals(Users.ADMIN)),
+              limit(UserLimit.MAX_SESSIONS),
+              limit(UserLimit.MAX_JOB_KEYS),
+              limit(UserLimit.MAX_TEMP_BYTES),
+              limit(UserLimit.MAX_STORED_BYTES)),
           (catalog, _) -> catalog.call(new Query.ListUsers()).stream());
 
   static final SystemTable<Grant> GRANTS =
@@ -37,4 +45,14 @@ final class AccessTables {
           (catalog, _) -> catalog.call(new Query.ListGrants()).stream());
 
   private AccessTables() {}
+
+  /** NULL where there is none. */
+  private static SystemTable.Attribute<User> limit(UserLimit limit) {
+    return new SystemTable.Attribute<>(
+        new Field(limit.sqlName(), DataType.BIGINT),
+        user ->
+            user.limit(limit) == UserLimit.UNLIMITED
+                ? Value.NULL
+                : new Value.Whole(user.limit(limit)));
+  }
 }

@@ -14,6 +14,7 @@ import io.stowage.catalog.placement.Topology;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.Query;
+import io.stowage.model.table.Table;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
@@ -28,6 +29,18 @@ import java.util.stream.Stream;
 
 /** {@code system.tables}, {@code system.partitions} and {@code system.nodes}. */
 final class ClusterTables {
+  record Listed(TableSummary summary, boolean showsBounds) {
+    Table table() {
+      return summary.table();
+    }
+
+    String layout() {
+      return showsBounds
+          ? LayoutText.of(table().layout(), table().fields())
+          : LayoutText.withoutBounds(table().layout(), table().fields());
+    }
+  }
+
   record Partition(String table, PartitionSummary summary) {}
 
   record Node(
@@ -43,23 +56,21 @@ final class ClusterTables {
       Optional<Release> release,
       int clusterVersion) {}
 
-  static final SystemTable<TableSummary> TABLES =
+  static final SystemTable<Listed> TABLES =
       new SystemTable<>(
           "system.tables",
           List.of(
-              text("name", summary -> summary.table().name()),
-              text(
-                  "layout",
-                  summary -> LayoutText.of(summary.table().layout(), summary.table().fields())),
-              bigint("layout_version", summary -> summary.table().layoutVersion()),
-              bigint("partitions", summary -> summary.table().layout().spread().partitions()),
-              bigint("row_count", summary -> summary.table().statistics().rows()),
-              bigint("bytes", TableSummary::bytes),
-              bigint("min_copies", TableSummary::minCopies),
-              bigint("data_version", summary -> summary.table().dataVersion()),
-              bigint("files", summary -> summary.table().statistics().files()),
-              text("owner", TableSummary::owner),
-              bigint("pending_copy_bytes", TableSummary::pendingCopyBytes)),
+              text("name", listed -> listed.table().name()),
+              text("layout", Listed::layout),
+              bigint("layout_version", listed -> listed.table().layoutVersion()),
+              bigint("partitions", listed -> listed.table().layout().spread().partitions()),
+              bigint("row_count", listed -> listed.table().statistics().rows()),
+              bigint("bytes", listed -> listed.summary().bytes()),
+              bigint("min_copies", listed -> listed.summary().minCopies()),
+              bigint("data_version", listed -> listed.table().dataVersion()),
+              bigint("files", listed -> listed.table().statistics().files()),
+              text("owner", listed -> listed.summary().owner()),
+              bigint("pending_copy_bytes", listed -> listed.summary().pendingCopyBytes())),
           ClusterTables::tables);
 
   static final SystemTable<Partition> PARTITIONS =
@@ -96,12 +107,13 @@ final class ClusterTables {
 
   private ClusterTables() {}
 
-  private static Stream<TableSummary> tables(Catalog catalog, Sought sought) {
+  private static Stream<Listed> tables(Catalog catalog, Sought sought) {
     return sought
         .values("name", Value.Text.class)
         .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
         .orElseGet(catalog::allTables)
-        .filter(summary -> sought.sight().takesIn(summary.table().name()));
+        .filter(summary -> sought.sight().takesIn(summary.table().name()))
+        .map(summary -> new Listed(summary, sought.sight().seesBoundsOf(summary.table().name())));
   }
 
   /** Lists one table, from just before its name. */

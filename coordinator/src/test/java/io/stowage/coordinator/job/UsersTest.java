@@ -42,7 +42,7 @@ class UsersTest extends OnCluster {
     assertThat(eve.run("ALTER USER eve PASSWORD NULL")).isEqualTo("ALTER ROLE");
     admin.run("ALTER USER eve SUPERUSER");
     eve.run("CREATE USER \"Zed\" PASSWORD 'x'; DROP USER bob; DROP USER IF EXISTS bob");
-    assertThat(client.run("SELECT * FROM system.users ORDER BY name"))
+    assertThat(client.run("SELECT name, superuser, can_login FROM system.users ORDER BY name"))
         .isEqualTo("Zed|f|t\nadmin|t|t\nann|f|f\neve|t|f");
     assertThat(eve.run("SELECT current_user, session_user")).isEqualTo("eve|eve");
     assertThat(eve.run("SHOW password_encryption")).as("what psql asks").isEqualTo("scram-sha-256");

@@ -2,6 +2,7 @@ package io.stowage.execution.operator;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.Reservation;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Counters;
 import java.nio.file.Path;
@@ -18,6 +19,7 @@ import java.util.Set;
 public final class TaskContext implements Resource {
   private final MemoryPool pool;
   private final Path spillFolder;
+  private final TempSpace.Account tempAccount;
   private final Cancellation cancellation;
   private final List<Reservation> reservations = new ArrayList<>();
   private final Set<Resource> resources = Collections.newSetFromMap(new IdentityHashMap<>());
@@ -25,7 +27,9 @@ public final class TaskContext implements Resource {
   private long sortedRows;
   private long spilledBytes;
 
-  public TaskContext(MemoryPool pool, Path spillFolder, Cancellation cancellation) {
+  public TaskContext(
+      MemoryPool pool, Path spillFolder, TempSpace.Account tempAccount, Cancellation cancellation) {
+    this.tempAccount = tempAccount;
     this.pool = pool;
     this.spillFolder = spillFolder;
     this.cancellation = cancellation;
@@ -33,7 +37,7 @@ public final class TaskContext implements Resource {
 
   /** A context that nobody cancels. */
   public TaskContext(MemoryPool pool, Path spillFolder) {
-    this(pool, spillFolder, new Cancellation());
+    this(pool, spillFolder, TempSpace.Account.UNLIMITED, new Cancellation());
   }
 
   /** A new, empty reservation. It is remembered until the task ends: reuse it across groups. */
@@ -49,6 +53,10 @@ public final class TaskContext implements Resource {
 
   public Path spillFolder() {
     return spillFolder;
+  }
+
+  public TempSpace.Account tempAccount() {
+    return tempAccount;
   }
 
   /** Closes a resource when the task ends, unless it has been {@linkplain #disown disowned}. */

@@ -34,6 +34,7 @@ public final class SpillFile implements Resource {
   private long[] starts = new long[8];
   private int batches;
   private long rows;
+  private long charged;
 
   public SpillFile(TaskContext context, List<Column> columns) {
     this.context = context;
@@ -52,6 +53,8 @@ public final class SpillFile implements Resource {
     ByteBuffer block = ByteBuffer.wrap(codec.encode(batch));
     try {
       FileChannel file = channel == null ? create() : channel;
+      context.tempAccount().charge(block.limit());
+      charged += block.limit();
       while (block.hasRemaining()) {
         file.write(block, bytes() + block.position());
       }
@@ -117,6 +120,8 @@ public final class SpillFile implements Resource {
     channel = null;
     batches = 0;
     rows = 0;
+    context.tempAccount().release(charged);
+    charged = 0;
     context.disown(this);
     try {
       file.close();

@@ -3,6 +3,7 @@ package io.stowage.execution.task;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.Cancellation;
 import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.storage.read.TableReader;
 import io.stowage.storage.store.FileStore;
@@ -14,7 +15,12 @@ import java.nio.file.Path;
  * @param rowBytes the most text that one row may hold here
  */
 public record Facilities(
-    MemoryPool memory, Path spillFolder, FileStore store, TableReader reader, int rowBytes) {
+    MemoryPool memory,
+    Path spillFolder,
+    FileStore store,
+    TableReader reader,
+    int rowBytes,
+    TempSpace.Account tempAccount) {
   /**
    * A task has a few copies of a row in hand that no reservation counts: read, computed, encoded.
    */
@@ -24,7 +30,17 @@ public record Facilities(
 
   /** For a worker that runs so many tasks at once. */
   public Facilities(MemoryPool memory, Path spillFolder, FileStore store, int cores) {
-    this(memory, spillFolder, store, new TableReader(store), rowBytes(memory, cores));
+    this(
+        memory,
+        spillFolder,
+        store,
+        new TableReader(store),
+        rowBytes(memory, cores),
+        TempSpace.Account.UNLIMITED);
+  }
+
+  public Facilities chargedTo(TempSpace.Account account) {
+    return new Facilities(memory, spillFolder, store, reader, rowBytes, account);
   }
 
   private static int rowBytes(MemoryPool memory, int cores) {
@@ -38,6 +54,6 @@ public record Facilities(
   }
 
   TaskContext newContext(Cancellation cancellation) {
-    return new TaskContext(memory, spillFolder, cancellation);
+    return new TaskContext(memory, spillFolder, tempAccount, cancellation);
   }
 }

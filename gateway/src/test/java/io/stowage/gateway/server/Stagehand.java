@@ -16,6 +16,7 @@ import io.stowage.gateway.login.Accounts;
 import io.stowage.gateway.login.ClientTls;
 import io.stowage.model.access.Account;
 import io.stowage.model.access.Principal;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -90,7 +91,7 @@ final class Stagehand implements Backend, AutoCloseable {
                                     new Principal(user, 1),
                                     password,
                                     false,
-                                    Account.DEFAULT_MAX_SESSIONS))),
+                                    UserLimit.MAX_SESSIONS.byDefault()))),
             tls,
             user -> new Session(user, this),
             limits);

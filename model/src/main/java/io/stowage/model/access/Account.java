@@ -5,6 +5,4 @@ package io.stowage.model.access;
  *
  * @param maxSessions at each coordinator; it does not bind a superuser
  */
-public record Account(Principal user, Verifier password, boolean superuser, long maxSessions) {
-  public static final long DEFAULT_MAX_SESSIONS = 500;
-}
+public record Account(Principal user, Verifier password, boolean superuser, long maxSessions) {}

@@ -6,12 +6,17 @@ import java.util.Optional;
 /** A statement that the catalog carries out by itself, in one step. */
 public sealed interface Decree {
   /** A user without a password cannot log in. */
-  record CreateUser(String name, Optional<Verifier> password, boolean superuser)
+  record CreateUser(
+      String name, Optional<Verifier> password, boolean superuser, List<UserLimit.Setting> limits)
       implements Decree {}
 
   /** Changes what is given. The password is read only if {@code setsPassword}. */
   record AlterUser(
-      String name, boolean setsPassword, Optional<Verifier> password, Optional<Boolean> superuser)
+      String name,
+      boolean setsPassword,
+      Optional<Verifier> password,
+      Optional<Boolean> superuser,
+      List<UserLimit.Setting> limits)
       implements Decree {}
 
   record DropUser(String name, boolean ifExists) implements Decree {}

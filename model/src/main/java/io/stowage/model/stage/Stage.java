@@ -3,6 +3,7 @@ package io.stowage.model.stage;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.limit.TempQuota;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.Field;
@@ -24,6 +25,7 @@ import java.util.Optional;
  * @param senders for each exchange, by node, all pieces of its input, in order. Their intervals are
  *     left open, since no receiver asks.
  * @param sampling which keys of the output to sample, if any
+ * @param tempQuota what the rows that it spills and holds on disk count against
  */
 public record Stage(
     long attempt,
@@ -32,10 +34,27 @@ public record Stage(
     Optional<Scheme> cuts,
     Map<String, Shape> tables,
     Map<Integer, List<Piece>> senders,
-    Optional<Sampling> sampling) {
+    Optional<Sampling> sampling,
+    TempQuota tempQuota) {
   public Stage {
     tables = Map.copyOf(tables);
     senders = Map.copyOf(senders);
+  }
+
+  /** A stage whose temporary files are not limited. */
+  public Stage(
+      long attempt,
+      int id,
+      PhysicalPlan plan,
+      Optional<Scheme> cuts,
+      Map<String, Shape> tables,
+      Map<Integer, List<Piece>> senders,
+      Optional<Sampling> sampling) {
+    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED);
+  }
+
+  public Stage under(TempQuota quota) {
+    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota);
   }
 
   /** What a scan expects of a table's files. */

@@ -37,10 +37,11 @@ public final class Failures {
         : new Fault.JobError(known.state(), message);
   }
 
-  /** A holder that cannot deliver is as good as lost, unless a bug is the reason. */
+  /** A holder that cannot deliver is as good as lost, unless a bug or a quota is the reason. */
   public static StowageException ofHolder(Throwable failure, WorkerId holder) {
     StowageException known = Causes.explain(failure);
     return known.state() == SqlState.INTERNAL_ERROR
+            || known.state() == SqlState.CONFIGURATION_LIMIT_EXCEEDED
         ? known
         : FaultException.lost(holder, "did not deliver its rows: " + known.getMessage(), known);
   }

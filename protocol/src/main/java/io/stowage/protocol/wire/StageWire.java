@@ -4,6 +4,7 @@ import static io.stowage.protocol.wire.TermDecoder.given;
 import static io.stowage.protocol.wire.ValueWire.each;
 import static io.stowage.protocol.wire.ValueWire.missing;
 
+import io.stowage.model.limit.TempQuota;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Source;
@@ -45,6 +46,12 @@ public final class StageWire {
                     .getSamplingBuilder()
                     .addAllKeys(terms.columns(sampling.keys()))
                     .setRows(sampling.rows()));
+    if (!stage.tempQuota().equals(TempQuota.UNLIMITED)) {
+      message
+          .getTempQuotaBuilder()
+          .setUser(stage.tempQuota().user())
+          .setBytes(stage.tempQuota().bytes());
+    }
     return message
         .setGlossary(terms.glossary())
         .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
@@ -62,7 +69,10 @@ public final class StageWire {
         eachValue(message.getTablesMap(), shape -> decode(shape, terms)),
         eachValue(message.getSendersMap(), pieces -> decode(pieces, workers)),
         given(message.hasSampling(), message.getSampling())
-            .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())));
+            .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())),
+        given(message.hasTempQuota(), message.getTempQuota())
+            .map(it -> new TempQuota(it.getUser(), it.getBytes()))
+            .orElse(TempQuota.UNLIMITED));
   }
 
   /** Files go without their holders, of which a replicated table's have one for every worker. */

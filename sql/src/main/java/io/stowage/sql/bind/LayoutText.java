@@ -22,12 +22,23 @@ public final class LayoutText {
 
   private final List<Field> fields;
 
-  private LayoutText(List<Field> fields) {
+  private final boolean showsBounds;
+
+  private LayoutText(List<Field> fields, boolean showsBounds) {
+    this.showsBounds = showsBounds;
     this.fields = fields;
   }
 
   public static String of(Layout layout, List<Field> fields) {
-    LayoutText text = new LayoutText(fields);
+    return of(layout, new LayoutText(fields, true));
+  }
+
+  /** With the number of a range layout's partitions in place of its bounds. */
+  public static String withoutBounds(Layout layout, List<Field> fields) {
+    return of(layout, new LayoutText(fields, false));
+  }
+
+  private static String of(Layout layout, LayoutText text) {
     Stream<String> order = layout.order().stream().map(s -> text.key(s.field(), s.direction()));
     return text.spread(layout.spread())
         + (layout.order().isEmpty() ? "" : " SORTED BY " + list(order));
@@ -52,7 +63,7 @@ public final class LayoutText {
         IntStream.range(0, keys.size())
             .mapToObj(i -> key(keys.get(i), routing.directions().get(i)));
     String cuts =
-        scheme.bounds().isEmpty()
+        scheme.bounds().isEmpty() || !showsBounds
             ? "PARTITIONS " + scheme.partitions()
             : "BOUNDS " + list(scheme.bounds().stream().map(b -> bound(b, routing.keyTypes())));
     return "PARTITIONED BY RANGE " + list(names) + " " + cuts;

@@ -2,6 +2,7 @@ package io.stowage.sql.statement;
 
 import io.stowage.model.access.Decree;
 import io.stowage.model.access.Privilege;
+import io.stowage.model.access.UserLimit;
 import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
 import io.stowage.sql.text.Passwords;
@@ -11,14 +12,20 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Reads the statements about users, rights and other jobs. */
 final class DecreeParser {
   private static final int MAX_NAME_CHARS = 63;
   private static final int MAX_PASSWORD_CHARS = 1024;
+
+  private static final List<String> UNITS = List.of("", "kb", "mb", "gb", "tb");
+  private static final Pattern AMOUNT = Pattern.compile("(\\d{1,18}) *(|[kmgt]b)");
 
   private final Tokens tokens;
   private final Token verb;
@@ -36,7 +43,7 @@ final class DecreeParser {
     Decree decree =
         switch (verb.value()) {
           case "create" -> acceptUser() ? createUser() : null;
-          case "alter" -> acceptUser() ? options(user()) : null;
+          case "alter" -> acceptUser() ? alterUser(user()) : null;
           case "drop" -> acceptUser() ? dropUser() : null;
           case "grant" -> new Decree.GrantPrivileges(privileges("to"));
           case "revoke" -> new Decree.RevokePrivileges(privileges("from"));
@@ -52,7 +59,8 @@ final class DecreeParser {
 
   private Decree createUser() {
     Decree.AlterUser given = options(user());
-    return new Decree.CreateUser(given.name(), given.password(), given.superuser().orElse(false));
+    return new Decree.CreateUser(
+        given.name(), given.password(), given.superuser().orElse(false), given.limits());
   }
 
   private Decree dropUser() {
@@ -64,6 +72,7 @@ final class DecreeParser {
     boolean setsPassword = false;
     Optional<Verifier> password = Optional.empty();
     Optional<Boolean> superuser = Optional.empty();
+    List<UserLimit.Setting> limits = new ArrayList<>();
     tokens.accept("with");
     while (!tokens.atEnd()) {
       if (!setsPassword && (tokens.accept("password") || tokens.accept("encrypted", "password"))) {
@@ -71,11 +80,69 @@ final class DecreeParser {
         password = tokens.accept("null") ? Optional.empty() : password();
       } else if (superuser.isEmpty() && tokens.peek().isOneOf(Set.of("superuser", "nosuperuser"))) {
         superuser = Optional.of(tokens.take().is("superuser"));
+      } else if (limits.isEmpty() && tokens.accept("connection", "limit")) {
+        limits.add(new UserLimit.Setting(UserLimit.MAX_SESSIONS, OptionalLong.of(amount())));
       } else if (!tokens.accept("login")) {
-        throw tokens.peek().syntaxError("PASSWORD, SUPERUSER or NOSUPERUSER, once each");
+        throw tokens
+            .peek()
+            .syntaxError("PASSWORD, CONNECTION LIMIT, SUPERUSER or NOSUPERUSER, once each");
       }
     }
-    return new Decree.AlterUser(name, setsPassword, password, superuser);
+    return new Decree.AlterUser(name, setsPassword, password, superuser, limits);
+  }
+
+  private Decree alterUser(String name) {
+    List<UserLimit.Setting> limits;
+    if (tokens.accept("set")) {
+      UserLimit limit = limit();
+      if (!tokens.accept("to")) {
+        tokens.expect("=");
+      }
+      limits =
+          List.of(
+              new UserLimit.Setting(
+                  limit,
+                  tokens.accept("default") ? OptionalLong.empty() : OptionalLong.of(amount())));
+    } else if (tokens.accept("reset")) {
+      limits =
+          (tokens.accept("all") ? Stream.of(UserLimit.values()) : Stream.of(limit()))
+              .map(limit -> new UserLimit.Setting(limit, OptionalLong.empty()))
+              .toList();
+    } else {
+      return options(name);
+    }
+    return new Decree.AlterUser(name, false, Optional.empty(), Optional.empty(), limits);
+  }
+
+  private UserLimit limit() {
+    Token word = tokens.name();
+    return Stream.of(UserLimit.values())
+        .filter(limit -> word.is(limit.sqlName()))
+        .findAny()
+        .orElseThrow(
+            () ->
+                word.unsupported(
+                    "this setting for a user",
+                    "there are max_sessions, max_job_keys, max_temp_bytes and max_stored_bytes"));
+  }
+
+  /** As in PostgreSQL, -1 is no limit, and units go by 1,024. */
+  private long amount() {
+    String sign = tokens.accept("-") ? "-" : "";
+    Token token = tokens.take();
+    String written = sign + token.value().toLowerCase(Locale.ROOT);
+    if (written.equals("-1")) {
+      return UserLimit.UNLIMITED;
+    }
+    Matcher amount = AMOUNT.matcher(written);
+    if (!amount.matches()) {
+      throw token.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a limit is a whole number, a size such as '10GB', or -1 for none");
+    }
+    long unit = 1L << (10 * UNITS.indexOf(amount.group(2)));
+    long count = Long.parseLong(amount.group(1));
+    return count > UserLimit.UNLIMITED / unit ? UserLimit.UNLIMITED : count * unit;
   }
 
   /** An empty password is none, as in PostgreSQL. */

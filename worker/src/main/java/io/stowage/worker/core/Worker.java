@@ -5,6 +5,7 @@ import io.stowage.execution.task.Facilities;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -12,6 +13,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.disk.DiskCapacity;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.engine.InputChunk;
 import io.stowage.protocol.engine.RowForm;
@@ -113,6 +115,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
             worker -> worker.equals(self) ? this : peers.link(worker),
             new Facilities(memory, scratch, store, equipment.cores()),
             space,
+            new TempSpace(DiskCapacity.bytesOf(equipment.folder())),
             transfers,
             slots,
             new Replicator(self, store, courier, clock),
@@ -141,7 +144,10 @@ public final class Worker implements WorkerLink, AutoCloseable {
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
     return admit(
         tasks.size(),
-        () -> new StageRun(shop, attempts.join(stage.attempt()), stage, tasks).start());
+        () ->
+            new StageRun(
+                    shop.under(stage.tempQuota()), attempts.join(stage.attempt()), stage, tasks)
+                .start());
   }
 
   @Override

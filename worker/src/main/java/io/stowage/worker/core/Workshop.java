@@ -2,6 +2,8 @@ package io.stowage.worker.core;
 
 import io.stowage.execution.task.Facilities;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempQuota;
+import io.stowage.model.limit.TempSpace;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.link.Failures;
@@ -19,10 +21,26 @@ record Workshop(
     Workers workers,
     Facilities facilities,
     HoldingSpace space,
+    TempSpace tempSpace,
     TransferScheduler transfers,
     Slots slots,
     Replicator replicator,
     Observers observers) {
+
+  /** The same, with temporary files that count against a user's quota. */
+  Workshop under(TempQuota quota) {
+    TempSpace.Account account = tempSpace.accountFor(quota);
+    return new Workshop(
+        self,
+        workers,
+        facilities.chargedTo(account),
+        space.chargedTo(account),
+        tempSpace,
+        transfers,
+        slots,
+        replicator,
+        observers);
+  }
 
   /** What the job runner should make of a failure here. */
   Fault faultOf(Throwable failure) {

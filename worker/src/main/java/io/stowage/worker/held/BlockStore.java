@@ -26,6 +26,7 @@ public final class BlockStore implements Resource {
   private final List<byte[]> resident = new ArrayList<>();
   private long[] starts = new long[8];
   private int count;
+  private long charged;
   private @Nullable FileChannel file;
   private boolean closed;
 
@@ -39,6 +40,8 @@ public final class BlockStore implements Resource {
     if (file == null && space.tryTake(residentBytes(), block.length)) {
       resident.add(block);
     } else {
+      space.account().charge(block.length);
+      charged += block.length;
       write(ByteBuffer.wrap(block), starts[count] - residentBytes());
     }
     if (count + 1 == starts.length) {
@@ -86,6 +89,8 @@ public final class BlockStore implements Resource {
     closed = true;
     space.adjust(-residentBytes());
     resident.clear();
+    space.account().release(charged);
+    charged = 0;
     try {
       if (file != null) {
         file.close();

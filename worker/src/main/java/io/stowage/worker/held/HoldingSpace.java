@@ -2,6 +2,7 @@ package io.stowage.worker.held;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.Reservation;
+import io.stowage.model.limit.TempSpace;
 import java.nio.file.Path;
 
 /**
@@ -16,11 +17,26 @@ public final class HoldingSpace {
   private final Reservation memory;
   private final long limit;
   private final Path folder;
+  private final TempSpace.Account account;
 
   public HoldingSpace(MemoryPool pool, Path folder) {
-    this.memory = new Reservation(pool);
-    this.limit = pool.capacity() / SHARES_PER_POOL;
+    this(
+        new Reservation(pool),
+        pool.capacity() / SHARES_PER_POOL,
+        folder,
+        TempSpace.Account.UNLIMITED);
+  }
+
+  private HoldingSpace(Reservation memory, long limit, Path folder, TempSpace.Account account) {
+    this.memory = memory;
+    this.limit = limit;
     this.folder = folder;
+    this.account = account;
+  }
+
+  /** The same memory and folder, for one user's rows. */
+  public HoldingSpace chargedTo(TempSpace.Account user) {
+    return new HoldingSpace(memory, limit, folder, user);
   }
 
   /** The most that one piece, or one task's input, should keep in memory. */
@@ -34,13 +50,21 @@ public final class HoldingSpace {
   }
 
   /** Takes memory for an item that has {@code held} bytes already, if both may grow. */
-  public synchronized boolean tryTake(long held, long more) {
-    return held + more <= largestItem() && memory.bytes() + more <= limit && memory.tryGrow(more);
+  public boolean tryTake(long held, long more) {
+    synchronized (memory) {
+      return held + more <= largestItem() && memory.bytes() + more <= limit && memory.tryGrow(more);
+    }
   }
 
   /** Takes memory for what is there already, or with a negative amount gives it back. */
-  public synchronized void adjust(long bytes) {
-    memory.resize(memory.bytes() + bytes);
+  public void adjust(long bytes) {
+    synchronized (memory) {
+      memory.resize(memory.bytes() + bytes);
+    }
+  }
+
+  TempSpace.Account account() {
+    return account;
   }
 
   Path folder() {

@@ -1,0 +1,42 @@
+package io.stowage.coordinator.job;
+
+import com.google.common.collect.MapMaker;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.TempQuota;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.protocol.engine.Engine;
+import io.stowage.protocol.engine.Execution;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Tells the workers whose quota an attempt's temporary files count against. */
+final class QuotaExecution extends ForwardingExecution {
+  private final Supplier<TempQuota> quota;
+
+  /** By identity. A stage is encoded once for all its workers only if it is one object. */
+  private final Map<Stage, Stage> limited = new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
+
+  private QuotaExecution(Execution execution, Supplier<TempQuota> quota) {
+    super(execution);
+    this.quota = quota;
+  }
+
+  /** The quota is asked for only if a worker is needed. */
+  static Engine engine(Engine engine, Supplier<TempQuota> quota) {
+    return attempt -> new QuotaExecution(engine.open(attempt), quota);
+  }
+
+  @Override
+  public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    TempQuota own = quota.get();
+    return super.run(
+        own.bytes() == UserLimit.UNLIMITED
+            ? stage
+            : limited.computeIfAbsent(stage, _ -> stage.under(own)),
+        tasks);
+  }
+}

@@ -1,0 +1,58 @@
+package io.stowage.model.limit;
+
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** Counts the bytes of each user's temporary files on one node. Any thread may use it. */
+public final class TempSpace {
+  private final long mostPerUser;
+  private final Map<String, AtomicLong> used = new ConcurrentHashMap<>();
+
+  /** A user who has a limit gets at most half of the disk, whatever the limit is. */
+  public TempSpace(long diskBytes) {
+    mostPerUser = diskBytes / 2;
+  }
+
+  public Account accountFor(TempQuota quota) {
+    return quota.bytes() == UserLimit.UNLIMITED
+        ? Account.UNLIMITED
+        : new Account(
+            quota.user(),
+            Math.min(quota.bytes(), mostPerUser),
+            used.computeIfAbsent(quota.user(), _ -> new AtomicLong()));
+  }
+
+  /** One user's part of the space, under the limit that one job was started with. */
+  public static final class Account {
+    public static final Account UNLIMITED = new Account("", UserLimit.UNLIMITED, new AtomicLong());
+
+    private final String user;
+    private final long limit;
+    private final AtomicLong used;
+
+    private Account(String user, long limit, AtomicLong used) {
+      this.user = user;
+      this.limit = limit;
+      this.used = used;
+    }
+
+    /** For bytes that are about to be written. If it throws, nothing has been charged. */
+    public void charge(long bytes) {
+      if (used.addAndGet(bytes) > limit) {
+        release(bytes);
+        throw new StowageException(
+            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+            "the jobs of user \"%s\" need more than %,d bytes of temporary files on one node; %s"
+                .formatted(user, limit, UserLimit.MAX_TEMP_BYTES.advice(user)));
+      }
+    }
+
+    public void release(long bytes) {
+      used.addAndGet(-bytes);
+    }
+  }
+}

@@ -12,7 +12,6 @@ import io.stowage.model.plan.Limit;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.build.Windowing;
 import io.stowage.sql.syntax.Expression;
-import io.stowage.sql.syntax.GroupBy;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.syntax.SortItem;
@@ -28,7 +27,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -83,7 +81,13 @@ final class SelectBinder {
     select
         .where()
         .ifPresent(where -> plan.filter(binder(scope.clause()).condition(where).conjuncts()));
-    select.groupBy().ifPresent(this::groupBy);
+    select
+        .groupBy()
+        .ifPresent(
+            clause ->
+                aggregation.groupBy(
+                    new GroupByBinder(binder(Clause.plain("GROUP BY")), list, plan).keys(clause),
+                    clause));
 
     Clause selectList =
         new Clause(
@@ -93,13 +97,14 @@ final class SelectBinder {
             Optional.of(series),
             _ -> Optional.empty());
     List<Term> outputs = list.bind(binder(selectList));
-    Function<Token, Optional<Term>> byName = name -> list.named(name, outputs::get);
+    Function<Token, Optional<Term>> byName =
+        name -> list.named(name, outputs::get).map(outputs::get);
     Clause havingClause =
         new Clause("HAVING", Optional.of(aggregation), Optional.empty(), Optional.empty(), byName);
     Optional<Term> having = select.having().map(binder(havingClause)::condition).map(Term::of);
     ExpressionBinder keys = binder(selectList.seeing(byName));
     Function<Expression, Term> key =
-        e -> list.referredToBy(e, outputs::get).orElseGet(() -> keys.bind(e));
+        e -> list.referredToBy(e, outputs::get).map(outputs::get).orElseGet(() -> keys.bind(e));
     List<Term> sortKeys = query.orderBy().stream().map(SortItem::key).map(key).toList();
     List<Term> distinctOn = select.distinctOn().stream().map(key).toList();
     if (select.distinct()) {
@@ -117,38 +122,6 @@ final class SelectBinder {
     List<Term> needed =
         Stream.concat(fields.stream(), order.stream().map(k -> Term.of(k.column()))).toList();
     return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order);
-  }
-
-  /** In GROUP BY a bare name is a column of FROM if there is one, and only otherwise an output. */
-  private void groupBy(GroupBy clause) {
-    if (clause.sets().size() > 1) {
-      context.constants.remove(scope.names().planColumns().toList());
-    }
-    Clause plain = Clause.plain("GROUP BY");
-    IntFunction<Term> item =
-        index -> named(list.bind(index, binder(plain)), list.names().get(index));
-    ExpressionBinder expressions = binder(plain.seeing(name -> list.named(name, item)));
-    List<Expr> keys = new ArrayList<>();
-    for (GroupBy.Key written : clause.keys()) {
-      Expression key = written.value();
-      boolean isInput =
-          key instanceof Expression.ColumnName(List<Token> parts)
-              && parts.size() == 1
-              && scope.names().column(key.token()).isPresent();
-      Optional<Term> output = isInput ? Optional.empty() : list.referredToBy(key, item);
-      Term term = output.orElseGet(() -> expressions.bind(key));
-      written.alias().ifPresent(alias -> named(term, alias));
-      keys.add(key.token().blame(() -> Spans.groupable(term)));
-    }
-    aggregation.groupBy(keys, clause);
-  }
-
-  /** Has the plan compute a key under the name that the user knows it by. */
-  private Term named(Term key, String name) {
-    if (key instanceof Term.Typed(Call value) && !name.equals(OutputNames.UNNAMED)) {
-      plan.column(value, name);
-    }
-    return key;
   }
 
   /** Adds the grouping and HAVING if there are any, and says how terms are read from then on. */

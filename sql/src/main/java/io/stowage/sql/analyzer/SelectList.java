@@ -59,8 +59,13 @@ final class SelectList {
     return values.get(index).apply(binder);
   }
 
-  /** The item that a bare integer or a bare name means, if it means one. */
-  Optional<Term> referredToBy(Expression key, IntFunction<Term> item) {
+  /** From now on an item has this value. */
+  void replace(int index, Term value) {
+    values.set(index, _ -> value);
+  }
+
+  /** The index of the item that a bare integer or a bare name means, if it means one. */
+  Optional<Integer> referredToBy(Expression key, IntFunction<Term> item) {
     Token token = key.token();
     if (key instanceof Expression.Constant
         && token.kind() == Token.Kind.NUMBER
@@ -70,21 +75,21 @@ final class SelectList {
         throw token.error(
             SqlState.INVALID_COLUMN_REFERENCE, "the select list has no position " + position);
       }
-      return Optional.of(item.apply(position - 1));
+      return Optional.of(position - 1);
     }
     return key instanceof Expression.ColumnName(List<Token> parts) && parts.size() == 1
         ? named(token, item)
         : Optional.empty();
   }
 
-  Optional<Term> named(Token name, IntFunction<Term> item) {
-    List<Term> found =
+  /** The index of the first item with a name. Any others must have the same value. */
+  Optional<Integer> named(Token name, IntFunction<Term> item) {
+    List<Integer> found =
         IntStream.range(0, names.size())
             .filter(i -> names.get(i).equals(name.value()))
-            .mapToObj(item)
-            .distinct()
+            .boxed()
             .toList();
-    if (found.size() > 1) {
+    if (found.size() > 1 && found.stream().map(item::apply).distinct().count() > 1) {
       throw name.error(
           SqlState.AMBIGUOUS_COLUMN,
           "the select list has several columns named \"%s\"".formatted(name.value()));

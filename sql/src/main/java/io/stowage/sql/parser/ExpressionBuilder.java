@@ -27,6 +27,7 @@ import io.stowage.sql.parser.grammar.QueryGrammarParser.IntervalContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LabelContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.LikeContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.NegationContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedQueryContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.OperandContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.OrderByContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.OverlayContext;
@@ -410,7 +411,12 @@ record ExpressionBuilder(
             Optional.ofNullable(bound.operand()).map(this::of));
   }
 
+  /** Further parentheses are no part of a subquery's text, by which it is compared with others. */
   private Expression.NestedQuery nested(SubqueryContext subquery) {
+    if (subquery.query().getChildCount() == 1
+        && subquery.query().queryBody() instanceof NestedQueryContext inner) {
+      return nested(inner.subquery());
+    }
     return new Expression.NestedQuery(queries.apply(subquery.query()), tokens.of(subquery));
   }
 

@@ -15,7 +15,7 @@ import io.stowage.model.error.StowageException;
  */
 public record Release(String build, int oldestVersion, int newestVersion) {
   private static final int OLDEST_VERSION = 1;
-  private static final int NEWEST_VERSION = 1;
+  private static final int NEWEST_VERSION = 2;
 
   /**
    * This process's. Tests of upgrades lower {@code stowage.version.newest}, which makes a node

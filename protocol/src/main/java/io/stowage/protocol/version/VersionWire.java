@@ -49,11 +49,11 @@ public final class VersionWire {
     }
   }
 
-  /** The highest {@code since} among all that the message uses, or 0. It visits every value. */
+  /** The highest {@code added_in} among all that the message uses, or 0. It visits every value. */
   public static int versionOf(Message message) {
     int version = 0;
     for (Map.Entry<FieldDescriptor, Object> field : message.getAllFields().entrySet()) {
-      version = Math.max(version, field.getKey().getOptions().getExtension(VersionProto.since));
+      version = Math.max(version, field.getKey().getOptions().getExtension(VersionProto.addedIn));
       version = Math.max(version, versionOfValue(field.getValue()));
     }
     return version;
@@ -63,7 +63,7 @@ public final class VersionWire {
     return switch (value) {
       case Message message -> versionOf(message);
       case EnumValueDescriptor constant ->
-          constant.getOptions().getExtension(VersionProto.valueSince);
+          constant.getOptions().getExtension(VersionProto.valueAddedIn);
       case List<?> values -> values.stream().mapToInt(VersionWire::versionOfValue).max().orElse(0);
       default -> 0;
     };

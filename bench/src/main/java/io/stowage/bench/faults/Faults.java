@@ -2,19 +2,23 @@ package io.stowage.bench.faults;
 
 import io.stowage.bench.faults.history.Event;
 import io.stowage.bench.faults.history.History;
+import io.stowage.bench.faults.history.Recorder;
 import io.stowage.bench.faults.inject.Episodes;
 import io.stowage.bench.faults.inject.FakeClock;
 import io.stowage.bench.faults.inject.Kind;
 import io.stowage.bench.faults.inject.Nemesis;
 import io.stowage.bench.faults.inject.Role;
+import io.stowage.bench.faults.inject.RollingUpgrade;
 import io.stowage.bench.faults.inject.Sandbox;
+import io.stowage.bench.reference.Scratch;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +72,18 @@ public final class Faults implements Callable<Integer> {
       description = "Clients that each run a freight night.")
   int analysts = 3;
 
+  @Option(
+      names = "--upgrade",
+      description =
+          "Between the faults, upgrade the nodes one by one, roll them back, upgrade them again and finalize. The previous release is this build, held back by one cluster version.")
+  boolean upgrade;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "FILE",
+      description = "As --upgrade, from the release that this launcher starts.")
+  Optional<Path> upgradeFrom = Optional.empty();
+
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
     Set<Kind> chosen = kinds == null ? EnumSet.allOf(Kind.class) : EnumSet.copyOf(kinds);
@@ -87,14 +103,21 @@ public final class Faults implements Callable<Integer> {
       victims.keySet().retainAll(roles);
     }
     Episodes episodes = new Episodes(chosen, victims, atOnce, setting.seed);
-    History history =
-        Trial.run(
-            setting,
-            shape,
-            "A night under faults",
-            Event.Leeway.DURING_FAULTS,
-            trial -> play(trial, episodes));
-    return Check.report(history, setting.scratch, command);
+    try (Scratch scratch = Scratch.in(setting.scratch)) {
+      Optional<Path> previous =
+          upgrade && upgradeFrom.isEmpty()
+              ? Optional.of(RollingUpgrade.heldBack(shape.launcher, scratch.folder()))
+              : upgradeFrom;
+      History history =
+          Trial.run(
+              setting,
+              shape,
+              previous.orElse(shape.launcher),
+              "A night under faults",
+              Event.Leeway.DURING_FAULTS,
+              trial -> play(trial, episodes, previous));
+      return Check.report(history, setting.scratch, command);
+    }
   }
 
   private void skip(String need, Set<Kind> left) throws IOException {
@@ -104,28 +127,49 @@ public final class Faults implements Callable<Integer> {
     command.commandLine().getErr().println(need + " They are skipped.");
   }
 
-  /** Faults go on until there have been enough of them, and of jobs. */
-  private void play(Trial trial, Episodes episodes) throws IOException, InterruptedException {
-    Nemesis nemesis = new Nemesis(trial.rig(), trial.audit(), trial.clients().recorder());
+  /**
+   * Faults go on until there have been enough of them, and of jobs. An upgrade takes one step
+   * before each episode, so that faults strike a cluster of two releases.
+   */
+  private void play(Trial trial, Episodes episodes, Optional<Path> previous)
+      throws IOException, InterruptedException {
+    Recorder recorder = trial.clients().recorder();
+    Nemesis nemesis = new Nemesis(trial.rig(), trial.audit(), recorder);
+    RollingUpgrade rollout =
+        previous.isEmpty()
+            ? null
+            : new RollingUpgrade(
+                trial.rig(), trial.audit(), recorder, previous.get(), shape.launcher);
     trial.traffic().startContention();
     trial.traffic().startNight(analysts, true);
     int struck = 0;
-    while (trial.traffic().flows() && (struck < faults || trial.clients().jobsSent() < jobs)) {
+    while (trial.traffic().flows()) {
+      boolean faultsAreDue = struck < faults || trial.clients().jobsSent() < jobs;
+      if (rollout != null && !rollout.isOver()) {
+        report(trial, "change   ", rollout.advance());
+      } else if (!faultsAreDue) {
+        return;
+      }
       Thread.sleep(CALM);
-      for (Event.Fault fault :
-          faults > 0 ? nemesis.play(episodes.next()) : List.<Event.Fault>of()) {
-        command
-            .commandLine()
-            .getErr()
-            .printf(
-                "%6d jobs, fault %3d: %s of %s, over in %.1f s (%s)%n",
-                trial.clients().jobsSent(),
-                ++struck,
-                fault.kind(),
-                fault.victim(),
-                fault.span().millis() / 1e3,
-                fault.observed());
+      if (faultsAreDue && faults > 0) {
+        for (Event.Fault fault : nemesis.play(episodes.next())) {
+          report(trial, "fault %3d".formatted(++struck), fault);
+        }
       }
     }
+  }
+
+  private void report(Trial trial, String label, Event.Fault fault) {
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "%6d jobs, %s: %s of %s, over in %.1f s (%s)%n",
+            trial.clients().jobsSent(),
+            label,
+            fault.kind(),
+            fault.victim(),
+            fault.span().millis() / 1e3,
+            fault.observed());
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.bench.faults.history.Recorder;
 import io.stowage.bench.faults.inject.Rig;
 import io.stowage.bench.reference.Scratch;
 import java.io.IOException;
+import java.nio.file.Path;
 
 /** A local cluster that holds the freight tables, and the clients that record what it does. */
 record Trial(Rig rig, Clients clients, Traffic traffic, Audit audit) {
@@ -20,9 +21,16 @@ record Trial(Rig rig, Clients clients, Traffic traffic, Audit audit) {
   /** Returns the record. If the run broke off, the record says why and has no end. */
   static History run(Setting setting, Shape shape, String mode, Event.Leeway leeway, Plot plot)
       throws IOException, InterruptedException {
+    return run(setting, shape, shape.launcher, mode, leeway, plot);
+  }
+
+  /** Likewise, on a cluster that this {@code launcher} founds. */
+  static History run(
+      Setting setting, Shape shape, Path launcher, String mode, Event.Leeway leeway, Plot plot)
+      throws IOException, InterruptedException {
     try (Recorder recorder = setting.recorder(mode + " on " + shape, leeway)) {
       try (Scratch scratch = Scratch.in(setting.scratch);
-          Rig rig = new Rig(shape.launcher, scratch.folder(), recorder)) {
+          Rig rig = new Rig(launcher, scratch.folder(), recorder)) {
         Clients clients = new Clients(rig.start(shape.upOptions()), recorder);
         try (Traffic traffic = new Traffic(clients, setting.freight(), setting.seed);
             Audit audit = new Audit(clients)) {

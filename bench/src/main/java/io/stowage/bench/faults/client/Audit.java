@@ -99,9 +99,10 @@ public final class Audit implements AutoCloseable {
     return single("SELECT max(cluster_version) FROM system.nodes");
   }
 
-  /** Whether some nodes support a version that others do not. */
-  public boolean isMixed() throws IOException, InterruptedException {
-    return single("SELECT count(DISTINCT newest_version) FROM system.nodes") > 1;
+  /** How many nodes lack the newest version that another supports. */
+  public long nodesBehind() throws IOException, InterruptedException {
+    return single(
+        "SELECT count(*) FROM system.nodes WHERE newest_version < (SELECT max(newest_version) FROM system.nodes)");
   }
 
   /** The build and the newest version of a node. */

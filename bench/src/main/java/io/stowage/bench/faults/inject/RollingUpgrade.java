@@ -1,0 +1,175 @@
+package io.stowage.bench.faults.inject;
+
+import io.stowage.bench.faults.client.Audit;
+import io.stowage.bench.faults.history.Event;
+import io.stowage.bench.faults.history.Recorder;
+import io.stowage.bench.faults.history.Reply;
+import io.stowage.bench.faults.history.Span;
+import io.stowage.bench.systems.Commands;
+import io.stowage.protocol.version.Release;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Takes a running cluster from the previous release to the next, one node at a time and as
+ * docs/upgrades.md tells an operator to. It upgrades every node, rolls every node back, upgrades
+ * them again and finalizes. Last, it starts a node of each role with the previous release, which
+ * must be refused.
+ */
+public final class RollingUpgrade {
+  /** A statement whose command the newest cluster version added. */
+  private static final String NEWEST_STATEMENT = "ALTER USER upgrader SET max_sessions = 7";
+
+  private static final String NOT_FINALIZED = "0A000";
+  private static final String REFUSAL = "start it with a newer release";
+  private static final Duration TO_BE_REFUSED = Duration.ofSeconds(90);
+
+  private interface Action {
+    /** Returns what showed that it took effect, or nothing. */
+    String run() throws IOException, InterruptedException;
+  }
+
+  private record Step(String kind, List<Node> nodes, Action action) {}
+
+  private final Rig rig;
+  private final Audit audit;
+  private final Recorder recorder;
+  private final Path previous;
+  private final Path next;
+  private final Deque<Step> steps = new ArrayDeque<>();
+  private final long firstVersion;
+
+  /** The cluster must run the {@code previous} release. Each is named by its launcher. */
+  public RollingUpgrade(Rig rig, Audit audit, Recorder recorder, Path previous, Path next)
+      throws IOException, InterruptedException {
+    this.rig = rig;
+    this.audit = audit;
+    this.recorder = recorder;
+    this.previous = previous;
+    this.next = next;
+    firstVersion = audit.clusterVersion();
+    audit.attempt(0, "CREATE USER upgrader");
+    List<Node> order =
+        Stream.of(Role.CATALOG, Role.WORKER, Role.COORDINATOR)
+            .flatMap(role -> rig.nodes(role).stream())
+            .toList();
+    order.forEach(node -> add("upgrade", node, () -> replace(node, next)));
+    order.reversed().forEach(node -> add("rollback", node, () -> replace(node, previous)));
+    order.forEach(node -> add("upgrade", node, () -> replace(node, next)));
+    if (firstVersion < Release.CURRENT.newestVersion()) {
+      steps.add(new Step("finalize", List.of(), this::finalizeUpgrade));
+      for (Role role : Role.values()) {
+        Node node = rig.nodes(role).getLast();
+        add("late_rollback", node, () -> rollBackTooLate(node));
+      }
+    }
+  }
+
+  /**
+   * A launcher for a stand-in of the previous release: the same program, held back by one version.
+   * Its nodes announce that version, and treat all that the newest added as unknown.
+   */
+  public static Path heldBack(Path launcher, Path folder) throws IOException {
+    Path script = folder.resolve("stowage-held-back");
+    Files.writeString(
+        script,
+        """
+        #!/bin/sh
+        STOWAGE_JAVA_OPTIONS="$STOWAGE_JAVA_OPTIONS -Dstowage.version.newest=%d" exec '%s' "$@"
+        """
+            .formatted(Release.CURRENT.newestVersion() - 1, launcher.toAbsolutePath()));
+    return Files.setPosixFilePermissions(script, PosixFilePermissions.fromString("rwx------"));
+  }
+
+  public boolean isOver() {
+    return steps.isEmpty();
+  }
+
+  /** Takes the next step, waits until the cluster has recovered from it, and records it. */
+  public Event.Fault advance() throws IOException, InterruptedException {
+    Step step = steps.removeFirst();
+    long from = Span.now();
+    String observed = step.action().run();
+    rig.awaitRepair(audit);
+    var fault =
+        new Event.Fault(
+            Span.since(from),
+            step.kind(),
+            step.nodes().isEmpty() ? "all" : step.nodes().getFirst().name(),
+            step.nodes().stream().filter(it -> it.role() == Role.WORKER).map(Node::name).toList(),
+            observed);
+    recorder.add(fault);
+    return fault;
+  }
+
+  private void add(String kind, Node node, Action action) {
+    steps.add(new Step(kind, List.of(node), action));
+  }
+
+  private String replace(Node node, Path launcher) throws IOException, InterruptedException {
+    String before = audit.releaseOf(node.name());
+    rig.restartWith(node, launcher);
+    rig.awaitAllUp();
+    String after = audit.releaseOf(node.name());
+    if (firstVersion < Release.CURRENT.newestVersion()) {
+      requireGateClosed();
+    }
+    return before.equals(after) ? "" : before + " became " + after;
+  }
+
+  /** If the statement got into the log, every member of the previous release would stop. */
+  private void requireGateClosed() throws IOException, InterruptedException {
+    for (int coordinator = 0; coordinator < rig.nodes(Role.COORDINATOR).size(); coordinator++) {
+      if (audit.attempt(coordinator, NEWEST_STATEMENT).ok()) {
+        recorder.mishap("a statement of the next version was run before it was finalized");
+      }
+    }
+    if (audit.nodesBehind() == 1 && succeeds(next, "upgrade", "--finalize")) {
+      recorder.mishap("the upgrade was finalized while a node ran the previous release");
+    }
+  }
+
+  private String finalizeUpgrade() throws IOException, InterruptedException {
+    Reply before = audit.attempt(0, NEWEST_STATEMENT);
+    boolean raised = succeeds(next, "upgrade", "--finalize");
+    Reply after = audit.attempt(0, NEWEST_STATEMENT);
+    return before.sqlState().equals(NOT_FINALIZED) && raised && after.ok()
+        ? "version %d became %d, and a refused statement now runs"
+            .formatted(firstVersion, audit.clusterVersion())
+        : "";
+  }
+
+  private String rollBackTooLate(Node node) throws IOException, InterruptedException {
+    node.terminate();
+    int logged = log(node).length();
+    Commands.run(rig.commandOf(previous, "up", "--only", node.name()));
+    boolean refused =
+        Waiting.until(TO_BE_REFUSED, () -> log(node).substring(logged).contains(REFUSAL));
+    rig.stopUnsupervised(node);
+    node.start();
+    rig.awaitAllUp();
+    return refused ? "refused, and told why" : "";
+  }
+
+  private static String log(Node node) throws IOException {
+    return Files.readString(node.log(), StandardCharsets.ISO_8859_1);
+  }
+
+  private boolean succeeds(Path launcher, String... words)
+      throws IOException, InterruptedException {
+    return new ProcessBuilder(rig.commandOf(launcher, words))
+            .redirectErrorStream(true)
+            .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+            .start()
+            .waitFor()
+        == 0;
+  }
+}

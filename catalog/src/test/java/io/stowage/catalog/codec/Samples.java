@@ -50,9 +50,13 @@ public final class Samples {
 
   private int next;
 
+  public static <T> List<T> of(Class<T> type) {
+    return new Samples().of(TypeToken.of(type)).stream().map(type::cast).toList();
+  }
+
   public static <T> void assertRoundTrips(ProtoCodec<T, ?> codec) {
-    for (Object sample : new Samples().of(TypeToken.of(codec.type()))) {
-      assertThat(codec.decode(codec.encode(codec.type().cast(sample)))).isEqualTo(sample);
+    for (T sample : of(codec.type())) {
+      assertThat(codec.decode(codec.encode(sample))).isEqualTo(sample);
     }
   }
 

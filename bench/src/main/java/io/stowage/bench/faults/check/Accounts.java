@@ -6,6 +6,7 @@ import io.stowage.bench.faults.history.History;
 import io.stowage.bench.faults.history.Span;
 import io.stowage.bench.faults.history.Submission;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -37,9 +38,8 @@ record Accounts(History history, Verdict verdict) {
         }
       }
     }
-    for (Event.Fallback fallback : history.all(Event.Fallback.class)) {
-      verdict.require(Rule.NO_FALLBACK, false, "job %d: %s", fallback.job(), fallback.reason());
-    }
+    List<Event.Fallback> fallbacks = history.all(Event.Fallback.class);
+    verdict.require(Rule.NO_FALLBACK, fallbacks.isEmpty(), "these jobs fell back: %s", fallbacks);
     for (Event.DiskUse use : history.all(Event.DiskUse.class)) {
       verdict.require(
           Rule.NO_GARBAGE,

@@ -32,6 +32,9 @@ not up, and if a COPY through a coordinator fails and later succeeds. For a work
 The process's own log is a file too, so the member's first report is lost, as it would be on a full disk. It now repeats the reason when
 it comes back.
 
+At 9615486, eight seconds of this on two members left all three `up`, and an INSERT sent half a minute later was not answered.
+`WriteErrorsTest` now does the same.
+
 ## Workers and coordinators
 They needed no change. A worker declines the task, which runs elsewhere, and remembers nothing of it. A coordinator writes only the input
 of a COPY. Both stay `up`, because they still serve reads, and a worker that left would start repairs for nothing. A worker whose disk

@@ -64,10 +64,10 @@ On an otherwise idle 32-core machine, nothing pinned, every promise held:
 That is an easier test, since refusing need not take cores from the jobs. And 105% says that the peak was understated: with 3, 6 and 12
 jobs in flight the rate was 133,920, 204,840 and 272,880, so still climbing. Memory had not levelled off in any of the four.
 
-**A longer flood broke a rule, and that is still open.** With `--seconds 90` on the quiet machine, at 1d7d681, the peak was 394,200 jobs an
+**A longer flood broke a rule, which [has been mended since](job-history.md).** With `--seconds 90` on the quiet machine, at 1d7d681, the peak was 394,200 jobs an
 hour and 108% of it got done; memory went from 2,500 to 3,883 and 4,683 MB. But 25,571 of 233,390 checks that a key has one outcome
 failed. The run's details were not kept. It sent some 116,000 jobs, and `system.jobs` remembers the last 50,000, refusals included, so the
-likely cause is that refusals pushed confirmed jobs out of it before the checker looked. That is not confirmed. No other rule was broken.
+likely cause is that refusals pushed confirmed jobs out of it before the checker looked. A later run confirmed it. No other rule was broken.
 
 On the busy machine, one run to a row. *Apart* means six cores for the nodes, through a
 `--launcher` that pins them, and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.

@@ -1,0 +1,44 @@
+# Two days of jobs in a small heap
+
+## The problem
+The 90-second flood failed ONE_OUTCOME. Run again with its details kept, it had 27,622 breaches, and those that it listed were confirmed jobs
+missing from `system.jobs`: 98,329 refusals had gone through a history of 50,000. At the target rate the same would happen in 5.6 hours.
+
+## Why memory had not levelled off
+We sampled each process, and took histograms of the heaps. Workers stayed at 350 MB.
+
+- **Catalog members did grow**, from about 270 to 600 MB, with over 200 MB in use after a collection. Each job was a graph of small
+  objects, and its key kept a second one. With the change below, the live heap was 33 and 36 MB at 25 and 80 s into a flood.
+- **Coordinators did not leak.** Their live heap was 166 MB at both times: 2,070 sessions with 48 KB of buffers each, and a full queue.
+  Their resident size goes on rising for about a minute after that, to some 900 MB, as G1 enlarges the heap for the rate of allocation.
+  We had suspected sessions left behind by clients that gave up; their number was level too.
+
+## The design
+| Option | Verdict |
+|---|---|
+| Raise the limit | Gigabytes of objects, all encoded again for every snapshot. |
+| An embedded database beside the log | A second thing on disk that can be old, damaged or full, and that snapshots must agree with. |
+| **Immutable compressed blocks in the heap** | Chosen. A snapshot copies them as they are. |
+
+A block is 256 records in one zstd frame. Beside it lie each record's id and six small tags (token, key, user, target, state, minute), so
+a search decodes only what it finds, and outside the state machine's lock. Jobs of a night repeat each other's text, which is why blocks
+beat compressing records singly.
+
+There are four logs: recent jobs, older jobs, refusals and keys. Refusals push out only refusals. When recent jobs exceed 48 MB, the oldest
+are cut to 120 characters of text, so long statements cost detail before they cost rows. A key has a record of fixed size and does not
+depend on the history. Eviction goes by compressed size, which may differ between releases; only what is shown depends on it.
+
+Filters on those tags, on ids and `ORDER BY id ... LIMIT` reach the catalog. Under any other `ORDER BY ... LIMIT` the coordinator
+keeps only the leading rows.
+
+## Figures
+`scripts/large-history`, on a very busy machine (a load of about 80 on 32 cores), with the quick compiler only. 600,000 keyed jobs of
+722 characters at 9,000 an hour, of which the history keeps 500,000, and then 200,000 refusals:
+
+| | |
+|---|---|
+| Heap | 128 MB |
+| Submitting and ending one job, in the state machine | 305 us |
+| Snapshot | 105 MB; 10 ms under the lock, and 0.6 s to write |
+| From starting a member of 512 MB to its first commit | 10 to 12 s, with the JVMs of the commands that poll it |
+

@@ -1,6 +1,7 @@
 package io.stowage.bench.night;
 
 import io.stowage.bench.network.Links;
+import io.stowage.bench.reference.Rows;
 import io.stowage.bench.systems.Cost;
 import io.stowage.bench.systems.Costs;
 import io.stowage.bench.systems.StowageOverJdbc;
@@ -81,6 +82,7 @@ public record ClusterMeter(
     private Sample start = new Sample(0, Optional.empty(), OptionalDouble.empty());
     private Sample jobsEnded = start;
     private Sample copiesEnded = start;
+    private Optional<Long> backlog = Optional.empty();
     private boolean copied;
 
     private Measurement(Night.Timekeeper inner) {
@@ -102,6 +104,7 @@ public record ClusterMeter(
     @Override
     public void ended() throws SQLException, IOException, InterruptedException {
       inner.ended();
+      backlog = copyBacklog();
       jobsEnded = sample();
       copied = awaitCopies();
       copiesEnded = sample();
@@ -133,12 +136,13 @@ public record ClusterMeter(
           exchanges,
           toSelf.orElse(null),
           copies,
+          backlog.orElse(null),
           repeated,
           exchanges + copies + repeated,
           amount(costs, Cost.RETRIES),
           workersLost,
           copied ? linkShare(betweenWorkers + copies, copiesEnded) : null,
-          linkShare(betweenWorkers + copies / (COPIES - 1.0), jobsEnded),
+          linkShare(betweenWorkers + copies - backlog.orElse(copies / (COPIES - 1)), jobsEnded),
           carried.map(Links.Counters::bytes).orElse(null),
           jobsEnded
               .countersSince(start)
@@ -161,6 +165,14 @@ public record ClusterMeter(
 
   private Sample sample() throws IOException {
     return new Sample(System.nanoTime(), links.counters(), workersCpuSeconds.get());
+  }
+
+  private Optional<Long> copyBacklog() throws SQLException {
+    if (!cluster.hasColumn("system.tables", "pending_copy_bytes")) {
+      return Optional.empty();
+    }
+    Rows sum = cluster.query("SELECT sum(pending_copy_bytes) FROM system.tables");
+    return Optional.of(number(sum.values().getFirst().getFirst()));
   }
 
   private long tablesLackingCopies() throws SQLException {

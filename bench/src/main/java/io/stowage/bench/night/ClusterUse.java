@@ -14,13 +14,14 @@ import org.jspecify.annotations.Nullable;
  * @param exchangeBytes {@code wire_bytes}, which includes each worker's deliveries to itself
  * @param selfBytes those deliveries, which cross no link
  * @param copyBytes {@code replica_bytes}: the second and third copies of the outputs
+ * @param backlogBytes the part of those that was still pending when the last job ended
  * @param repeatedBytes {@code retry_bytes}
  * @param workersLost those that were declared dead, even if they came back
  * @param usefulShare of the links' capacity, from the first job until all copies existed. Useful
  *     are the copies, and the exchanges without deliveries to self. Where the cluster does not
  *     report those, this is an upper bound.
- * @param usefulShareDuringJobs the same until the last job ended, without third copies, of which
- *     some may still have been waiting.
+ * @param usefulShareDuringJobs the same until the last job ended, without the backlog. If that is
+ *     unknown, all third copies are left out.
  * @param carriedBytes as the kernel counted them, until all copies existed
  * @param carriedShareDuringJobs of the links' capacity, by the kernel's count
  * @param coreShare of the workers' cores, until the last job ended
@@ -33,6 +34,7 @@ public record ClusterUse(
     long exchangeBytes,
     @Nullable Long selfBytes,
     long copyBytes,
+    @Nullable Long backlogBytes,
     long repeatedBytes,
     long totalBytes,
     long tasksRestarted,
@@ -54,6 +56,7 @@ public record ClusterUse(
         .add("exchange_mb=" + megabytes(exchangeBytes))
         .add("of_which_to_self_mb=" + megabytes(selfBytes))
         .add("copy_mb=" + megabytes(copyBytes))
+        .add("of_which_pending_mb=" + megabytes(backlogBytes))
         .add("repeated_mb=" + megabytes(repeatedBytes))
         .add("total_mb=" + megabytes(totalBytes))
         .add("repeated_pct=" + percent((double) repeatedBytes / Math.max(1, totalBytes)))

@@ -24,9 +24,7 @@ public final class FallbackCheck implements AutoCloseable {
   @Override
   public void close() throws SQLException {
     try (cluster) {
-      if (cluster.columns("system.jobs").stream()
-          .noneMatch(column -> column.name().equals("\"fallback\""))) {
-        // An older release does not record them.
+      if (!cluster.hasColumn("system.jobs", "fallback")) {
         return;
       }
       Rows fallbacks =

@@ -126,6 +126,11 @@ public final class StowageOverJdbc implements SystemUnderTest {
         });
   }
 
+  /** An older release lacks some columns of the system tables. */
+  public boolean hasColumn(String table, String name) throws SQLException {
+    return columns(table).stream().anyMatch(column -> column.name().equals('"' + name + '"'));
+  }
+
   /** A table's columns, with DuckDB's names for their types, in which a quotient is a DOUBLE. */
   public List<Table.Column> columns(String table) throws SQLException {
     return connections.repeatable(

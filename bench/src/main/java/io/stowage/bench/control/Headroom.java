@@ -2,7 +2,6 @@ package io.stowage.bench.control;
 
 import io.stowage.bench.night.Figures;
 import io.stowage.bench.reference.Scratch;
-import io.stowage.bench.systems.FallbackCheck;
 import io.stowage.bench.systems.LocalCluster;
 import io.stowage.bench.systems.StowageOverJdbc;
 import io.stowage.bench.systems.SystemUnderTest;
@@ -91,8 +90,7 @@ public final class Headroom implements Callable<Integer> {
   private void measure(LocalCluster cluster, PrintWriter out)
       throws IOException, InterruptedException, SQLException {
     Duration length = Duration.ofSeconds(seconds);
-    try (var _ = new FallbackCheck(cluster.urls());
-        SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
+    try (SystemUnderTest system = new StowageOverJdbc(cluster.urls(), "aware")) {
       system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
       system.run(table("regions", "REPLICATED", 2));

@@ -13,6 +13,12 @@ Times are from one run each, on 24 cores (six lanes) of a machine that other bui
 |---|---|---|---|
 | One thing at a time (an earlier measurement, on 32 cores) | | | 35 min |
 | Six lanes | 4:00 | 6:11 | 10:11 |
+| With 13 more acceptance tests, and a load of 75 to 155 | 8:14 | 8:46 | 17:01 |
+
+The last row shows mostly the load: the module `model`, which had hardly changed, took 56 s instead of 23. Neither a quiet machine nor
+one with 2 cores has been measured. In the first of these runs, the acceptance tests waited two minutes for `./stowage` to build and train
+itself. The module `launcher` now does that beside the unit tests. What remains in series is the chain of modules, since Maven starts
+one only when those that it uses have passed their tests.
 
 **Options that were not taken** (reasoned, not measured).
 - JUnit's threads instead of JVMs. Some tests measure the heap or own a scheduler, and every new test would have to know its neighbours.

@@ -1,0 +1,47 @@
+# Telling congestion from death
+
+**Decision.** Rows get connections of their own. A worker is given up only after it has been silent on five independent connections
+for six seconds, and no speculative task is started for one that may be waiting for the network.
+
+## The problem
+With 100 machines capped at 100 Mbit/s, 28 of 40 jobs were published after 1,042 s, with every worker up. On one machine behind a shared
+link, 8 of 40 were. Jobs ended with "no worker that holds the job's data can be reached". Reading the code showed four causes.
+
+- A ping shared its TCP connection with rows. It was put between the pieces of long messages, but the socket's buffer held megabytes
+  more, and a connection with a hundredth of a link drains that in many seconds. After four, every call to the peer failed.
+- A connection that loses several packets in a row backs off, for 6 s after five losses. One such connection among 10,000 was enough.
+- Connecting had 3 s, which two lost packets use up. That too counted as a lost worker.
+- A task that was waiting for its input looked like a straggler, and its speculative copy fetched the same input again.
+
+Each of these repeats work, and the repeated bytes make the next one likelier.
+
+## Options
+| | Outcome |
+|---|---|
+| Longer timeouts | Not built. Backoff doubles, so no limit is safe, and a one-way cut would take as long to notice. |
+| Never give a worker up, and leave all to the membership service | Not built. Heartbeats go to coordinators, so a cut between two workers would hang their jobs for ever. |
+| Probes by UDP | Not built. They are independent of TCP's backoff, but need a second port and a second kind of authentication. |
+| **Probes on new TCP connections** | Built. |
+
+Loss stalls each connection independently, while a cut or a pause stops them all. So `WorkerConnection` pings on the control connection
+after one second of silence, and on a new connection at 2, 3.5 and 5 s. Any answer clears the suspicion. There are only three such probes
+because each costs the silent worker a TLS handshake, and 600 peers that probed twice a second could keep it from recovering from a
+pause. Silence is counted in the watcher's own ticks, so its own pause blames nobody.
+
+A call whose connection times out is sent again if it is idempotent, or if it never left. A refusal or a reset still fails at once, since
+the kernel only says that of a process that is gone. A heartbeat that is not answered in 2 s is followed by one on a new connection.
+
+Giving a worker up concerns one attempt of one job. Only the membership service declares a worker dead.
+
+## Speculative tasks
+Heartbeats carry each worker's *pressure*: the share of the last ten seconds in which it had more to move than its
+[window](flow-control.md) holds. A task that downloads or writes gets no speculative copy while its worker's pressure is over a tenth,
+or while that of a tenth of all workers is. A task that only scans still may, since it moves nothing.
+
+## What it showed
+These changes were not measured apart from [flow control](flow-control.md), which has the figures. With both, no job failed on any
+capped network that we tried, and no worker was declared dead. On a congested link a job got round a one-way cut in 11.6 s, and a
+silent death was declared in 9.2 s ([the tests](measuring-the-network.md)).
+
+**Left alone.** A link that is slow but carries only small jobs raises no pressure, so its delays can still start speculative tasks:
+28 in a fault run of slow links and packet loss, where the old code started 256.

@@ -68,7 +68,8 @@ of the smallest worker's memory to give out, in proportion to its places.
 - One that does not fit starts when no other heavy job runs, and spills. A wrong estimate thus costs time, and never fails a job.
 - A second attempt does not wait: other jobs' commits may be deferred to it while they hold their memory, which would deadlock.
 
-It errs on the high side, as a worker runs only as many tasks as it has cores. `COPY FROM` and `SPLIT PARTITION` are planned as they
+It errs on the high side, as a worker runs only as many tasks as it has cores. At scale that left two jobs running where eight were sent, so
+the jobs now share [eight times the memory](flow-control.md#admission). `COPY FROM` and `SPLIT PARTITION` are planned as they
 run, and are not weighed.
 
 ## Who goes next

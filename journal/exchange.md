@@ -39,6 +39,8 @@ partition, and all blocks are finished when together they weigh too much. The ro
 not worth an inexact `wire_bytes`.
 
 ## Moving: readers pull, and the first answer carries the data
+This is the first design. Tasks no longer fetch while they run; see [flow-control.md](flow-control.md).
+
 There is no stream. A worker *opens* all its lanes on a holder in one call, and gets the sizes of all their blocks and as many blocks
 as it has memory for. Tasks take a slot only once that has come. They fetch what is left half a megabyte at a time, a few calls
 ahead. One protocol so serves small and large, ordered and unordered exchanges, and a holder keeps nothing for a reader.

@@ -5,6 +5,8 @@ A killed process refuses connections. A paused or cut-off one says nothing, and 
 node dead by mistake costs only time, because the catalog fences incarnations; but it must not happen over and over.
 
 ## Calls: a ping, not a deadline
+On a full network this gave live workers up, and [congestion.md](congestion.md) describes what replaced it.
+
 No deadline suits both a task of hours and a job of 50 ms, and gRPC's keepalive will not start sooner than ten seconds. So a caller
 pings a worker that has owed it an answer for a second, and fails all its calls if four more pass. With one worker process of four
 stopped by a signal, on a machine with a load of 170, a stage ended in `WorkerLost` after 6.7 s, when the worker was also declared

@@ -1,7 +1,7 @@
 # Telling congestion from death
 
-**Decision.** Rows get connections of their own. A worker is given up only after it has been silent on five independent connections
-for six seconds, and no speculative task is started for one that may be waiting for the network.
+**Decision.** Rows get connections of their own. A silent worker is given up only if its machine has accepted no new connection for
+six seconds, or the membership service has declared it dead. No speculative task is started for one that may be waiting for the network.
 
 ## The problem
 With 100 machines capped at 100 Mbit/s, 28 of 40 jobs were published after 1,042 s, with every worker up. On one machine behind a shared
@@ -21,12 +21,17 @@ Each of these repeats work, and the repeated bytes make the next one likelier.
 | Longer timeouts | Not built. Backoff doubles, so no limit is safe, and a one-way cut would take as long to notice. |
 | Never give a worker up, and leave all to the membership service | Not built. Heartbeats go to coordinators, so a cut between two workers would hang their jobs for ever. |
 | Probes by UDP | Not built. They are independent of TCP's backoff, but need a second port and a second kind of authentication. |
-| **Probes on new TCP connections** | Built. |
+| Pings on new connections | Built first (3d34136): five connections had to stay silent for 6 s. Enough for congestion, but see below. |
+| **Bare TCP connections for the link, and the membership service for the process** | Built. |
 
-Loss stalls each connection independently, while a cut or a pause stops them all. So `WorkerConnection` pings on the control connection
-after one second of silence, and on a new connection at 2, 3.5 and 5 s. Any answer clears the suspicion. There are only three such probes
-because each costs the silent worker a TLS handshake, and 600 peers that probed twice a second could keep it from recovering from a
-pause. Silence is counted in the watcher's own ticks, so its own pause blames nobody.
+Loss stalls each connection independently, while a cut stops them all. But a ping also needs the process, and a new connection a TLS
+handshake. When 100 one-core workers, just started and busy, opened their first exchange, one job restarted 134 tasks although no machine had failed.
+We take the cause to be each worker's 200 handshakes on one I/O thread, to which the pings of those who waited added more; that was not profiled.
+
+So `WorkerConnection` asks two questions. Whether the link is cut is told by a bare connection each second, which the kernel accepts however
+busy the process is. Whether the process is paused or dead is told by the membership service, whose answers to heartbeats now list the
+dead. A worker that accepts connections and sends heartbeats, yet answers nothing for 24 s, is given up too. Silence is counted in the
+watcher's own ticks, so its own pause blames nobody.
 
 A call whose connection times out is sent again if it is idempotent, or if it never left. A refusal or a reset still fails at once, since
 the kernel only says that of a process that is gone. A heartbeat that is not answered in 2 s is followed by one on a new connection.

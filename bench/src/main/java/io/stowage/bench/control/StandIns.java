@@ -75,6 +75,7 @@ final class StandIns implements AutoCloseable {
             OriginFile.in(config.data(), secrets.clusterId()),
             worker,
             () -> WorkerLoad.IDLE,
+            new AddressBook(),
             Thread.ofVirtual());
     presence.start(address);
     return presence;

@@ -184,6 +184,10 @@ public final class Registrar implements CoordinatorLink {
     return new Standing(
         current,
         view.self().incarnation(),
-        view.topology().liveCoordinators().stream().map(Coordinator::address).toList());
+        view.topology().liveCoordinators().stream().map(Coordinator::address).toList(),
+        view.topology().workers().values().stream()
+            .filter(worker -> worker.state() == WorkerState.DEAD)
+            .map(Worker::id)
+            .toList());
   }
 }

@@ -46,8 +46,10 @@ public interface CoordinatorLink {
    * @param current false if it has been declared dead, and must register again
    * @param coordinator the incarnation that answered
    * @param coordinators all that are alive
+   * @param deadWorkers for whose answers nobody should wait
    */
-  record Standing(boolean current, long coordinator, List<Address> coordinators) {}
+  record Standing(
+      boolean current, long coordinator, List<Address> coordinators, List<WorkerId> deadWorkers) {}
 
   /**
    * The catalog's word on what a worker may delete.

@@ -12,4 +12,11 @@ public interface Directory {
 
   /** Empty for a worker that is unknown, or known to be dead. */
   Optional<Address> addressOf(WorkerId worker);
+
+  /**
+   * Whether it was dead at the latest news, which may be a second old. It may have returned since.
+   */
+  default boolean isDeclaredDead(WorkerId worker) {
+    return false;
+  }
 }

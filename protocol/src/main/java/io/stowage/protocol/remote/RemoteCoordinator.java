@@ -51,7 +51,7 @@ public final class RemoteCoordinator implements CoordinatorLink {
             .addAllReached(reached)
             .setLinkPressure((float) load.link().pressure())
             .setTasksPerCore((float) load.tasksPerCore());
-    Peer route = heartbeatOverdue ? peer.over(TrafficClass.PROBE) : peer;
+    Peer route = heartbeatOverdue ? peer.over(TrafficClass.SINGLE_CALL) : peer;
     try {
       var standing = route.call(CoordinatorCalls.HEARTBEAT, beat.build(), FROM_MEMORY);
       heartbeatOverdue = false;

@@ -24,26 +24,37 @@ import java.util.function.Supplier;
  * The calls under way to one worker, and the judgement of whether it can be reached from here.
  *
  * <p>A task may take hours and a congested link may deliver nothing for seconds, so no deadline can
- * tell a slow worker from one that is cut off. A worker that owes answers and has been silent for a
- * second is pinged on the control connection. If it stays silent, it is pinged on three new
- * connections too. Packet loss stalls each connection independently, whereas a cut stops them all,
- * so the calls fail only if none of them brings an answer. A call whose own connection stalls is
- * sent again, if that is safe.
+ * tell a slow worker from one that is lost. A worker that owes answers and has been silent for a
+ * second is pinged. If it stays silent, there are two questions.
  *
- * <p>Silence is counted in checks and not by the clock, so a pause of this process blames nobody.
+ * <ul>
+ *   <li>Is the link cut? New TCP connections tell, since packet loss stalls each one independently,
+ *       and the kernel accepts them however busy the process is.
+ *   <li>Is the process paused or dead? That is for the membership service to say.
+ * </ul>
+ *
+ * <p>A call whose own connection stalls is sent again, if that is safe. Silence is counted in
+ * checks and not by the clock, so a pause of this process blames nobody.
  */
 final class WorkerConnection {
   static final Duration CHECK_INTERVAL = Duration.ofMillis(500);
 
   private static final int CHECKS_BEFORE_PING = 2;
-  private static final int CHECKS_BEFORE_PROBE = 4;
-  private static final int CHECKS_BETWEEN_PROBES = 3;
-  private static final int CHECKS_BEFORE_UNREACHABLE = 12;
+  private static final int CHECKS_BETWEEN_PROBES = 2;
+
+  /**
+   * After so many in which neither an answer came nor a connection was accepted, the link is cut.
+   */
+  private static final int CHECKS_BEFORE_CUT = 12;
+
+  /** After so many without an answer, the worker is of no use even if it accepts connections. */
+  private static final int CHECKS_BEFORE_STUCK = 48;
 
   /** Calls to an unreachable worker fail at once, until it answers or is no longer probed. */
   private static final int CHECKS_BEFORE_FORGETTING = 72;
 
-  private static final Duration PING_DEADLINE = Duration.ofSeconds(8);
+  private static final int CHECKS_BETWEEN_PINGS = 16;
+  private static final Duration PING_DEADLINE = CHECK_INTERVAL.multipliedBy(CHECKS_BETWEEN_PINGS);
   private static final int MOST_RESENDS = 8;
 
   private final WorkerId worker;
@@ -51,6 +62,7 @@ final class WorkerConnection {
   private final Directory directory;
   private final Pending pending = new Pending();
   private final AtomicInteger silentChecks = new AtomicInteger();
+  private final AtomicInteger unconnectedChecks = new AtomicInteger();
 
   /**
    * How a call is sent.
@@ -93,7 +105,7 @@ final class WorkerConnection {
         answer.whenComplete(
             (value, failure) -> {
               if (failure == null) {
-                silentChecks.set(0);
+                endSilence();
                 result.complete(value);
               } else if (resendsLeft > 0
                   && !result.isDone()
@@ -109,7 +121,7 @@ final class WorkerConnection {
   /** To be called once in each {@link #CHECK_INTERVAL}, by one thread. */
   void check() {
     if (pending.isEmpty() && !isUnreachable()) {
-      silentChecks.set(0);
+      endSilence();
       return;
     }
     Optional<Address> address = directory.addressOf(worker);
@@ -118,21 +130,41 @@ final class WorkerConnection {
       return;
     }
     int checks = silentChecks.incrementAndGet();
-    if (checks == CHECKS_BEFORE_PING) {
-      ping(peerAt(address.get(), TrafficClass.CONTROL));
+    unconnectedChecks.incrementAndGet();
+    if (checks > CHECKS_BEFORE_PING && directory.isDeclaredDead(worker)) {
+      giveUp("has been declared dead");
     } else if (checks == CHECKS_BEFORE_FORGETTING) {
       giveUp("does not answer");
-    } else if (checks >= CHECKS_BEFORE_PROBE
-        && (checks - CHECKS_BEFORE_PROBE) % CHECKS_BETWEEN_PROBES == 0) {
-      ping(peerAt(address.get(), TrafficClass.PROBE));
+    } else if (checks % CHECKS_BETWEEN_PINGS == CHECKS_BEFORE_PING) {
+      ping(peerAt(address.get(), TrafficClass.CONTROL));
+    } else if (checks % CHECKS_BETWEEN_PROBES == 0) {
+      probe(address.get());
     }
     if (isUnreachable()) {
-      pending.failAll(lost("does not answer"));
+      fail("does not answer");
     }
   }
 
   private boolean isUnreachable() {
-    return silentChecks.get() >= CHECKS_BEFORE_UNREACHABLE;
+    return unconnectedChecks.get() >= CHECKS_BEFORE_CUT
+        || silentChecks.get() >= CHECKS_BEFORE_STUCK;
+  }
+
+  private void endSilence() {
+    silentChecks.set(0);
+    unconnectedChecks.set(0);
+  }
+
+  private void probe(Address address) {
+    var _ =
+        transport
+            .probe(address)
+            .thenAccept(
+                accepted -> {
+                  if (accepted) {
+                    unconnectedChecks.set(0);
+                  }
+                });
   }
 
   private void ping(Peer peer) {
@@ -145,7 +177,7 @@ final class WorkerConnection {
             .whenComplete(
                 (_, failure) -> {
                   if (failure == null) {
-                    silentChecks.set(0);
+                    endSilence();
                   } else if (!isTimeout(failure) && silentChecks.get() >= CHECKS_BEFORE_PING) {
                     giveUp("refuses calls");
                   }
@@ -159,8 +191,17 @@ final class WorkerConnection {
 
   /** Fails the calls under way, and lets later ones try afresh. */
   private void giveUp(String problem) {
-    silentChecks.set(0);
-    pending.failAll(lost(problem));
+    endSilence();
+    fail(problem);
+  }
+
+  private void fail(String problem) {
+    if (!pending.isEmpty()) {
+      StowageException failure = lost(problem);
+      System.getLogger(WorkerConnection.class.getName())
+          .log(System.Logger.Level.WARNING, "calls are given up: " + failure.getMessage());
+      pending.failAll(failure);
+    }
   }
 
   private Peer peerAt(Address address, TrafficClass traffic) {

@@ -16,5 +16,5 @@ public enum TrafficClass {
    * A new connection for this call alone. A connection that has lost several packets in a row backs
    * off for seconds, so only a new one can tell a lossy link from a broken one.
    */
-  PROBE
+  SINGLE_CALL
 }

@@ -119,9 +119,9 @@ public final class Transport implements AutoCloseable {
             try {
               Caller caller = caller(new Route(peer, traffic), loop);
               caller.ask(subject, question, deadline, answer);
-              if (traffic == TrafficClass.PROBE) {
+              if (traffic == TrafficClass.SINGLE_CALL) {
                 var _ =
-                    answer.whenCompleteAsync((_, _) -> caller.giveUp("the probe is over"), loop);
+                    answer.whenCompleteAsync((_, _) -> caller.giveUp("its call has ended"), loop);
               }
             } catch (RuntimeException e) {
               answer.completeExceptionally(unable(e));
@@ -133,11 +133,33 @@ public final class Transport implements AutoCloseable {
     return answer;
   }
 
+  /**
+   * Whether the peer's machine accepts a TCP connection, which is closed again at once. The kernel
+   * does that by itself, so this tests the link and not the process.
+   */
+  public CompletableFuture<Boolean> probe(Address peer) {
+    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    Channel channel = new NioSocketChannel();
+    channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    var _ = ioThreads.register(channel);
+    // Looking up a name may block.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            accepted.complete(channel.connect(peer.resolve()).awaitUninterruptibly().isSuccess());
+          } finally {
+            accepted.complete(false);
+            var _ = channel.close();
+          }
+        });
+    return accepted;
+  }
+
   private Caller caller(Route route, EventLoop loop) {
     if (loop.isShuttingDown()) {
       throw new RejectedExecutionException("this node is stopping");
     }
-    Caller known = route.traffic() == TrafficClass.PROBE ? null : callers.get(route);
+    Caller known = route.traffic() == TrafficClass.SINGLE_CALL ? null : callers.get(route);
     if (known != null && known.channel().isOpen()) {
       if (authenticator.isCurrent(known.channel())) {
         return known;

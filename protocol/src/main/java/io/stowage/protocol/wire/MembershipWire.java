@@ -91,6 +91,7 @@ public final class MembershipWire {
         .setCurrent(standing.current())
         .setCoordinator(standing.coordinator())
         .addAllCoordinators(each(standing.coordinators(), Address::toString))
+        .addAllDeadWorkers(each(standing.deadWorkers(), WorkerId::name))
         .build();
   }
 
@@ -98,7 +99,8 @@ public final class MembershipWire {
     return new Standing(
         message.getCurrent(),
         message.getCoordinator(),
-        each(message.getCoordinatorsList(), Address::parse));
+        each(message.getCoordinatorsList(), Address::parse),
+        each(message.getDeadWorkersList(), WorkerId::new));
   }
 
   public static MembershipProto.Verdict encode(Verdict verdict) {

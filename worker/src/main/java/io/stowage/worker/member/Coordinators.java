@@ -57,7 +57,11 @@ public final class Coordinators {
   }
 
   /** Sends every coordinator a heartbeat, each on its own, so that none delays another's. */
-  public void beat(Member member, WorkerLoad load, Executor threads, Consumer<Member> onOusted) {
+  public void beat(
+      Member member,
+      WorkerLoad load,
+      Executor threads,
+      Consumer<CoordinatorLink.Standing> onAnswer) {
     List<Long> vouched = List.copyOf(reached);
     vouched.forEach(reached::remove);
     for (Address address : known) {
@@ -71,9 +75,7 @@ public final class Coordinators {
                         Stream.concat(seeds.stream(), standing.coordinators().stream())
                             .distinct()
                             .toList();
-                    if (!standing.current()) {
-                      onOusted.accept(member);
-                    }
+                    onAnswer.accept(standing);
                   });
     }
   }

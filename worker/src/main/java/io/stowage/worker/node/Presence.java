@@ -7,6 +7,7 @@ import io.stowage.protocol.link.CoordinatorLink.Registration;
 import io.stowage.protocol.link.Routine;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.OriginFile;
+import io.stowage.protocol.remote.AddressBook;
 import io.stowage.protocol.remote.RemoteCoordinator;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
@@ -29,6 +30,7 @@ import java.util.function.Supplier;
 public final class Presence implements AutoCloseable {
   private final WorkerConfig config;
   private final Shelf shelf;
+  private final AddressBook peers;
   private final Supplier<WorkerLoad> load;
   private final OriginFile joined;
   private final Map<Address, CoordinatorLink> links = new ConcurrentHashMap<>();
@@ -49,7 +51,9 @@ public final class Presence implements AutoCloseable {
       OriginFile joined,
       Shelf shelf,
       Supplier<WorkerLoad> load,
+      AddressBook peers,
       Thread.Builder threads) {
+    this.peers = peers;
     this.load = load;
     this.threads = threads;
     beats = Executors.newCachedThreadPool(threads.name("beat").factory());
@@ -92,13 +96,18 @@ public final class Presence implements AutoCloseable {
     steward
         .join()
         .member()
-        .ifPresent(member -> coordinators.beat(member, load.get(), beats, this::rejoin));
+        .ifPresent(
+            member ->
+                coordinators.beat(member, load.get(), beats, standing -> heed(member, standing)));
     return CoordinatorLink.HEARTBEAT;
   }
 
-  private void rejoin(Member ousted) {
-    steward.join().oust(ousted);
-    stewardship.wake();
+  private void heed(Member member, CoordinatorLink.Standing standing) {
+    peers.noteDead(standing.deadWorkers());
+    if (!standing.current()) {
+      steward.join().oust(member);
+      stewardship.wake();
+    }
   }
 
   @Override

@@ -52,6 +52,7 @@ public final class WorkerNode implements AutoCloseable {
             joined,
             Shelf.of(worker.store()),
             worker::currentLoad,
+            book,
             Thread.ofPlatform().daemon(false));
     Address bound =
         transport.serve(config.listen(), WorkerService.of(id, worker, book, this::awaitAdmission));

@@ -53,7 +53,7 @@ class SocketEngineTest extends EngineContract {
 
   private volatile Duration skipped = Duration.ZERO;
 
-  private record Served(Worker worker, Transport transport, RemoteWorkers peers) {
+  private record Served(Worker worker, Transport transport, RemoteWorkers peers, AddressBook book) {
     void close() {
       transport.close();
       peers.close();
@@ -80,7 +80,7 @@ class SocketEngineTest extends EngineContract {
             Observers.NONE);
     addresses.put(
         id, own.serve(Address.loopback(0), WorkerService.of(id, worker, book, () -> true)));
-    served.put(id, new Served(worker, own, peers));
+    served.put(id, new Served(worker, own, peers, book));
   }
 
   @Override
@@ -137,16 +137,28 @@ class SocketEngineTest extends EngineContract {
         .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(3))));
   }
 
-  /** As after a run of lost packets, the first two connections stall, and later ones work. */
+  /** As on a lossy link, or with a process that is very busy, connections open and then stall. */
   @Test
   void aWorkerWhoseConnectionsStallIsNotLost() throws IOException {
     Stages.Ran input = stages.generate(1000, 3);
     Address real = Objects.requireNonNull(addresses.get(WORKERS.get(2)));
-    try (StallingProxy proxy = new StallingProxy(real, 2, Duration.ofSeconds(9))) {
+    try (StallingProxy proxy = new StallingProxy(real, Duration.ofSeconds(9))) {
       addresses.put(WORKERS.get(2), proxy.address());
       assertThat(stages.repartition(input, hash(2), N).bytes()).isEqualTo(input.bytes());
     } finally {
       addresses.put(WORKERS.get(2), real);
+    }
+  }
+
+  @Test
+  void nobodyWaitsForASilentWorkerThatHasBeenDeclaredDead() throws IOException {
+    WorkerId silent = WORKERS.get(1);
+    Objects.requireNonNull(served.get(WORKERS.getFirst())).book().noteDead(List.of(silent));
+    try (ServerSocket _ = silence(silent)) {
+      assertThat(faultOf(stages.write(10, List.of(silent), List.of())))
+          .isInstanceOfSatisfying(
+              Fault.Declined.class,
+              fault -> assertThat(fault.reason()).contains("has been declared dead"));
     }
   }
 

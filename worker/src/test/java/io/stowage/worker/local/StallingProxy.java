@@ -9,18 +9,18 @@ import java.net.ServerSocket;
 import java.net.Socket;
 import java.time.Duration;
 
-/** Forwards connections, of which the first few carry nothing for a while. */
+/** Forwards connections, each of which carries nothing for a while. */
 final class StallingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
-  StallingProxy(Address target, int stalled, Duration stall) throws IOException {
+  StallingProxy(Address target, Duration stall) throws IOException {
     Thread.startVirtualThread(
         () -> {
           try {
-            for (int accepted = 0; ; accepted++) {
+            while (true) {
               Socket caller = listener.accept();
               Socket callee = new Socket(target.host(), target.port());
-              forward(caller, callee, accepted < stalled ? stall : Duration.ZERO);
+              forward(caller, callee, stall);
               forward(callee, caller, Duration.ZERO);
             }
           } catch (IOException _) {

@@ -32,7 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A steward before a coordinator whose answers the test writes. */
 class StewardTest {
   private static final Member FIRST = new Member(new WorkerId("w"), 1, new Origin(1, "o"));
-  private static final Standing CURRENT = new Standing(true, 0, List.of());
+  private static final Standing CURRENT = new Standing(true, 0, List.of(), List.of());
   private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
 
   private final Deque<Object> answers = new ArrayDeque<>();

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Links that lose, delay, repeat and reorder messages, or fail in one direction for a while. */
 public final class Network {
@@ -50,6 +51,13 @@ public final class Network {
   /** What is sent meanwhile is lost, or arrives when the link is back. */
   public void cut(String from, String to, Duration time) {
     cutUntil.merge(new Link(from, to), world.nanos() + time.toNanos(), Math::max);
+  }
+
+  /** Whether a connection could be opened now. A process that is paused still accepts one. */
+  public boolean connects(String from, String to) {
+    return listener(to).isPresent()
+        && Stream.of(new Link(from, to), new Link(to, from))
+            .allMatch(link -> cutUntil.getOrDefault(link, 0L) <= world.nanos());
   }
 
   /** Has a message delivered any number of times, and tells whether that is at least once. */

@@ -31,6 +31,11 @@ public final class TransportTwins {
     return new Call(World.current(), peer.host(), subject).start(question, deadline);
   }
 
+  public static CompletableFuture<Boolean> probe(Transport real, Address peer) {
+    Node caller = World.current().running();
+    return CompletableFuture.completedFuture(caller.network().connects(caller.name(), peer.host()));
+  }
+
   public static void listen(Node node, Service... services) {
     node.network().listen(new Network.Listener(node, new Switchboard(services)));
   }

@@ -1,0 +1,103 @@
+package io.stowage.acceptance.sqlfuzz;
+
+import com.google.common.collect.EnumMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
+import io.stowage.acceptance.sqlfuzz.database.Answer;
+import io.stowage.acceptance.sqlfuzz.generate.Feature;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The counts of a whole run, and its shrunken failures. All threads share one. */
+final class Findings {
+  private static final int MOST_SYMPTOMS_SHOWN = 30;
+  private static final double MOST_REFUSED = 0.01;
+
+  private final int mostExamples;
+  private final Multiset<Verdict> verdicts = EnumMultiset.create(Verdict.class);
+  private final Multiset<Feature> features = EnumMultiset.create(Feature.class);
+  private final Multiset<String> symptoms = TreeMultiset.create();
+  private final List<String> failures = new ArrayList<>();
+  private int withRows;
+  private long characters;
+  private Duration longestPlanning = Duration.ZERO;
+
+  /** Shrinks and prints so many queries for each symptom. */
+  Findings(int mostExamples) {
+    this.mostExamples = mostExamples;
+  }
+
+  /** Returns whether the query is wanted as an example. */
+  synchronized boolean count(Comparison comparison) {
+    Verdict verdict = comparison.verdict();
+    verdicts.add(verdict);
+    if (verdict != Verdict.DISCARDED) {
+      features.addAll(comparison.query().features());
+      characters += comparison.query().sql().length();
+      withRows +=
+          comparison.expected() instanceof Answer.Rows(List<String> rows) && !rows.isEmpty()
+              ? 1
+              : 0;
+    }
+    if (comparison.planning().compareTo(longestPlanning) > 0) {
+      longestPlanning = comparison.planning();
+    }
+    return verdict != Verdict.RIGHT
+        && symptoms.add(comparison.symptom(), 1) < mostExamples
+        && verdict != Verdict.DISCARDED;
+  }
+
+  synchronized void report(String example, Verdict verdict) {
+    System.out.println(example + "\n");
+    if (verdict.isFailure() && verdict != Verdict.SLOW_PLAN) {
+      failures.add(example);
+    }
+  }
+
+  /** The examples of wrong answers and of errors. */
+  synchronized List<String> failures() {
+    return List.copyOf(failures);
+  }
+
+  /** The queries that PostgreSQL answered. */
+  synchronized int judged() {
+    return verdicts.size() - verdicts.count(Verdict.DISCARDED);
+  }
+
+  synchronized int withRows() {
+    return withRows;
+  }
+
+  synchronized int using(Feature feature) {
+    return features.count(feature);
+  }
+
+  synchronized int of(Verdict verdict) {
+    return verdicts.count(verdict);
+  }
+
+  synchronized boolean passed() {
+    return failures.isEmpty()
+        && verdicts.elementSet().stream().noneMatch(Verdict::isFailure)
+        && of(Verdict.REFUSED) <= MOST_REFUSED * judged();
+  }
+
+  @Override
+  public synchronized String toString() {
+    List<String> lines = new ArrayList<>();
+    Multisets.copyHighestCountFirst(symptoms).entrySet().stream()
+        .limit(MOST_SYMPTOMS_SHOWN)
+        .forEach(entry -> lines.add("%8d %.150s".formatted(entry.getCount(), entry.getElement())));
+    lines.add("Queries by feature: " + features);
+    lines.add(
+        "%d queries were judged, of %d characters on average; %d have rows"
+            .formatted(judged(), characters / Math.max(1, judged()), withRows));
+    for (Verdict verdict : Verdict.values()) {
+      lines.add("%8d %s".formatted(of(verdict), verdict));
+    }
+    lines.add("The longest planning took %d ms".formatted(longestPlanning.toMillis()));
+    return String.join("\n", lines);
+  }
+}

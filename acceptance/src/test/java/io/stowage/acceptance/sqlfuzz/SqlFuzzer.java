@@ -1,0 +1,68 @@
+package io.stowage.acceptance.sqlfuzz;
+
+import com.google.common.base.Throwables;
+import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
+import io.stowage.bench.reference.DuckDb;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** Runs the scenarios of consecutive seeds side by side. {@code scripts/fuzz-sql} starts it. */
+public final class SqlFuzzer {
+  private final Path postgresPrograms;
+  private final Findings findings;
+
+  SqlFuzzer(Path postgresPrograms, Findings findings) {
+    this.postgresPrograms = postgresPrograms;
+    this.findings = findings;
+  }
+
+  /** The arguments are the first seed, and the numbers of queries, threads and examples. */
+  public static void main(String[] arguments) throws IOException, SQLException {
+    long start = System.nanoTime();
+    Findings findings = new Findings(Integer.parseInt(arguments[3]));
+    new SqlFuzzer(
+            PostgresServer.programs()
+                .orElseThrow(() -> new IOException(PostgresServer.HOW_TO_INSTALL)),
+            findings)
+        .run(
+            Long.parseLong(arguments[0]),
+            Integer.parseInt(arguments[1]),
+            Integer.parseInt(arguments[2]));
+    System.out.printf(
+        "%s%n%s, in %d s%n",
+        findings,
+        findings.passed() ? "PASSED" : "FAILED",
+        Duration.ofNanos(System.nanoTime() - start).toSeconds());
+    System.exit(findings.passed() ? 0 : 1);
+  }
+
+  void run(long firstSeed, int queries, int threads) throws IOException, SQLException {
+    AtomicLong next = new AtomicLong(firstSeed);
+    long end = firstSeed + Math.ceilDiv(queries, Scenario.QUERIES);
+    try (PostgresServer server = new PostgresServer(postgresPrograms);
+        DuckDb arbiter = new DuckDb(Path.of(System.getProperty("java.io.tmpdir")), 1);
+        ExecutorService pool = Executors.newFixedThreadPool(threads)) {
+      IntStream.range(0, threads)
+          .forEach(_ -> pool.execute(() -> work(next, end, server, arbiter)));
+    }
+  }
+
+  private void work(AtomicLong next, long end, PostgresServer server, DuckDb arbiter) {
+    for (long seed = next.getAndIncrement(); seed < end; seed = next.getAndIncrement()) {
+      try (Scenario scenario = new Scenario(seed, server, arbiter)) {
+        scenario.run(findings);
+      } catch (Throwable e) {
+        findings.report(
+            "-- `scripts/fuzz-sql %d` stopped: %s"
+                .formatted(seed, Throwables.getStackTraceAsString(e)),
+            Verdict.INTERNAL_ERROR);
+      }
+    }
+  }
+}

@@ -1,0 +1,21 @@
+package io.stowage.acceptance.sqlfuzz;
+
+/** What came of comparing Stowage's answer to a query with the reference's. */
+enum Verdict {
+  RIGHT,
+  /** PostgreSQL gave another answer to a query with grouping sets, but DuckDB gave ours. */
+  RIGHT_BY_DUCKDB,
+  /** PostgreSQL raised an error, so the query is not counted. */
+  DISCARDED,
+  /** Stowage said that it does not support the query. */
+  REFUSED,
+  WRONG_ANSWER,
+  FALSE_ERROR,
+  /** Also if the job then fell back to the naive plan, and the client noticed nothing. */
+  INTERNAL_ERROR,
+  SLOW_PLAN;
+
+  boolean isFailure() {
+    return compareTo(WRONG_ANSWER) >= 0;
+  }
+}

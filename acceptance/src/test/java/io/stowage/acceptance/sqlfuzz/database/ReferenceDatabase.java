@@ -1,0 +1,52 @@
+package io.stowage.acceptance.sqlfuzz.database;
+
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.StringJoiner;
+import org.jspecify.annotations.Nullable;
+
+/** A connection to PostgreSQL or DuckDB, whose tables are its own and end with it. */
+public record ReferenceDatabase(Connection connection) implements AutoCloseable {
+  public void define(List<String> statements) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql.replace("CREATE TABLE", "CREATE TEMPORARY TABLE"));
+      }
+    }
+  }
+
+  public Answer ask(String sql) {
+    try (Statement statement = connection.createStatement();
+        ResultSet result = statement.executeQuery(sql)) {
+      int width = result.getMetaData().getColumnCount();
+      List<String> rows = new ArrayList<>();
+      while (result.next()) {
+        StringJoiner row = new StringJoiner("|");
+        for (int column = 1; column <= width; column++) {
+          row.add(cell(result.getObject(column)));
+        }
+        rows.add(row.toString());
+      }
+      return new Answer.Rows(rows);
+    } catch (SQLException e) {
+      return Answer.Failure.of(e);
+    }
+  }
+
+  private static String cell(@Nullable Object value) {
+    return switch (value) {
+      case null -> Answer.cell(null, false);
+      case Boolean truth -> Answer.cell(truth ? "t" : "f", false);
+      default -> Answer.cell(value.toString(), value instanceof Number);
+    };
+  }
+
+  @Override
+  public void close() throws SQLException {
+    connection.close();
+  }
+}

@@ -1,0 +1,22 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+/**
+ * A column that a FROM clause brings into scope.
+ *
+ * @param relation its table's alias; empty for a column that USING has merged
+ * @param hidden whether a merged column has taken its bare name
+ */
+record Column(String relation, String name, SqlType type, boolean hidden) {
+  Column(String relation, Output output) {
+    this(relation, output.name(), output.type(), false);
+  }
+
+  Column hide() {
+    return new Column(relation, name, type, true);
+  }
+
+  @Override
+  public String toString() {
+    return relation.isEmpty() ? name : relation + "." + name;
+  }
+}

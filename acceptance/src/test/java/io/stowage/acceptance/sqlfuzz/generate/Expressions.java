@@ -1,0 +1,176 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import static io.stowage.acceptance.sqlfuzz.choice.Choices.option;
+import static io.stowage.acceptance.sqlfuzz.generate.Grammar.list;
+import static io.stowage.acceptance.sqlfuzz.generate.Grammar.when;
+
+import io.stowage.acceptance.sqlfuzz.choice.Choices;
+import io.stowage.acceptance.sqlfuzz.generate.Scope.Reference;
+import java.util.List;
+
+/** Generates values of one type. They stay small, so that nothing overflows by chance. */
+record Expressions(Grammar grammar, Scope scope, SqlType type) {
+  String any() {
+    Choices choices = grammar.choices;
+    List<Reference> local = accepted(scope.local());
+    List<Reference> outer = accepted(scope.outer());
+    List<Reference> aggregable = accepted(scope.outerAggregable());
+    List<String> keys =
+        scope.groups().stream()
+            .flatMap(groups -> groups.keys().stream())
+            .filter(key -> type.accepts(key.type()))
+            .map(Term::sql)
+            .toList();
+    List<String> risky =
+        scope.guards().stream().flatMap(guard -> guard.risky(scope).stream()).toList();
+    boolean mayFail = type.accepts(SqlType.INTEGER);
+    boolean mayGuard = !Guard.subjects(scope.references()).isEmpty();
+    return choices.oneOf(
+        option(10, () -> type.literal(choices)),
+        option(when(!local.isEmpty(), 60), () -> grammar.column(local).sql()),
+        option(when(!outer.isEmpty(), 20), () -> grammar.column(outer).sql()),
+        option(1, () -> type.cast("NULL")),
+        option(when(!keys.isEmpty(), 15), () -> choices.among(keys)),
+        option(when(mayFail && !risky.isEmpty(), 70), () -> choices.among(risky)),
+        option(
+            when(scope.groups().isPresent(), 70),
+            () ->
+                new Aggregates(grammar, scope.groups().orElseThrow().input())
+                    .ofGroup(type, scope.groups().orElseThrow())),
+        option(
+            when(!aggregable.isEmpty() && type != SqlType.BOOLEAN, 1),
+            () -> "max(%s)".formatted(grammar.column(aggregable).sql())),
+        grammar.using(
+            Feature.WINDOW,
+            when(scope.windows().isPresent(), 50),
+            () -> scope.windows().orElseThrow().function(type)),
+        grammar.using(
+            scope.subqueries(),
+            grammar.ifRoom(scope.nesting() < 2 ? 30 : 8),
+            () -> new Subqueries(grammar, scope).scalar(type)),
+        option(
+            grammar.ifShallow(scope, 30 + grammar.weight(Feature.OUTER_JOIN, 10)),
+            this::conditional),
+        option(grammar.ifShallow(scope, 20), this::computed),
+        grammar.using(
+            Feature.GUARDED_FAILURE, when(mayGuard, grammar.ifShallow(scope, 25)), this::guarded));
+  }
+
+  private List<Reference> accepted(List<Reference> references) {
+    return references.stream().filter(reference -> type.accepts(reference.type())).toList();
+  }
+
+  /** These can turn a NULL into a value, so they tell a padded row from a missing one. */
+  private String conditional() {
+    Choices choices = grammar.choices;
+    return choices.oneOf(
+        option(8, () -> "coalesce(%s, %s)".formatted(operand(), type.literal(choices))),
+        option(4, () -> "coalesce(%s)".formatted(list(choices.several(2, 3, this::operand)))),
+        option(8, this::searchedCase),
+        option(2, this::simpleCase),
+        option(2, () -> "nullif(%s, %s)".formatted(operand(), operand())),
+        option(
+            2,
+            () ->
+                "%s(%s, %s)".formatted(choices.oneOf("least", "greatest"), operand(), operand())));
+  }
+
+  private String searchedCase() {
+    List<String> branches = grammar.choices.several(1, 2, () -> branch(scope.nested()));
+    return "CASE %s%s END".formatted(String.join(" ", branches), otherwise(scope.nested()));
+  }
+
+  private String simpleCase() {
+    Term subject = grammar.term(scope.nested());
+    return "CASE %s WHEN %s THEN %s%s END"
+        .formatted(subject.sql(), operand(subject.type()), operand(), otherwise(scope.nested()));
+  }
+
+  private String guarded() {
+    Guard guard = Guard.draw(grammar.choices, Guard.subjects(scope.references()));
+    Scope safe = scope.under(guard);
+    return grammar.choices.oneOf(
+        option(
+            2,
+            () ->
+                "CASE WHEN %s THEN %s%s END"
+                    .formatted(
+                        guard.safe(),
+                        grammar.expression(safe.nested(), type),
+                        otherwise(scope.nested()))),
+        option(
+            2,
+            () ->
+                "CASE WHEN %s THEN %s %s%s END"
+                    .formatted(
+                        guard.unsafe(),
+                        type.literal(grammar.choices),
+                        branch(safe.nested()),
+                        otherwise(safe.nested()))),
+        option(
+            1,
+            () ->
+                "coalesce(CASE WHEN %s THEN %s END, %s)"
+                    .formatted(
+                        guard.unsafe(),
+                        type.literal(grammar.choices),
+                        grammar.expression(safe.nested(), type))));
+  }
+
+  private String branch(Scope within) {
+    return "WHEN %s THEN %s".formatted(grammar.predicate(within), grammar.expression(within, type));
+  }
+
+  private String otherwise(Scope within) {
+    return grammar
+        .choices
+        .maybe(65, "else", () -> " ELSE " + grammar.expression(within, type))
+        .orElse("");
+  }
+
+  private String computed() {
+    return switch (type) {
+      case INTEGER, BIGINT, NUMERIC, DOUBLE -> arithmetic();
+      case TEXT -> text();
+      case DATE -> "(%s + %s)".formatted(operand(), operand(SqlType.INTEGER));
+      case BOOLEAN -> operand();
+    };
+  }
+
+  /** Only integers are divided, since the two systems keep different places of other quotients. */
+  private String arithmetic() {
+    Choices choices = grammar.choices;
+    return choices.oneOf(
+        option(10, () -> "(%s %s %s)".formatted(operand(), choices.oneOf("+", "-"), operand())),
+        option(2, () -> "(%s - %s * %s)".formatted(operand(), operand(), type.literal(choices))),
+        option(2, () -> "%s(%s)".formatted(choices.oneOf("abs", "- "), operand())),
+        option(
+            when(type.isWhole(), 3),
+            () -> "(%s %s 2)".formatted(operand(), choices.oneOf("%", "/"))),
+        option(
+            when(type.isWhole(), 1), () -> "(%s / nullif(%s, 0))".formatted(operand(), operand())),
+        option(
+            2,
+            () -> type.cast(operand(type == SqlType.INTEGER ? SqlType.NUMERIC : SqlType.BIGINT))),
+        option(1, () -> SqlType.INTEGER.cast(operand(SqlType.BOOLEAN))),
+        option(1, () -> "length(%s)".formatted(operand(SqlType.TEXT))),
+        option(1, () -> "(%s - %s)".formatted(operand(SqlType.DATE), operand(SqlType.DATE))));
+  }
+
+  private String text() {
+    return grammar.choices.oneOf(
+        option(3, () -> "(%s || %s)".formatted(operand(), operand())),
+        option(2, () -> "concat(%s, %s)".formatted(operand(), operand(SqlType.BIGINT))),
+        option(1, () -> "upper(%s)".formatted(operand())),
+        option(1, () -> "substr(%s, 1, 1)".formatted(operand())),
+        option(2, () -> type.cast(operand(SqlType.BIGINT))));
+  }
+
+  private String operand() {
+    return operand(type);
+  }
+
+  private String operand(SqlType wanted) {
+    return grammar.expression(scope.nested(), wanted);
+  }
+}

@@ -1,0 +1,109 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import static io.stowage.acceptance.sqlfuzz.choice.Choices.option;
+import static io.stowage.acceptance.sqlfuzz.generate.Grammar.list;
+
+import io.stowage.acceptance.sqlfuzz.choice.Choices;
+import io.stowage.acceptance.sqlfuzz.generate.Scope.Reference;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Generates the keys of one SELECT's GROUP BY, and keeps track of what they leave to be read. */
+final class GroupBy {
+  private final Grammar grammar;
+  private final Choices choices;
+  private final Scope rows;
+  private final List<Term> keys = new ArrayList<>();
+
+  /**
+   * The result.
+   *
+   * @param elements keys, and grouping sets of keys. With none, all rows are one group.
+   * @param scope of HAVING and of the select list
+   */
+  record Clause(List<String> elements, Scope scope) {}
+
+  GroupBy(Grammar grammar, Scope rows) {
+    this.grammar = grammar;
+    this.choices = grammar.choices;
+    this.rows = rows.in(Feature.SUBQUERY_ELSEWHERE).nested();
+  }
+
+  Clause total() {
+    return clause(List.of(), false);
+  }
+
+  Clause by(Term key) {
+    keys.add(key);
+    return clause(List.of(key.sql()), false);
+  }
+
+  Clause plain() {
+    return clause(choices.several(1, 2, this::key), false);
+  }
+
+  Clause sets() {
+    String first = sets(true);
+    return clause(
+        choices.oneOf(
+            option(6, () -> List.of(first)),
+            option(2, () -> List.of(key(), first)),
+            option(1, () -> List.of(first, sets(false)))),
+        true);
+  }
+
+  private String sets(boolean mayNest) {
+    return choices.part(
+        "sets",
+        () ->
+            choices.oneOf(
+                option(4, () -> "ROLLUP (%s)".formatted(list(choices.several(1, 3, this::unit)))),
+                option(2, () -> "CUBE (%s)".formatted(list(choices.several(1, 2, this::unit)))),
+                option(
+                    4,
+                    () ->
+                        "GROUPING SETS (%s)"
+                            .formatted(list(choices.several(1, 3, () -> set(mayNest)))))));
+  }
+
+  private String set(boolean mayNest) {
+    return choices.oneOf(
+        option(8, () -> "(%s)".formatted(list(choices.several(0, 2, this::key)))),
+        option(Grammar.when(mayNest, 1), () -> sets(false)));
+  }
+
+  private String unit() {
+    return choices.percent(15) ? "(%s, %s)".formatted(key(), key()) : key();
+  }
+
+  /** A key may be given twice. */
+  private String key() {
+    Term key =
+        choices.part(
+            "key",
+            () ->
+                choices.oneOf(
+                    option(7, () -> grammar.column(rows.local())),
+                    option(2, this::expression),
+                    option(Grammar.when(!keys.isEmpty(), 1), () -> choices.among(keys))));
+    keys.add(key);
+    return key.sql();
+  }
+
+  /** A bare name that is not this level's would mean an output of that name, so it is cast. */
+  private Term expression() {
+    Term key = grammar.key(rows);
+    boolean outer =
+        rows.outer().stream().anyMatch(column -> column.spellings().contains(key.sql()));
+    return outer ? new Term(key.type().cast(key.sql()), key.type()) : key;
+  }
+
+  private Clause clause(List<String> elements, boolean hasSets) {
+    List<Column> readable =
+        rows.local().stream()
+            .filter(column -> keys.stream().map(Term::sql).anyMatch(column.spellings()::contains))
+            .map(Reference::column)
+            .toList();
+    return new Clause(elements, rows.grouped(readable, keys.stream().distinct().toList(), hasSets));
+  }
+}

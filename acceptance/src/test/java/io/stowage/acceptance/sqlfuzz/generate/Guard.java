@@ -1,0 +1,71 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import io.stowage.acceptance.sqlfuzz.choice.Choices;
+import io.stowage.acceptance.sqlfuzz.generate.Scope.Reference;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A condition on a column, and an INTEGER expression that fails unless it holds or is NULL. Under
+ * {@code k <> 1}, for example, {@code 10 / (k - 1)} is safe.
+ *
+ * <p>CASE, FILTER, WHERE and HAVING guard what is evaluated after them, subqueries included. AND
+ * and OR guard nothing, because their operands have no order.
+ */
+record Guard(Reference subject, Hazard hazard, int constant) {
+  /** In each template the first argument is the column, and the second is the constant. */
+  enum Hazard {
+    DIVISION("%s <> %d", "%s = %d", "(10 / (%s - %d))"),
+    REMAINDER("%s > %d", "%s <= %d", "(7 %% (%s - %d))"),
+    ROOT("%s >= %d", "%s < %d", "CAST(floor(sqrt(%s - %d)) AS integer)"),
+    OVERFLOW("%s <= %d", "%s > %d", "((greatest(%s - %d, 0) + 2147483647) %% 5)"),
+    PARSING("%s ~ '^[0-9]{1,2}$'", "%s !~ '^[0-9]{1,2}$'", "CAST(%s AS integer)");
+
+    private final String safe;
+    private final String unsafe;
+    private final String risky;
+
+    Hazard(String safe, String unsafe, String risky) {
+      this.safe = safe;
+      this.unsafe = unsafe;
+      this.risky = risky;
+    }
+  }
+
+  static List<Reference> subjects(List<Reference> references) {
+    return references.stream()
+        .filter(column -> column.type() == SqlType.INTEGER || column.type() == SqlType.TEXT)
+        .toList();
+  }
+
+  static Guard draw(Choices choices, List<Reference> subjects) {
+    return choices.part(
+        "guard",
+        () -> {
+          Reference subject = choices.among(subjects);
+          Hazard arithmetic =
+              choices.among(
+                  List.of(Hazard.DIVISION, Hazard.REMAINDER, Hazard.ROOT, Hazard.OVERFLOW));
+          return new Guard(
+              subject,
+              subject.type() == SqlType.TEXT ? Hazard.PARSING : arithmetic,
+              choices.between(1, 3));
+        });
+  }
+
+  String safe() {
+    return hazard.safe.formatted(subject.spellings().getLast(), constant);
+  }
+
+  String unsafe() {
+    return hazard.unsafe.formatted(subject.spellings().getLast(), constant);
+  }
+
+  /** The expression that needs this guard, if its column can still be named in the scope. */
+  Optional<String> risky(Scope scope) {
+    return scope.references().stream()
+        .filter(subject::isTo)
+        .findFirst()
+        .map(reference -> hazard.risky.formatted(reference.spellings().getFirst(), constant));
+  }
+}

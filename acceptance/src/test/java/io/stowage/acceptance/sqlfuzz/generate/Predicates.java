@@ -1,0 +1,139 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import static io.stowage.acceptance.sqlfuzz.choice.Choices.option;
+import static io.stowage.acceptance.sqlfuzz.generate.Grammar.list;
+
+import io.stowage.acceptance.sqlfuzz.choice.Choices;
+import io.stowage.acceptance.sqlfuzz.generate.Scope.Reference;
+import java.util.List;
+
+/** Generates conditions. Many of them can be true of a NULL. */
+record Predicates(Grammar grammar, Scope scope) {
+  String any() {
+    Choices choices = grammar.choices;
+    return choices.oneOf(
+        option(1, () -> SqlType.BOOLEAN.literal(choices)),
+        option(14, () -> "(%s IS %sNULL)".formatted(term().sql(), negation())),
+        option(35, this::comparison),
+        option(Grammar.when(!scope.references().isEmpty(), 10), this::nullOrComparison),
+        option(6, this::membership),
+        option(3, this::rowComparison),
+        option(grammar.ifShallow(scope, 25), this::connective),
+        option(grammar.ifShallow(scope, 6), () -> "(NOT %s)".formatted(operand())),
+        option(
+            grammar.ifShallow(scope, 5),
+            () ->
+                "(%s IS %s%s)"
+                    .formatted(operand(), negation(), choices.oneOf("TRUE", "FALSE", "UNKNOWN"))),
+        option(
+            grammar.ifShallow(scope, 8),
+            () ->
+                choices.part("expression", new Expressions(grammar, scope, SqlType.BOOLEAN)::any)),
+        option(
+            1,
+            () ->
+                "(%s %sLIKE %s)"
+                    .formatted(operand(SqlType.TEXT), negation(), choices.oneOf("'a%'", "'_'"))),
+        grammar.using(
+            scope.subqueries(),
+            grammar.ifRoom(scope.nesting() < 2 ? 70 : 20),
+            () -> new Subqueries(grammar, scope).predicate()));
+  }
+
+  /** Compares a column of one list with a column of the other, as joins and correlations do. */
+  String link(List<Reference> some, List<Reference> others, int percentEqual) {
+    List<Reference> linkable =
+        some.stream().filter(one -> !partners(one, others).isEmpty()).toList();
+    if (linkable.isEmpty()) {
+      return "true";
+    }
+    Reference one = grammar.choices.among(linkable);
+    String operator = grammar.choices.percent(100 - percentEqual) ? comparator() : "=";
+    return "%s %s %s"
+        .formatted(grammar.spell(one).sql(), operator, grammar.column(partners(one, others)).sql());
+  }
+
+  String ordering() {
+    return grammar.choices.oneOf("=", "=", "<>", "<", "<=", ">", ">=");
+  }
+
+  String negation() {
+    return grammar.choices.oneOf("", "NOT ");
+  }
+
+  private static List<Reference> partners(Reference one, List<Reference> others) {
+    return others.stream().filter(other -> other.type().comparesWith(one.type())).toList();
+  }
+
+  private String comparator() {
+    return grammar.choices.oneOf(
+        option(5, this::ordering), option(1, () -> "IS %sDISTINCT FROM".formatted(negation())));
+  }
+
+  private String comparison() {
+    Term left = term();
+    String right =
+        grammar.choices.percent(60) ? operand(left.type()) : left.type().literal(grammar.choices);
+    return "(%s %s %s)".formatted(left.sql(), comparator(), right);
+  }
+
+  private String nullOrComparison() {
+    Term term = grammar.column(scope.references());
+    return "(%1$s IS NULL OR %1$s %2$s %3$s)"
+        .formatted(term.sql(), ordering(), term.type().literal(grammar.choices));
+  }
+
+  private String membership() {
+    Choices choices = grammar.choices;
+    Term left = term();
+    return choices.oneOf(
+        option(
+            2,
+            () ->
+                "(%s %sIN (%s))"
+                    .formatted(
+                        left.sql(),
+                        negation(),
+                        list(
+                            choices.several(
+                                1, 3, () -> choices.percent(10) ? "NULL" : operand(left.type()))))),
+        option(
+            1,
+            () ->
+                "(%s %sBETWEEN %s AND %s)"
+                    .formatted(
+                        left.sql(), negation(), operand(left.type()), operand(left.type()))));
+  }
+
+  private String rowComparison() {
+    Term first = term();
+    Term second = term();
+    return "((%s, %s) %s (%s, %s))"
+        .formatted(
+            first.sql(), second.sql(), comparator(), operand(first.type()), operand(second.type()));
+  }
+
+  /** A third operand comes without parentheses, to try the parser's precedence. */
+  private String connective() {
+    Choices choices = grammar.choices;
+    String first = operand();
+    List<String> rest =
+        choices.several(
+            1,
+            choices.percent(20) ? 2 : 1,
+            () -> choices.oneOf(" OR ", " OR ", " AND ") + operand());
+    return "(" + first + String.join("", rest) + ")";
+  }
+
+  private Term term() {
+    return grammar.term(scope.nested());
+  }
+
+  private String operand() {
+    return grammar.predicate(scope.nested());
+  }
+
+  private String operand(SqlType type) {
+    return grammar.expression(scope.nested(), type);
+  }
+}

@@ -1,0 +1,23 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import java.util.List;
+
+/** A query, and the columns of its result. */
+record Relation(String sql, List<Output> outputs, Form form) {
+  /** How the query ends, which decides what may be put around it. */
+  enum Form {
+    /** One SELECT or VALUES, which needs no parentheses in a set operation. */
+    SIMPLE,
+    COMPOUND,
+    /** It ends in an ORDER BY that leaves no ties but between equal rows. */
+    TOTALLY_ORDERED
+  }
+
+  List<SqlType> types() {
+    return outputs.stream().map(Output::type).toList();
+  }
+
+  String asOperand() {
+    return form == Form.SIMPLE ? sql : "(" + sql + ")";
+  }
+}

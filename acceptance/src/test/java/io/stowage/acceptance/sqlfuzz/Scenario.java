@@ -6,8 +6,6 @@ import io.stowage.acceptance.sqlfuzz.choice.Shrinker;
 import io.stowage.acceptance.sqlfuzz.database.Answer;
 import io.stowage.acceptance.sqlfuzz.database.InProcessCluster;
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
-import io.stowage.acceptance.sqlfuzz.database.ReferenceDatabase;
-import io.stowage.acceptance.sqlfuzz.generate.Feature;
 import io.stowage.acceptance.sqlfuzz.generate.Profile;
 import io.stowage.acceptance.sqlfuzz.generate.RandomQuery;
 import io.stowage.acceptance.sqlfuzz.generate.TinyTable;
@@ -33,8 +31,7 @@ final class Scenario implements AutoCloseable {
   private final List<TinyTable> tables;
   private final int workers;
   private final InProcessCluster stowage;
-  private final ReferenceDatabase postgres;
-  private final ReferenceDatabase duckDb;
+  private final References references;
 
   Scenario(long seed, PostgresServer server, DuckDb arbiter) throws SQLException {
     this.seed = seed;
@@ -42,14 +39,12 @@ final class Scenario implements AutoCloseable {
     tables = Stream.of("t1", "t2", "t3", "t4").map(name -> new TinyTable(name, choices)).toList();
     workers = choices.between(2, 4);
     stowage = new InProcessCluster(workers);
-    postgres = server.connect();
-    duckDb = new ReferenceDatabase(arbiter.connect());
+    references = new References(server, arbiter);
   }
 
   void run(Findings findings) throws SQLException {
     for (TinyTable table : tables) {
-      postgres.define(table.plainDefinition());
-      duckDb.define(table.plainDefinition());
+      references.define(table);
       table.stowageDefinition().forEach(this::define);
     }
     for (int number = 0; number < QUERIES; number++) {
@@ -73,13 +68,8 @@ final class Scenario implements AutoCloseable {
     ChoiceTree tree = choicesForQuery(profile);
     Comparison original = compare(RandomQuery.draw(Choices.replaying(tree), profile, tables));
     if (findings.count(original)) {
-      Shrinker<RandomQuery> shrinker =
-          new Shrinker<>(
-              replayed -> RandomQuery.draw(replayed, profile, tables),
-              query -> query.sql().length(),
-              query ->
-                  original.verdict() != Verdict.SLOW_PLAN && original.failsLike(compare(query)));
-      Comparison shrunk = compare(shrinker.shrink(tree));
+      Comparison shown =
+          original.verdict() == Verdict.SLOW_PLAN ? original : shrink(original, tree, profile);
       findings.report(
           "-- %s in query %d of `scripts/fuzz-sql %d`, on %d workers%n%sSET planner = %s; SET broadcast = %s;%n%s"
               .formatted(
@@ -87,12 +77,22 @@ final class Scenario implements AutoCloseable {
                   number,
                   seed,
                   workers,
-                  definitions(shrunk.query()),
+                  definitions(shown.query()),
                   planner,
                   broadcast,
-                  original.failsLike(shrunk) ? shrunk : original),
+                  shown),
           original.verdict());
     }
+  }
+
+  private Comparison shrink(Comparison original, ChoiceTree tree, Profile profile) {
+    Shrinker<RandomQuery> shrinker =
+        new Shrinker<>(
+            replayed -> RandomQuery.draw(replayed, profile, tables),
+            query -> query.sql().length(),
+            query -> original.failsLike(compare(query)));
+    Comparison shrunk = compare(shrinker.shrink(tree));
+    return original.failsLike(shrunk) ? shrunk : original;
   }
 
   /**
@@ -101,7 +101,7 @@ final class Scenario implements AutoCloseable {
   private ChoiceTree choicesForQuery(Profile profile) {
     Choices first = choices.fork();
     Choices second = choices.fork();
-    if (postgres.ask(RandomQuery.draw(first, profile, tables).sql())
+    if (references.ask(RandomQuery.draw(first, profile, tables))
             instanceof Answer.Rows(List<String> rows)
         && rows.isEmpty()) {
       var _ = RandomQuery.draw(second, profile, tables);
@@ -111,7 +111,7 @@ final class Scenario implements AutoCloseable {
   }
 
   private Comparison compare(RandomQuery query) {
-    Answer expected = postgres.ask(query.sql());
+    Answer expected = references.ask(query);
     if (!(expected instanceof Answer.Rows rows)) {
       return new Comparison(query, Verdict.DISCARDED, expected, expected, Duration.ZERO);
     }
@@ -133,12 +133,7 @@ final class Scenario implements AutoCloseable {
           Verdict.INTERNAL_ERROR;
       case Answer.Failure(String code, String _) ->
           REFUSALS.contains(code) ? Verdict.REFUSED : Verdict.FALSE_ERROR;
-      case Answer.Rows rows when rows.agreesWith(expected, query.ordered()) -> Verdict.RIGHT;
-      case Answer.Rows rows ->
-          query.features().contains(Feature.GROUPING_SETS)
-                  && rows.agreesWith(duckDb.ask(query.sql()), query.ordered())
-              ? Verdict.RIGHT_BY_DUCKDB
-              : Verdict.WRONG_ANSWER;
+      case Answer.Rows rows -> references.judge(query, expected, rows);
     };
   }
 
@@ -152,8 +147,7 @@ final class Scenario implements AutoCloseable {
 
   @Override
   public void close() throws SQLException {
-    try (postgres;
-        duckDb) {
+    try (references) {
       stowage.close();
     }
   }

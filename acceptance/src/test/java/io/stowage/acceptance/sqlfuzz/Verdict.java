@@ -5,6 +5,10 @@ enum Verdict {
   RIGHT,
   /** PostgreSQL gave another answer to a query with grouping sets, but DuckDB gave ours. */
   RIGHT_BY_DUCKDB,
+  /**
+   * Likewise, but PostgreSQL itself gave ours once its planner could not reason from equalities.
+   */
+  RIGHT_BY_OPAQUE_EQUALITY,
   /** PostgreSQL raised an error, so the query is not counted. */
   DISCARDED,
   /** Stowage said that it does not support the query. */

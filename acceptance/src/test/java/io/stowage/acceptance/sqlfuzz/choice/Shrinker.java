@@ -1,5 +1,6 @@
 package io.stowage.acceptance.sqlfuzz.choice;
 
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -12,22 +13,24 @@ import java.util.function.ToIntFunction;
  */
 public record Shrinker<T>(
     Function<Choices, T> generator, ToIntFunction<T> size, Predicate<T> fails) {
-  private static final int MOST_TRIES = 3000;
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private record Generated<T>(T input, ChoiceTree choices) {}
 
   public T shrink(ChoiceTree original) {
     Generated<T> smallest = generate(original);
     Set<T> tried = new HashSet<>();
+    long start = System.nanoTime();
     while (true) {
       int limit = size.applyAsInt(smallest.input());
       Optional<Generated<T>> smaller =
           smallest
               .choices()
               .simplifications()
+              .takeWhile(_ -> System.nanoTime() - start < PATIENCE.toNanos())
               .map(this::generate)
               .filter(candidate -> size.applyAsInt(candidate.input()) < limit)
-              .filter(candidate -> tried.size() < MOST_TRIES && tried.add(candidate.input()))
+              .filter(candidate -> tried.add(candidate.input()))
               .filter(candidate -> fails.test(candidate.input()))
               .findFirst();
       if (smaller.isEmpty()) {

@@ -1,5 +1,8 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
+import com.google.common.io.Resources;
+import java.nio.charset.StandardCharsets;
+import java.net.URL;
 import io.stowage.bench.reference.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -20,6 +23,9 @@ import java.util.stream.Stream;
 public final class PostgresServer implements AutoCloseable {
   public static final String HOW_TO_INSTALL =
       "install the PostgreSQL server, or name the folder of its initdb in POSTGRES_BIN";
+
+  /** Makes {@code =} mean the operators of {@code opaque-equality.sql} until the transaction ends. */
+  public static final String USE_OPAQUE_EQUALITY = "SET LOCAL search_path = opaque, pg_catalog";
 
   /** Where Debian and Ubuntu keep the programs of each version, none of which is on the PATH. */
   private static final Path VERSIONS = Path.of("/usr/lib/postgresql");
@@ -48,7 +54,7 @@ public final class PostgresServer implements AutoCloseable {
   private final int port = freePort();
   private final Thread stopOnExit = new Thread(this::stop);
 
-  public PostgresServer(Path programs) throws IOException {
+  public PostgresServer(Path programs) throws IOException, SQLException {
     this.programs = programs;
     Path passwordFile = Files.writeString(scratch.folder().resolve("password"), password);
     if (isRoot) {
@@ -65,6 +71,10 @@ public final class PostgresServer implements AutoCloseable {
     Files.writeString(data.resolve("postgresql.auto.conf"), SETTINGS.formatted(port));
     runProgram("pg_ctl", "--wait", "--log=" + scratch.folder().resolve("log"), "start");
     Runtime.getRuntime().addShutdownHook(stopOnExit);
+    try (ReferenceDatabase database = connect()) {
+      URL script = Resources.getResource(PostgresServer.class, "opaque-equality.sql");
+      database.define(List.of(Resources.toString(script, StandardCharsets.UTF_8)));
+    }
   }
 
   /** The folder of the server's programs: in POSTGRES_BIN, on the PATH, or the newest installed. */

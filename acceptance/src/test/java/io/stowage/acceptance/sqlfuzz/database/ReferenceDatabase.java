@@ -37,6 +37,18 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
     }
   }
 
+  /** Asks in a transaction of its own that starts with another statement, such as a SET LOCAL. */
+  public Answer askAfter(String preparation, String sql) {
+    try (Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; " + preparation);
+      Answer answer = ask(sql);
+      statement.execute("ROLLBACK");
+      return answer;
+    } catch (SQLException e) {
+      return Answer.Failure.of(e);
+    }
+  }
+
   private static String cell(@Nullable Object value) {
     return switch (value) {
       case null -> Answer.cell(null, false);

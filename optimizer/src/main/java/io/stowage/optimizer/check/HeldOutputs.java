@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.toSet;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.JobPlan;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /** The held plans checked so far, and what a reader of one gets. */
 final class HeldOutputs {
@@ -39,7 +41,22 @@ final class HeldOutputs {
     Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
     boolean multiplies =
         readers.getOrDefault(id, 0) > 1 && rows.facts().size() > MOST_FACTS_KEPT_WHOLE;
-    outputs.put(id, multiplies ? rows.knowing(rows.facts().about(rows.columns())) : rows);
+    outputs.put(id, multiplies ? rows.knowing(rows.facts().about(ofInterest(rows))) : rows);
+  }
+
+  /** The layout may be stated on a column that is not returned, but equals one that is. */
+  private static List<Column> ofInterest(Rows rows) {
+    List<Operand> keys =
+        rows.distribution() instanceof Distribution.Partitioned partitioned
+            ? partitioned.keys()
+            : List.of();
+    return Stream.of(
+            rows.columns().stream(),
+            keys.stream().filter(Column.class::isInstance).map(Column.class::cast),
+            rows.order().stream().map(SortKey::column))
+        .flatMap(columns -> columns)
+        .distinct()
+        .toList();
   }
 
   Rows read(HeldScan scan, Delivered claim) {

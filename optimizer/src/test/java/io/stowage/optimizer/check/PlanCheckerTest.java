@@ -15,11 +15,14 @@ import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Point;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Side;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
@@ -351,6 +354,20 @@ class PlanCheckerTest {
   @Test
   void factsDoNotDoubleWithEverySelfJoin() {
     p.accepts(selfJoins(60));
+  }
+
+  @Test
+  void aLayoutOnAColumnThatIsNotReturnedOutlastsASummaryOfTheFacts() {
+    PhysicalPlan plan = scan("keyed", "s");
+    for (int step = 0; step < 60; step++) {
+      String claim = "hash(a%dk)/8".formatted(step);
+      PhysicalPlan a = p.hold(step, plan, "a" + step, claim);
+      PhysicalPlan b = p.hold(step, plan, "b" + step, "hash(b%dk)/8".formatted(step));
+      Join join = p.on(JoinKind.INNER, "a%1$dk = b%1$dk".formatted(step), a, b);
+      Join onlyB = new Join(join.kind(), join.keys(), join.residual(), b.columns());
+      plan = p.node(new HashJoin(onlyB, Side.RIGHT), claim, a, b);
+    }
+    p.accepts(plan);
   }
 
   private PhysicalPlan selfJoins(int steps) {

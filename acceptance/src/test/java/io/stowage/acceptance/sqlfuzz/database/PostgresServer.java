@@ -1,13 +1,13 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
 import com.google.common.io.Resources;
-import java.nio.charset.StandardCharsets;
-import java.net.URL;
 import io.stowage.bench.reference.Scratch;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.net.URL;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -24,7 +24,9 @@ public final class PostgresServer implements AutoCloseable {
   public static final String HOW_TO_INSTALL =
       "install the PostgreSQL server, or name the folder of its initdb in POSTGRES_BIN";
 
-  /** Makes {@code =} mean the operators of {@code opaque-equality.sql} until the transaction ends. */
+  /**
+   * Makes {@code =} mean the operators of {@code opaque-equality.sql} until the transaction ends.
+   */
   public static final String USE_OPAQUE_EQUALITY = "SET LOCAL search_path = opaque, pg_catalog";
 
   /** Where Debian and Ubuntu keep the programs of each version, none of which is on the PATH. */
@@ -37,7 +39,6 @@ public final class PostgresServer implements AutoCloseable {
   private static final String SETTINGS =
       """
       listen_addresses = '127.0.0.1'
-      port = %d
       unix_socket_directories = ''
       max_connections = 500
       fsync = off
@@ -68,7 +69,7 @@ public final class PostgresServer implements AutoCloseable {
         "--locale=C",
         "--encoding=UTF8",
         "--no-sync");
-    Files.writeString(data.resolve("postgresql.auto.conf"), SETTINGS.formatted(port));
+    Files.writeString(data.resolve("postgresql.auto.conf"), SETTINGS + "port = " + port);
     runProgram("pg_ctl", "--wait", "--log=" + scratch.folder().resolve("log"), "start");
     Runtime.getRuntime().addShutdownHook(stopOnExit);
     try (ReferenceDatabase database = connect()) {

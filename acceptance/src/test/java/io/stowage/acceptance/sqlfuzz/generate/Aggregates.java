@@ -47,7 +47,7 @@ record Aggregates(Grammar grammar, Scope input) {
                         Feature.GUARDED_FAILURE,
                         when(!subjects.isEmpty(), 4),
                         () -> {
-                          Guard guard = Guard.draw(choices, subjects);
+                          Guard guard = Guard.draw(choices, input, subjects);
                           return new Filter(input.under(guard), guard.safe());
                         })));
     String suffix =

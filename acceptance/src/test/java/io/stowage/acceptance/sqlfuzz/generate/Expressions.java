@@ -87,7 +87,7 @@ record Expressions(Grammar grammar, Scope scope, SqlType type) {
   }
 
   private String guarded() {
-    Guard guard = Guard.draw(grammar.choices, Guard.subjects(scope.references()));
+    Guard guard = Guard.draw(grammar.choices, scope, Guard.subjects(scope.references()));
     Scope safe = scope.under(guard);
     return grammar.choices.oneOf(
         option(

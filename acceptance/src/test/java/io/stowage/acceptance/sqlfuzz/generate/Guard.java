@@ -11,8 +11,10 @@ import java.util.Optional;
  *
  * <p>CASE, FILTER, WHERE and HAVING guard what is evaluated after them, subqueries included. AND
  * and OR guard nothing, because their operands have no order.
+ *
+ * @param depth of the SELECT that has the condition
  */
-record Guard(Reference subject, Hazard hazard, int constant) {
+record Guard(int depth, Reference subject, Hazard hazard, int constant) {
   /** In each template the first argument is the column, and the second is the constant. */
   enum Hazard {
     DIVISION("%s <> %d", "%s = %d", "(10 / (%s - %d))"),
@@ -38,7 +40,7 @@ record Guard(Reference subject, Hazard hazard, int constant) {
         .toList();
   }
 
-  static Guard draw(Choices choices, List<Reference> subjects) {
+  static Guard draw(Choices choices, Scope scope, List<Reference> subjects) {
     return choices.part(
         "guard",
         () -> {
@@ -47,6 +49,7 @@ record Guard(Reference subject, Hazard hazard, int constant) {
               choices.among(
                   List.of(Hazard.DIVISION, Hazard.REMAINDER, Hazard.ROOT, Hazard.OVERFLOW));
           return new Guard(
+              scope.depth(),
               subject,
               subject.type() == SqlType.TEXT ? Hazard.PARSING : arithmetic,
               choices.between(1, 3));

@@ -81,8 +81,17 @@ record Scope(
   Scope grouped(List<Column> readable, List<Term> keys, boolean hasSets) {
     Groups groups = new Groups(keys, hasSets, in(Feature.SUBQUERY_ELSEWHERE).nested());
     Level level = new Level(levels.getLast().columns(), readable, Optional.of(groups));
+    // A group without keys exists even if WHERE passes no row, so that says nothing of outer
+    // columns.
+    boolean mayBeEmpty = hasSets || keys.isEmpty();
+    List<Guard> holding =
+        guards.stream()
+            .filter(
+                guard ->
+                    !(mayBeEmpty && guard.depth() == depth() && guard.subject().depth() < depth()))
+            .toList();
     return new Scope(
-        append(levels.subList(0, depth() - 1), level), tables, guards, subqueries, 0, windows);
+        append(levels.subList(0, depth() - 1), level), tables, holding, subqueries, 0, windows);
   }
 
   Scope with(String name, Table table) {

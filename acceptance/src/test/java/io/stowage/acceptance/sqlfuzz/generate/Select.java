@@ -131,7 +131,7 @@ final class Select {
         .maybe(
             when(!subjects.isEmpty(), grammar.weight(Feature.GUARDED_FAILURE, percent / 4)),
             "guarded",
-            () -> Guard.draw(choices, subjects))
+            () -> Guard.draw(choices, scope, subjects))
         .ifPresent(
             guard -> {
               conditions.add(guard.safe());

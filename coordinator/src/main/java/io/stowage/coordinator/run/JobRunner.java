@@ -153,7 +153,7 @@ public final class JobRunner {
                 launch.sampling(),
                 launch.slots()));
       } else if (wave.isEmpty() && move instanceof Move.Replan replan) {
-        replanner.heed(replan);
+        replanner.heed(replan, limits.replanning());
         break;
       }
     }

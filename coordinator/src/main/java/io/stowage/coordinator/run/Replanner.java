@@ -34,14 +34,17 @@ import java.util.Set;
  * The plan of a running job, and what the job has learned that the next version of it must heed.
  */
 final class Replanner {
+  /** To plan so many operators once more would take about all the time that is allowed for it. */
+  private static final int MOST_OPERATORS_REPLANNED = 1000;
+
   private final Holdings holdings;
   private final Cluster cluster;
-  private final Settings settings;
   private final Pacer pacer;
   private final Map<Integer, Measure> measured = new HashMap<>();
   private final Set<Integer> unbroadcastable = new HashSet<>();
   private final Set<String> ordinary = new HashSet<>();
   private Optional<Scheme> bounds = Optional.empty();
+  private Settings settings;
   private JobPlan plan;
   private int changes;
   private long nanos;
@@ -89,19 +92,28 @@ final class Replanner {
   /**
    * Replaces finished stages by their measured outputs, and plans the rest again. A job of very
    * many waves stops doing that when it has taken long {@code enough}, and keeps the plan that it
-   * has.
+   * has. So does a very large job from the start.
    */
   void advance(List<StageRun> stages, Duration enough) {
     for (StageRun stage : stages) {
       plan = Fragments.hold(plan, stage.plan(), stage.id(), stage.plan(), finished());
       measured.put(stage.id(), stage.output());
     }
-    if (time().compareTo(enough) < 0) {
+    if (time().compareTo(enough) < 0 && !isVeryLarge()) {
       replan(Optional.empty());
     }
   }
 
-  void heed(Move.Replan move) {
+  /**
+   * Each refused broadcast costs a new plan, and a large job can have hundreds. So once re-planning
+   * has taken twice long {@code enough}, or would take that, the next plan has no broadcasts at
+   * all.
+   */
+  void heed(Move.Replan move, Duration enough) {
+    if (move instanceof Move.RefuseBroadcast
+        && (time().compareTo(enough.multipliedBy(2)) >= 0 || isVeryLarge())) {
+      settings = settings.withBroadcast(false);
+    }
     switch (move) {
       case Move.CloseBounds(Scheme scheme) -> bounds = Optional.of(scheme);
       case Move.RefuseBroadcast(int held) -> unbroadcastable.add(held);
@@ -109,6 +121,10 @@ final class Replanner {
       case Move.Split _ -> {}
     }
     replan(move instanceof Move.Split(HotKeys keys) ? Optional.of(keys) : Optional.empty());
+  }
+
+  private boolean isVeryLarge() {
+    return plan.nodes().count() > MOST_OPERATORS_REPLANNED;
   }
 
   private void replan(Optional<HotKeys> hot) {

@@ -13,6 +13,7 @@ import java.util.List;
 /** The counts of a whole run, and its shrunken failures. All threads share one. */
 final class Findings {
   private static final int MOST_SYMPTOMS_SHOWN = 30;
+  private static final int PROGRESS_INTERVAL = 10_000;
   private static final double MOST_REFUSED = 0.01;
 
   private final int mostExamples;
@@ -33,6 +34,9 @@ final class Findings {
   synchronized boolean count(Comparison comparison) {
     Verdict verdict = comparison.verdict();
     verdicts.add(verdict);
+    if (verdicts.size() % PROGRESS_INTERVAL == 0) {
+      System.err.println(verdicts);
+    }
     if (verdict != Verdict.DISCARDED) {
       features.addAll(comparison.query().features());
       characters += comparison.query().sql().length();

@@ -5,14 +5,19 @@ package io.stowage.acceptance.sqlfuzz.generate;
  *
  * @param relation its table's alias; empty for a column that USING has merged
  * @param hidden whether a merged column has taken its bare name
+ * @param padded whether an outer join may have put a NULL in its place
  */
-record Column(String relation, String name, SqlType type, boolean hidden) {
+record Column(String relation, String name, SqlType type, boolean hidden, boolean padded) {
   Column(String relation, Output output) {
-    this(relation, output.name(), output.type(), false);
+    this(relation, output.name(), output.type(), false, false);
   }
 
   Column hide() {
-    return new Column(relation, name, type, true);
+    return new Column(relation, name, type, true, padded);
+  }
+
+  Column pad() {
+    return new Column(relation, name, type, hidden, true);
   }
 
   @Override

@@ -217,8 +217,12 @@ final class FromClause {
     Item written(String modifier, String condition, List<String> merged) {
       List<Column> columns = new ArrayList<>();
       merged.forEach(
-          name -> columns.add(new Column("", name, mergedType(name).orElseThrow(), false)));
-      for (Column column : concat(left.columns(), right.columns())) {
+          name -> columns.add(new Column("", name, mergedType(name).orElseThrow(), false, false)));
+      boolean full = kind.equals("FULL ");
+      for (Column column :
+          concat(
+              columnsOf(left, full || kind.equals("RIGHT ")),
+              columnsOf(right, full || kind.equals("LEFT ")))) {
         columns.add(merged.contains(column.name()) ? column.hide() : column);
       }
       String operand = right.isJoin() ? "(" + right.sql() + ")" : right.sql();
@@ -226,6 +230,10 @@ final class FromClause {
           "%s %s%sJOIN %s%s".formatted(left.sql(), modifier, kind, operand, condition),
           columns,
           true);
+    }
+
+    private static List<Column> columnsOf(Item side, boolean padded) {
+      return padded ? side.columns().stream().map(Column::pad).toList() : side.columns();
     }
 
     private Optional<SqlType> mergedType(String name) {

@@ -88,13 +88,23 @@ final class Grammar {
     List<Reference> columns = scope.local().isEmpty() ? scope.references() : scope.local();
     return choices.part(
         "term",
-        () -> {
-          if (!columns.isEmpty() && !choices.percent(50)) {
-            return column(columns);
-          }
-          SqlType type = SqlType.any(choices);
-          return new Term(expression(scope, type), type);
-        });
+        () ->
+            choices.oneOf(
+                Choices.option(5, () -> columns.isEmpty() ? computed(scope) : column(columns)),
+                Choices.option(5, () -> computed(scope)),
+                Choices.option(when(!scope.padded().isEmpty(), 4), () -> withoutPadding(scope))));
+  }
+
+  private Term computed(Scope scope) {
+    SqlType type = SqlType.any(choices);
+    return new Term(expression(scope, type), type);
+  }
+
+  /** A value that is not NULL where its own outer join pads, but is where a later one does. */
+  private Term withoutPadding(Scope scope) {
+    Term column = column(scope.padded());
+    return new Term(
+        "coalesce(%s, %s)".formatted(column.sql(), column.type().literal(choices)), column.type());
   }
 
   /** A term to group or sort by. There a bare constant would mean a position, or be an error. */

@@ -15,7 +15,9 @@ record Predicates(Grammar grammar, Scope scope) {
         option(1, () -> SqlType.BOOLEAN.literal(choices)),
         option(14, () -> "(%s IS %sNULL)".formatted(term().sql(), negation())),
         option(35, this::comparison),
-        option(Grammar.when(!scope.references().isEmpty(), 10), this::nullOrComparison),
+        option(
+            Grammar.when(!scope.references().isEmpty(), 10),
+            () -> toleratingNull(scope.references())),
         option(6, this::membership),
         option(3, this::rowComparison),
         option(grammar.ifShallow(scope, 25), this::connective),
@@ -77,10 +79,16 @@ record Predicates(Grammar grammar, Scope scope) {
     return "(%s %s %s)".formatted(left.sql(), comparator(), right);
   }
 
-  private String nullOrComparison() {
-    Term term = grammar.column(scope.references());
-    return "(%1$s IS NULL OR %1$s %2$s %3$s)"
-        .formatted(term.sql(), ordering(), term.type().literal(grammar.choices));
+  /** A condition that a NULL in one of these columns passes. */
+  String toleratingNull(List<Reference> columns) {
+    Term term = grammar.column(columns);
+    String template =
+        grammar.choices.oneOf(
+            "(%1$s IS NULL)",
+            "(%1$s IS NULL OR %1$s %2$s %3$s)",
+            "(%1$s IS NULL OR %1$s %2$s %3$s)",
+            "((%1$s %2$s %3$s) IS NOT FALSE)");
+    return template.formatted(term.sql(), ordering(), term.type().literal(grammar.choices));
   }
 
   private String membership() {

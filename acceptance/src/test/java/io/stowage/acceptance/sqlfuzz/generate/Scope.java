@@ -81,14 +81,11 @@ record Scope(
   Scope grouped(List<Column> readable, List<Term> keys, boolean hasSets) {
     Groups groups = new Groups(keys, hasSets, in(Feature.SUBQUERY_ELSEWHERE).nested());
     Level level = new Level(levels.getLast().columns(), readable, Optional.of(groups));
-    // A group without keys exists even if WHERE passes no row, so that says nothing of outer
-    // columns.
+    // A group without keys exists even if WHERE passes no row, so that says nothing of outer columns.
     boolean mayBeEmpty = hasSets || keys.isEmpty();
     List<Guard> holding =
         guards.stream()
-            .filter(
-                guard ->
-                    !(mayBeEmpty && guard.depth() == depth() && guard.subject().depth() < depth()))
+            .filter(guard -> !(mayBeEmpty && guard.depth() == depth() && guard.subject().depth() < depth()))
             .toList();
     return new Scope(
         append(levels.subList(0, depth() - 1), level), tables, holding, subqueries, 0, windows);
@@ -125,6 +122,10 @@ record Scope(
 
   List<Reference> local() {
     return references().stream().filter(reference -> reference.depth() == depth()).toList();
+  }
+
+  List<Reference> padded() {
+    return local().stream().filter(reference -> reference.column().padded()).toList();
   }
 
   List<Reference> outer() {

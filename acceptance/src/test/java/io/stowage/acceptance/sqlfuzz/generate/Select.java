@@ -119,6 +119,12 @@ final class Select {
             "correlation",
             () -> new Predicates(grammar, scope).link(scope.local(), scope.outer(), 60))
         .ifPresent(where::add);
+    choices
+        .maybe(
+            when(!scope.padded().isEmpty(), 30),
+            "padding",
+            () -> new Predicates(grammar, scope).toleratingNull(scope.padded()))
+        .ifPresent(where::add);
     filter(where, 40 + grammar.weight(Feature.SUBQUERY_IN_WHERE, 12));
   }
 

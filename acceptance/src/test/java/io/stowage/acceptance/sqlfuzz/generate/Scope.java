@@ -13,6 +13,7 @@ import java.util.Set;
  * What an expression may use at one place in a query, by PostgreSQL's rules.
  *
  * @param levels one for each enclosing SELECT, the innermost last
+ * @param references the columns that can be read here, of every level
  * @param tables the stored tables, and the WITH queries that add to them or shadow them
  * @param guards conditions that hold, or are NULL, wherever this place is evaluated
  * @param subqueries the feature that allows a subquery here
@@ -21,6 +22,7 @@ import java.util.Set;
  */
 record Scope(
     List<Level> levels,
+    List<Reference> references,
     Map<String, Table> tables,
     List<Guard> guards,
     Feature subqueries,
@@ -62,7 +64,8 @@ record Scope(
   }
 
   static Scope of(Map<String, Table> tables) {
-    return new Scope(List.of(), tables, List.of(), Feature.SUBQUERY_ELSEWHERE, 0, Optional.empty());
+    return new Scope(
+        List.of(), List.of(), tables, List.of(), Feature.SUBQUERY_ELSEWHERE, 0, Optional.empty());
   }
 
   int depth() {
@@ -74,50 +77,56 @@ record Scope(
   }
 
   Scope enter(Level level) {
-    return new Scope(append(levels, level), tables, guards, subqueries, 0, Optional.empty());
+    return at(append(levels, level), guards);
   }
 
   /** The scope after GROUP BY, which leaves only some columns to be read. */
   Scope grouped(List<Column> readable, List<Term> keys, boolean hasSets) {
     Groups groups = new Groups(keys, hasSets, in(Feature.SUBQUERY_ELSEWHERE).nested());
     Level level = new Level(levels.getLast().columns(), readable, Optional.of(groups));
-    // A group without keys exists even if WHERE passes no row, so that says nothing of outer columns.
+    // A group without keys exists even if WHERE passes no row, so that says nothing of outer
+    // columns.
     boolean mayBeEmpty = hasSets || keys.isEmpty();
     List<Guard> holding =
         guards.stream()
-            .filter(guard -> !(mayBeEmpty && guard.depth() == depth() && guard.subject().depth() < depth()))
+            .filter(
+                guard ->
+                    !(mayBeEmpty && guard.depth() == depth() && guard.subject().depth() < depth()))
             .toList();
-    return new Scope(
-        append(levels.subList(0, depth() - 1), level), tables, holding, subqueries, 0, windows);
+    return at(append(levels.subList(0, depth() - 1), level), holding);
+  }
+
+  private Scope at(List<Level> others, List<Guard> holding) {
+    List<Reference> readable =
+        named(others).stream()
+            .filter(
+                reference ->
+                    others.get(reference.depth() - 1).readable().contains(reference.column()))
+            .toList();
+    return new Scope(others, readable, tables, holding, subqueries, 0, Optional.empty());
   }
 
   Scope with(String name, Table table) {
     Map<String, Table> more = new LinkedHashMap<>(tables);
     more.put(name, table);
-    return new Scope(levels, more, guards, subqueries, nesting, windows);
+    return new Scope(levels, references, more, guards, subqueries, nesting, windows);
   }
 
   Scope with(Windows allowed) {
-    return new Scope(levels, tables, guards, subqueries, nesting, Optional.of(allowed));
+    return new Scope(levels, references, tables, guards, subqueries, nesting, Optional.of(allowed));
   }
 
   Scope under(Guard guard) {
-    return new Scope(levels, tables, append(guards, guard), subqueries, nesting, windows);
+    return new Scope(
+        levels, references, tables, append(guards, guard), subqueries, nesting, windows);
   }
 
   Scope in(Feature clause) {
-    return new Scope(levels, tables, guards, clause, 0, windows);
+    return new Scope(levels, references, tables, guards, clause, 0, windows);
   }
 
   Scope nested() {
-    return new Scope(levels, tables, guards, subqueries, nesting + 1, windows);
-  }
-
-  /** The columns that can be read here, of every level. */
-  List<Reference> references() {
-    return named().stream()
-        .filter(reference -> levelOf(reference).readable().contains(reference.column()))
-        .toList();
+    return new Scope(levels, references, tables, guards, subqueries, nesting + 1, windows);
   }
 
   List<Reference> local() {
@@ -134,7 +143,10 @@ record Scope(
 
   /** The columns of outer levels whose aggregate could stand where this subquery does. */
   List<Reference> outerAggregable() {
-    return named().stream()
+    if (levels.stream().allMatch(level -> level.groups().isEmpty())) {
+      return List.of();
+    }
+    return named(levels).stream()
         .filter(reference -> reference.depth() < depth() && levelOf(reference).groups().isPresent())
         .toList();
   }
@@ -144,11 +156,11 @@ record Scope(
   }
 
   /** A name means the innermost level that has it, and there it must mean one column only. */
-  private List<Reference> named() {
+  private static List<Reference> named(List<Level> levels) {
     List<Reference> references = new ArrayList<>();
     Set<String> innerRelations = new HashSet<>();
     Set<String> innerNames = new HashSet<>();
-    for (int depth = depth(); depth > 0; depth--) {
+    for (int depth = levels.size(); depth > 0; depth--) {
       List<Column> columns = levels.get(depth - 1).columns();
       List<String> names =
           columns.stream().filter(column -> !column.hidden()).map(Column::name).toList();

@@ -50,6 +50,12 @@ final class SlidingState {
   private long origin;
 
   private int blocks;
+  private int releasedBlocks;
+
+  /** The groups that the latest front took. */
+  private int frontStart;
+
+  private int frontEnd;
 
   /** Each block before this has the state of itself and of all the others up to here. */
   private int folded;
@@ -119,6 +125,7 @@ final class SlidingState {
       blocks = 0;
       folded = 0;
       summed = 0;
+      releasedBlocks = 0;
     }
     origin = row;
     middle = row;
@@ -140,11 +147,27 @@ final class SlidingState {
     reportGrowth();
   }
 
+  /**
+   * Gives up the texts of the last front, and of the blocks up to a row's, which no frame has any
+   * more.
+   */
+  private void releaseBefore(long row) {
+    states.reset(frontStart, frontEnd);
+    for (; releasedBlocks < Math.min(blocks, blockOf(row) + 1); releasedBlocks++) {
+      states.reset(BLOCKS + releasedBlocks);
+    }
+  }
+
   private void buildFront(long from) {
+    if (isText) {
+      releaseBefore(from);
+    }
     middle = Math.min(high, startOf(blockOf(from) + 1));
     int first = frontOf(from);
     int last = frontOf(middle - 1);
     states.reset(first, last + 1);
+    frontStart = first;
+    frontEnd = last + 1;
     // From the back, so that only texts which beat all later ones are copied.
     for (int group = last; group >= first; group--) {
       if (group < last) {

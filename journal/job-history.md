@@ -42,3 +42,19 @@ keeps only the leading rows.
 | Snapshot | 105 MB; 10 ms under the lock, and 0.6 s to write |
 | From starting a member of 512 MB to its first commit | 10 to 12 s, with the JVMs of the commands that poll it |
 
+A second run, of 520,000 jobs, timed reads through psql, twice each, at a load of about 100:
+
+| Read of `system.jobs` | |
+|---|---|
+| By `id` | 166 and 26 ms |
+| By `job_key` | 86 and 88 ms |
+| The latest 100, all columns | 404 and 320 ms |
+| A count by `state`, of none | 123 and 149 ms |
+| The last hour's 8,400 | 3.6 and 1.6 s |
+| `GROUP BY state` over all 600,000 rows | **Not finished after several minutes** |
+
+The last is a shortfall, and has not been profiled. Every row is decoded, encoded and decoded again by reflection, and then travels
+inside the plan. A scan by the workers, of the blocks themselves, is the likely cure.
+
+The 90-second flood, unchanged, passed at 5e6581a on the same busy machine: every promise held, 85% of the peak got done, and memory
+went from 2,823 to 4,357 and 4,586 MB, which is 5% over the second half. It sent about 68,000 jobs, half as many as the run that failed.

@@ -1,10 +1,13 @@
 # The block codec
 
 Every exchanged or spilled row is encoded once and decoded once, so the codec must cost less than the operators around it. Bytes on
-the wire come second. Blocks live no longer than a job, so the format is free to change.
+the wire come second. Blocks live no longer than a job.
 
 Measured with `./stowage bench kernels Codec`, on TPC-H line items in batches of 4,096. Times are the range of two runs on a busy,
 shared machine; sizes are exact.
+
+Runs, common divisors, frames and text of few characters came later: see [worker-cpu.md](worker-cpu.md). Workers of two releases
+exchange blocks during an upgrade, so a change of the format now needs a new cluster version.
 
 ## Numbers: pack bits, and leave LZ4 out
 Seven numeric columns, 52 bytes a row in the fixed measure:

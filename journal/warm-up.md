@@ -78,6 +78,8 @@ were promoted. At scale 3 and a heap of 7 GB, the full third took 79 for 160 job
 operators 8% slower. Huge pages made operators 7-17% faster once warm, but memory is dear to touch for the first time on this
 virtual machine, so over the first 200 jobs they only break even.
 
+Workers of one core have other settings since [worker-cpu.md](worker-cpu.md).
+
 ## At scale 3
 | Worker | Jobs 1-40 | 41-160 | 161-280 | Operators in the last |
 |---|---|---|---|---|

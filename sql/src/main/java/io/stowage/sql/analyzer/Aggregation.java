@@ -44,7 +44,7 @@ final class Aggregation {
   private final Map<Column, Reference> references = new HashMap<>();
   private final Map<List<?>, Term> results = new HashMap<>();
   private Map<Expr, Integer> keys = Map.of();
-  private boolean hasSeveralSets;
+
   private @Nullable Grouping grouping;
   private Set<Column> ungrouped = Set.of();
 
@@ -69,7 +69,7 @@ final class Aggregation {
       sets.add(set);
     }
     keys = positions;
-    hasSeveralSets = sets.size() > 1;
+
     grouping =
         new Grouping(
             input,
@@ -118,12 +118,14 @@ final class Aggregation {
     ungrouped = from.planColumns().collect(Collectors.toSet());
   }
 
-  /** A constant is a key only as a whole, and only where a grouping set could make it NULL. */
+  /** A term as it is after grouping. A constant stays one, even if a key happens to equal it. */
   Term regrouped(Term term) {
-    if (hasSeveralSets && term.isConstant() && !(term instanceof Term.Span)) {
-      return key(term.value()).map(Term::of).orElse(term);
-    }
     return term.map(this::regrouped);
+  }
+
+  /** The column in which a key comes out, NULL where a grouping set lacks it. */
+  Optional<Expr> key(Expr expr) {
+    return Optional.ofNullable(keys.get(expr)).map(grouping().keys()::get);
   }
 
   private Expr regrouped(Expr expr) {
@@ -160,10 +162,6 @@ final class Aggregation {
             SqlState.GROUPING_ERROR,
             "column \"%s\" must be in GROUP BY or in an aggregate"
                 .formatted(reference == null ? column.name() : reference.column()));
-  }
-
-  private Optional<Expr> key(Expr expr) {
-    return Optional.ofNullable(keys.get(expr)).map(grouping().keys()::get);
   }
 
   /** An argument is not computed for the rows that a FILTER leaves out. */

@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -170,9 +171,6 @@ record FromBinder(StatementContext context, Scope outer) {
     };
   }
 
-  /**
-   * A merged column is one side's own wherever that is right, so that it keeps that side's layout.
-   */
   private BoundFrom using(
       JoinKind kind, List<Token> common, BoundFrom left, BoundFrom right, Namespace names) {
     List<List<Attribute>> pairs =
@@ -185,22 +183,40 @@ record FromBinder(StatementContext context, Scope outer) {
         new PlanBuilder(context.ids, left.plan()).join(kind, right.plan(), equalities);
     List<Attribute> columns = new ArrayList<>();
     for (List<Attribute> pair : pairs) {
-      String name = pair.getFirst().name();
-      columns.add(
-          switch (kind) {
-            case FULL ->
-                new Attribute(
-                    Optional.empty(),
-                    name,
-                    ofBoth("coalesce", pair).map(e -> plan.column(e, name)));
-            case RIGHT -> pair.getLast();
-            case INNER, LEFT, SEMI, ANTI -> pair.getFirst();
-          });
+      columns.add(merged(kind, pair, plan));
     }
     names.columns().stream()
         .filter(c -> pairs.stream().noneMatch(p -> p.contains(c)))
         .forEach(columns::add);
     return new BoundFrom(plan.build(), names.showing(columns));
+  }
+
+  /**
+   * A merged column is one side's own wherever that is right, so that it keeps that side's layout.
+   * Where PostgreSQL would widen it, it is a copy: that has the layout too, and is not the side's
+   * column to GROUP BY.
+   */
+  private Attribute merged(JoinKind kind, List<Attribute> pair, PlanBuilder plan) {
+    String name = pair.getFirst().name();
+    Term either = ofBoth("coalesce", pair);
+    if (kind == JoinKind.FULL) {
+      return new Attribute(Optional.empty(), name, either.map(value -> plan.column(value, name)));
+    }
+    Predicate<Side> isWidest =
+        side ->
+            !(either instanceof Term.Typed(Expr value))
+                || side.of(pair).value().is(value.type().kind());
+    Side side =
+        kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !isWidest.test(Side.LEFT))
+            ? Side.RIGHT
+            : Side.LEFT;
+    if (isWidest.test(side)) {
+      return side.of(pair);
+    }
+    Expr value = side.of(pair).value().value();
+    Column copy = context.ids.fresh(name, value.type());
+    plan.extend(List.of(new Assignment(copy, value)));
+    return new Attribute(Optional.empty(), name, Term.of(copy));
   }
 
   private static Term ofBoth(String function, List<Attribute> pair) {

@@ -3,6 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.build.PlanBuilder;
 import io.stowage.sql.syntax.Expression;
@@ -23,7 +24,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
   /** A key's value, and the index of the output that it named by position or alias. */
   private record BoundKey(Term value, Optional<Integer> output) {}
 
-  List<Expr> keys(GroupBy clause) {
+  void bind(GroupBy clause, Aggregation aggregation) {
     boolean severalSets = clause.sets().size() > 1;
     if (severalSets) {
       expressions.context().constants.remove(expressions.scope().names().planColumns().toList());
@@ -40,7 +41,40 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
       values.add(
           clause.keys().get(values.size()).value().token().blame(() -> Spans.groupable(value)));
     }
-    return values;
+    aggregation.groupBy(values, clause);
+    for (int i = 0; severalSets && i < values.size(); i++) {
+      if (values.get(i) instanceof Literal constant
+          && !(keys.get(i).value() instanceof Term.Span)) {
+        Term key = Term.of(aggregation.key(constant).orElseThrow());
+        outputOfConstant(keys.get(i), clause.keys().get(i).value())
+            .ifPresent(output -> list.replace(output, key));
+      }
+    }
+  }
+
+  /**
+   * The output that a constant key stands for, and that is NULL where a grouping set lacks the key.
+   * {@code coalesce(2, 1)} has the value of the key {@code 2}, but is not that key.
+   */
+  private Optional<Integer> outputOfConstant(BoundKey key, Expression written) {
+    return key.output()
+        .or(
+            () ->
+                IntStream.range(0, list.names().size())
+                    .filter(
+                        i ->
+                            list.written(i)
+                                .filter(item -> isLiteral(item) == isLiteral(written))
+                                .isPresent())
+                    .filter(i -> hasValue(i, key.value()))
+                    .boxed()
+                    .findFirst());
+  }
+
+  private static boolean isLiteral(Expression written) {
+    return written instanceof Expression.Cast cast
+        ? isLiteral(cast.operand())
+        : written instanceof Expression.Constant;
   }
 
   /** A bare name is a column of FROM if there is one, and only otherwise an output. */
@@ -84,7 +118,8 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
 
   private boolean hasValue(int output, Term value) {
     try {
-      return output(output).equals(value);
+      return output(output).equals(value)
+          || (output(output) instanceof Term.Untyped text && Term.of(text.value()).equals(value));
     } catch (PositionedException _) {
       // It has an aggregate or a window function, and so equals no key.
       return false;

@@ -85,9 +85,8 @@ final class SelectBinder {
         .groupBy()
         .ifPresent(
             clause ->
-                aggregation.groupBy(
-                    new GroupByBinder(binder(Clause.plain("GROUP BY")), list, plan).keys(clause),
-                    clause));
+                new GroupByBinder(binder(Clause.plain("GROUP BY")), list, plan)
+                    .bind(clause, aggregation));
 
     Clause selectList =
         new Clause(
@@ -157,7 +156,7 @@ final class SelectBinder {
 
   private static void requireSelected(List<SortItem> written, List<Term> keys, List<Term> outputs) {
     for (int i = 0; i < keys.size(); i++) {
-      if (!outputs.contains(keys.get(i))) {
+      if (!keys.get(i).isConstant() && !outputs.contains(keys.get(i))) {
         throw written
             .get(i)
             .key()

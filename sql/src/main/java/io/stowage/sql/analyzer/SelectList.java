@@ -7,7 +7,9 @@ import io.stowage.sql.syntax.SelectItem;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.typing.Term;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -19,6 +21,7 @@ final class SelectList {
   private static final int MOST_COLUMNS = 1664;
 
   private final List<String> names = new ArrayList<>();
+  private final Map<Integer, Expression> written = new HashMap<>();
 
   /**
    * An item is bound anew for each clause that refers to it, since each allows different things.
@@ -29,6 +32,7 @@ final class SelectList {
     for (SelectItem item : items) {
       switch (item) {
         case SelectItem.OneColumn one -> {
+          written.put(names.size(), one.value());
           names.add(OutputNames.of(one));
           values.add(binder -> binder.bind(one.value()));
         }
@@ -49,6 +53,11 @@ final class SelectList {
 
   List<String> names() {
     return names;
+  }
+
+  /** An item's expression, unless it comes from a star. */
+  Optional<Expression> written(int index) {
+    return Optional.ofNullable(written.get(index));
   }
 
   List<Term> bind(ExpressionBinder binder) {

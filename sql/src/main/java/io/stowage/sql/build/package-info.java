@@ -1,4 +1,4 @@
-/** SQL's richer operations, built from the few logical operators. Nothing here knows Calcite. */
+/** SQL's richer operations, built from the few logical operators. */
 @NullMarked
 package io.stowage.sql.build;
 

@@ -41,6 +41,48 @@ it. The price is that the outer query is held and read twice, and it is paid onl
 | The same for 40 jobs of the freight night | 1.44 and 3.00 ms | 0.46 and 1.52 ms |
 | INSERT of 10,000 rows, first run and best of four | 488 and 225 ms | 212 and 132 ms |
 | `Binder.warmUp()` | 3.5 s | 1.5 s |
+| Lines from tokens to a plan without subqueries, when the new one arrived | 5,322 | 5,483, of which 203 are grammar |
+| Libraries | Calcite and Babel, with their dependencies | ANTLR's runtime |
 
 The normalized plans of those 62 queries are the same but for the names of computed columns, and that a FILTER's condition is no
-longer wrapped in a COALESCE, which spares two of them a projection. None of the optimizer's plan tests changed.
+longer wrapped in a COALESCE, which spares two of them a projection. Three of the optimizer's plan tests changed, in the name of a column only.
+
+## What the SQL fuzzer found
+About a quarter of its queries failed on the old front end. Of the first 2,980 that were judged on the new one, none was wrong or refused; one
+gave a false error, one an internal error in the plan checker, and three took over 3 s to plan on a busy machine. Longer runs found the rest:
+
+| Fault | Cause |
+|---|---|
+| False 22003 in a subquery under a CASE or FILTER | Only errors such as division by zero were guarded. Overflows now are too, where an expression reads an outer column or stands under a guard. |
+| Wrong rows for `SELECT k, k AS a ... GROUP BY a, ROLLUP (k)` | Keys were told apart by value. In PostgreSQL an alias or a position names one output. |
+| False 42803 for a subquery in `GROUPING SETS (((SELECT ...)))` | The extra parentheses counted as part of its text. |
+| NULL for `coalesce(2, 1)` under `ROLLUP (CAST(2 AS integer))` | The output had been folded to the key's value. A constant is now a key only where it is written as one. |
+| Wrong rows for `JOIN ... USING (x) GROUP BY GROUPING SETS ((x), (t.x))` | With sides of different types, PostgreSQL's merged column is not the narrower side's. |
+| Plans that took over 3 s | The optimizer's first pass had no bound: up to 133,000 recipes for 217 operators. After 20,000 in one search, or 40,000 in a job, it now takes the first recipe that works. In a trial with the job's bound at 60,000, two of the slowest plans were estimated 23% and 32% dearer for it. |
+
+An overflow in a subquery's own columns is still not guarded by its correlation. That would need a domain, and so a second reading of
+the outer query, for every `sum(price * quantity)`.
+
+## Bounds on planning
+`WorkBudget` counts the columns that pass through each operator while the plan is built, and `PlanComplexity` weighs the normalized
+plan. Both refuse with 54001, and neither reads a clock. The weights come from generated statements, timed from text to checked plan on a
+busy machine before there were any:
+
+| Statement | Time | What was slow |
+|---|---|---|
+| 1,000 correlated IN subqueries in a select list | 35 s, and then refused | Each passes on the results of all before it |
+| ROLLUP of 1,000 keys | 23 s | A million values in one Expand |
+| 1,000 WITH queries, each read twice | 5.7 s | One search for each shared subplan |
+| 1,000 NOT INs in one WHERE | Stack overflow in the optimizer | 2,000 operators deep |
+| 30 nested FULL JOINs with subqueries in ON | 8.6 s | The checker's facts about each reader of a shared subplan |
+
+These are now refused. The bounds are calibrated on such shapes, and are no proof: the slowest that still passed, 30 nested
+subqueries that each read every enclosing query, and 100 guarded EXISTS under one OR, took 1.4 s of processor time each.
+
+## Wrong guesses
+- That the new front end would be much shorter. It is as long, since it also does what Calcite's validator and decorrelator did.
+- That a FULL JOIN with a subquery in ON could be a left join united with an anti join. That evaluates the subquery twice, so eight
+  nested ones gave 7,204 operators. It now joins through the distinct pairs that match, and 30 give 663.
+- That the fuzzer's slow plans were slow in the checker, as the generated statements were. A profile showed the search.
+- That a constant in FROM could simply become a column. `date_trunc(unit, t)` with `unit` from a WITH query had worked, and a
+  comparison with the old front end on 115 unusual statements showed that it no longer did.

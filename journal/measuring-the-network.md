@@ -46,3 +46,16 @@ arrival, because TCP learns at once of a packet that is dropped on its way out. 
 A system could pass all of these by never suspecting anyone. `bench faults detection` therefore cuts one worker off from another in one
 direction on the congested link, and then kills one without letting a packet out. A small job must get around the cut in 30 s, and
 the death must be declared in 15 s. On the new code they took 11.6 s (5.9 s without the cut) and 9.2 s.
+
+## Open
+`SlowNetworkTest` passed when flow control came. After the block codec was changed, its bound on the kernel's bytes no longer held. Every job
+was still published and right. The bound has not been loosened.
+
+| At c458eee | Carried over useful bytes | Tasks restarted | Useful share of the links |
+|---|---|---|---|
+| One link of 12 Mbit/s, three runs | 1.28, **1.32**, 1.25 | 0 | 73%, 65%, 74% |
+| 2 Mbit/s for each worker | **1.49** | **31**, with `retry_bytes` of 0 | 42% |
+
+Duplicate TCP segments were 0.4 MB of an excess of 7.6, and an idle cluster sends 13 KB/s. We suspect speculative copies of tasks that only
+wait for the link. We also suspect that the excess is older, and that compression on the link hid it: `wire_bytes` is counted before
+that, so useful bytes are overstated by whatever it saves. Neither is confirmed.

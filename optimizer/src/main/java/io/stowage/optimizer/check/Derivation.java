@@ -36,19 +36,35 @@ import java.util.Set;
 
 /** One walk over a plan from its leaves up, which ends in a {@link Rejection} or accepts it. */
 final class Derivation {
+  private static final int FACTS_KEPT_AT_FIRST = 256;
+  private static final int FACTS_KEPT_BEFORE_REJECTING = 8192;
+
   private final Leaves leaves;
   private final HeldOutputs held;
 
-  private Derivation(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
+  private Derivation(JobPlan plan, Map<String, Table> tables, Set<String> trusted, int factsKept) {
     this.leaves = new Leaves(new Variables(), tables, trusted);
-    this.held = new HeldOutputs(plan);
+    this.held = new HeldOutputs(plan, factsKept);
   }
 
-  /** Uses the unique keys and NULL counts of the {@code trusted} tables only. */
+  /**
+   * Uses the unique keys and NULL counts of the {@code trusted} tables only. If all are trusted, a
+   * rejection is final, so it must not be due to a summary of a held plan's facts.
+   */
   static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
-    Derivation derivation = new Derivation(plan, tables, trusted);
-    plan.held().forEach((id, subplan) -> derivation.held.add(id, derivation.rows(subplan)));
-    derivation.rows(plan.root());
+    try {
+      new Derivation(plan, tables, trusted, FACTS_KEPT_AT_FIRST).walk(plan);
+    } catch (Rejection rejection) {
+      if (!trusted.containsAll(tables.keySet())) {
+        throw rejection;
+      }
+      new Derivation(plan, tables, trusted, FACTS_KEPT_BEFORE_REJECTING).walk(plan);
+    }
+  }
+
+  private void walk(JobPlan plan) {
+    plan.held().forEach((id, subplan) -> held.add(id, rows(subplan)));
+    rows(plan.root());
   }
 
   private Rows rows(PhysicalPlan node) {

@@ -19,13 +19,16 @@ import java.util.stream.Stream;
 
 /** The held plans checked so far, and what a reader of one gets. */
 final class HeldOutputs {
-  /** Each reader gets its own copy of the facts, so they could double with every held plan. */
-  private static final int MOST_FACTS_KEPT_WHOLE = 256;
-
+  private final int mostFactsKeptWhole;
   private final Map<Integer, Rows> outputs = new HashMap<>();
   private final Map<Integer, Integer> readers = new HashMap<>();
 
-  HeldOutputs(JobPlan plan) {
+  /**
+   * Each reader gets its own copy of the facts, so they could double with every held plan. Above
+   * the given number they are replaced by a summary, which may lose some.
+   */
+  HeldOutputs(JobPlan plan, int mostFactsKeptWhole) {
+    this.mostFactsKeptWhole = mostFactsKeptWhole;
     if (!plan.held().isEmpty()) {
       plan.nodes()
           .forEach(
@@ -40,7 +43,7 @@ final class HeldOutputs {
   void add(int id, Rows rows) {
     Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
     boolean multiplies =
-        readers.getOrDefault(id, 0) > 1 && rows.facts().size() > MOST_FACTS_KEPT_WHOLE;
+        readers.getOrDefault(id, 0) > 1 && rows.facts().size() > mostFactsKeptWhole;
     outputs.put(id, multiplies ? rows.knowing(rows.facts().about(ofInterest(rows))) : rows);
   }
 

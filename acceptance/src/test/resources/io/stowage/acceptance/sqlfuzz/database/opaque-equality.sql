@@ -1,7 +1,9 @@
 -- Copies PostgreSQL's = operators into the schema "opaque". The copies call the same functions and can be hashed, as a
--- FULL JOIN needs. But they are in no B-tree family, so the planner concludes nothing about order from them.
+-- FULL JOIN needs, and are in a B-tree family, as a comparison of rows needs. But they are not declared with MERGES, so the
+-- planner concludes nothing about order from them.
 CREATE SCHEMA opaque;
 CREATE OPERATOR FAMILY opaque.equality USING hash;
+CREATE OPERATOR FAMILY opaque.equality USING btree;
 
 DO $$
 DECLARE
@@ -16,6 +18,7 @@ BEGIN
       'CREATE OPERATOR opaque.= (LEFTARG = %s, RIGHTARG = %s, FUNCTION = %s, COMMUTATOR = OPERATOR(opaque.=), HASHES)',
       found.l, found.r, found.oprcode);
     EXECUTE format('ALTER OPERATOR FAMILY opaque.equality USING hash ADD OPERATOR 1 opaque.= (%s, %s)', found.l, found.r);
+    EXECUTE format('ALTER OPERATOR FAMILY opaque.equality USING btree ADD OPERATOR 3 opaque.= (%s, %s)', found.l, found.r);
   END LOOP;
 
   FOR found IN

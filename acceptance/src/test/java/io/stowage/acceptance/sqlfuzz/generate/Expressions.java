@@ -17,7 +17,7 @@ record Expressions(Grammar grammar, Scope scope, SqlType type) {
     List<Reference> aggregable = accepted(scope.outerAggregable());
     List<String> keys =
         scope.groups().stream()
-            .flatMap(groups -> groups.keys().stream())
+            .flatMap(groups -> groups.repeatableKeys().stream())
             .filter(key -> type.accepts(key.type()))
             .map(Term::sql)
             .toList();

@@ -14,6 +14,7 @@ final class GroupBy {
   private final Choices choices;
   private final Scope rows;
   private final List<Term> keys = new ArrayList<>();
+  private boolean inSets;
 
   /**
    * The result.
@@ -43,6 +44,7 @@ final class GroupBy {
   }
 
   Clause sets() {
+    inSets = true;
     String first = sets(true);
     return clause(
         choices.oneOf(
@@ -90,9 +92,20 @@ final class GroupBy {
     return key.sql();
   }
 
-  /** A bare name that is not this level's would mean an output of that name, so it is cast. */
+  /**
+   * A bare name that is not this level's would mean an output of that name, so it is cast.
+   *
+   * <p>A key of a grouping set always depends on the row. Standard SQL has no constant keys, and
+   * PostgreSQL 15 returns one as NULL but sorts it, and removes duplicates, as if it never were.
+   */
   private Term expression() {
     Term key = grammar.key(rows);
+    if (inSets
+        && rows.local().stream().noneMatch(column -> column.spellings().contains(key.sql()))) {
+      String column = grammar.column(rows.local()).sql();
+      return new Term(
+          "CASE WHEN %s IS NOT NULL THEN %s END".formatted(column, key.sql()), key.type());
+    }
     boolean outer =
         rows.outer().stream().anyMatch(column -> column.spellings().contains(key.sql()));
     return outer ? new Term(key.type().cast(key.sql()), key.type()) : key;

@@ -45,7 +45,14 @@ record Scope(
   }
 
   /** The keys of a grouped SELECT, and the scope of its aggregates' arguments. */
-  record Groups(List<Term> keys, boolean hasSets, Scope input) {}
+  record Groups(List<Term> keys, boolean hasSets, Scope input) {
+    /** PostgreSQL 15 computes a subquery again within an expression, where it should be NULL. */
+    List<Term> repeatableKeys() {
+      return keys.stream()
+          .filter(key -> !(hasSets && key.sql().matches(".*(SELECT|VALUES).*")))
+          .toList();
+    }
+  }
 
   /** A column of the level at this depth, and each way to name it from here. */
   record Reference(int depth, Column column, List<String> spellings) {

@@ -17,7 +17,19 @@ cures both, since the catalog no longer needs the data to compare it.
 - **Large statements run, but cannot be taken over.** Refusing them was simpler, but COPY already has this weakness, and an error for
   every 8 MB parameter is worse than one after a coordinator's death. [The bounds](../docs/catalog.md#what-is-kept-of-a-job) are in characters.
 
-Not covered: `ALTER USER ... PASSWORD` is compared with its password masked, since a digest of it could be attacked.
+## Another password under the same key
+At first `ALTER USER ... PASSWORD` was compared with its password masked, since a digest of it could be attacked. So a second password
+under a used key was acknowledged and dropped, and the old one stayed valid.
+
+| Option | Verdict |
+|---|---|
+| A digest of the whole text | Guesses could be tried against it thousands of times faster than against the verifier. |
+| A digest of the verifier | Its salt is random, so a true repeat would be refused. |
+| Derive the verifier's salt from the key | The parser does not know the key, and the salt of a lasting verifier would be predictable. |
+| **A second slow hash, only for the fingerprint** | Chosen. It is SCRAM's derivation, salted with the sender, the key and the masked text. |
+
+The verifier keeps its random salt. The second salt holds nothing of the cluster, so someone who can predict a sender, a key and a
+statement can prepare guesses before stealing the catalog's data. Each guess still costs 4,096 rounds, and random keys prevent it.
 
 ## One clock expired every key
 A leader whose clock ran 25 hours ahead for 15 s forgot all keys. The catalog's time never went back, so it also stayed a day ahead.

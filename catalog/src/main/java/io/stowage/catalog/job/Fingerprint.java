@@ -6,8 +6,8 @@ import java.util.Optional;
  * Digests of what was sent under a job key, which tell a repeat from another job.
  *
  * @param statement of the whole SQL text
- * @param data of the parameters' values and the rows of a COPY. It is empty if there were none, or
- *     if the job failed before they had arrived.
+ * @param data of the parameters' values, the rows of a COPY, or a slow hash of a password. It is
+ *     empty if there were none, or if the job failed before they had arrived.
  */
 public record Fingerprint(String statement, Optional<String> data) {
   /** For a job without a key, which is never compared with another. */

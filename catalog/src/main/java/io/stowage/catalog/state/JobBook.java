@@ -201,7 +201,9 @@ final class JobBook {
               .formatted(
                   submission.key().orElseThrow(),
                   job,
-                  sameText ? "different parameters or rows" : "a different statement"));
+                  sameText
+                      ? "different parameters or rows, or a different password"
+                      : "a different statement"));
     }
   }
 }

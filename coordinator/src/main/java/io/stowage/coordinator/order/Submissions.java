@@ -13,6 +13,7 @@ import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
 import io.stowage.optimizer.Planner;
 import io.stowage.sql.bind.Parameter;
+import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.util.List;
@@ -31,16 +32,16 @@ public final class Submissions {
   private Submissions() {}
 
   public static Submission of(Order order, CoordinatorId coordinator) {
-    return of(order, Optional.empty(), coordinator);
+    return of(order, passwordDigest(order), coordinator);
   }
 
-  /** {@code rows} is the digest of the input that a COPY has received. */
-  public static Submission of(Order order, Optional<HashCode> rows, CoordinatorId coordinator) {
+  /** {@code input} is the digest of what the text leaves out: the rows of a COPY, or a password. */
+  public static Submission of(Order order, Optional<HashCode> input, CoordinatorId coordinator) {
     return submission(
         order.terms(),
         order.statement().text(),
         order.parameters().stream().map(Submissions::encode).toList(),
-        rows,
+        input,
         order.statement().writes(),
         coordinator);
   }
@@ -66,18 +67,40 @@ public final class Submissions {
         terms, StatementParser.skim(submission.text()).getFirst(), parameters, Duration.ZERO);
   }
 
+  /**
+   * The catalog keeps the fingerprint, so a password enters it only as a slow hash. The salt is the
+   * same whenever a user sends one statement under one key, and differs otherwise.
+   */
+  private static Optional<HashCode> passwordDigest(Order order) {
+    Terms terms = order.terms();
+    if (terms.key().isEmpty() || !(order.statement() instanceof Statement.Administer statement)) {
+      return Optional.empty();
+    }
+    byte[] salt =
+        Hashing.sha256()
+            .newHasher()
+            .putLong(terms.user().since())
+            .putUnencodedChars(
+                String.join("\0", terms.user().name(), terms.key().get(), statement.text()))
+            .hash()
+            .asBytes();
+    return statement
+        .password()
+        .map(password -> Hashing.sha256().hashUnencodedChars(password.slowHash(salt)));
+  }
+
   private static Submission submission(
       Terms terms,
       String text,
       List<String> parameters,
-      Optional<HashCode> rows,
+      Optional<HashCode> input,
       Optional<String> target,
       CoordinatorId coordinator) {
     return new Submission(
             UUID.randomUUID().toString(),
             coordinator,
             terms.key(),
-            terms.key().isPresent() ? fingerprint(text, parameters, rows) : Fingerprint.NONE,
+            terms.key().isPresent() ? fingerprint(text, parameters, input) : Fingerprint.NONE,
             terms.user().name(),
             terms.user().since(),
             text,
@@ -93,16 +116,16 @@ public final class Submissions {
    * connection and leave open on the next.
    */
   private static Fingerprint fingerprint(
-      String text, List<String> parameters, Optional<HashCode> rows) {
+      String text, List<String> parameters, Optional<HashCode> input) {
     Hasher data = Hashing.sha256().newHasher();
     for (String parameter : parameters) {
       Optional<String> value = valueOf(parameter);
       data.putInt(value.map(String::length).orElse(-1)).putUnencodedChars(value.orElse(""));
     }
-    rows.ifPresent(digest -> data.putBytes(digest.asBytes()));
+    input.ifPresent(digest -> data.putBytes(digest.asBytes()));
     return new Fingerprint(
         shortened(Hashing.sha256().hashUnencodedChars(text)),
-        parameters.isEmpty() && rows.isEmpty()
+        parameters.isEmpty() && input.isEmpty()
             ? Optional.empty()
             : Optional.of(shortened(data.hash())));
   }

@@ -78,6 +78,7 @@ class UsersTest extends OnCluster {
         List.of(
             "/* why */ ALTER USER ann ENCRYPTED PASSWORD $$%s$$",
             "CREATE USER x PASSWORD '%s'",
+            "SET job_key = 'k'; ALTER USER ann PASSWORD '%s'",
             "CREATE USER x PASSWORD %s",
             "CREATE USER x PASSWORD \"%s\"",
             "CREATE USER x PASSWORD '%s",
@@ -152,6 +153,25 @@ class UsersTest extends OnCluster {
     client.run(grant + "; REVOKE SELECT ON t FROM eve");
     assertThat(elsewhere().run(grant)).isEqualTo("GRANT");
     assertThat(eve.error("TABLE t")).startsWith(DENIED);
+  }
+
+  @Test
+  void anotherPasswordUnderAUsedKeyIsAnErrorAndTheSameOneIsARepeat() {
+    for (String verb : List.of("CREATE", "ALTER")) {
+      for (String first : List.of(SECRET, "")) {
+        String user = "u" + first;
+        String keyed =
+            "SET job_key = '%s %s'; %s USER %s PASSWORD ".formatted(verb, user, verb, user);
+        admin.run(keyed + "'" + first + "'");
+        admin.run("ALTER USER " + user + " PASSWORD NULL");
+
+        Client again = cluster.first().connect(Users.ADMIN);
+        assertThat(again.run(keyed + "'" + first + "'")).isEqualTo(verb + " ROLE");
+        assertThat(again.error(keyed + "'other'")).startsWith("22023").contains("password");
+        assertThat(admin.run("SELECT can_login FROM system.users WHERE name = '" + user + "'"))
+            .isEqualTo("f");
+      }
+    }
   }
 
   @Test

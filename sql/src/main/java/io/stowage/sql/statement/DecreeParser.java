@@ -5,6 +5,7 @@ import io.stowage.model.access.Privilege;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.access.Verifier;
 import io.stowage.model.error.SqlState;
+import io.stowage.sql.text.MaskedPassword;
 import io.stowage.sql.text.Passwords;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.text.Tokens;
@@ -30,6 +31,7 @@ final class DecreeParser {
   private final Tokens tokens;
   private final Token verb;
   private String text;
+  private Optional<MaskedPassword> masked = Optional.empty();
 
   /** The verb has been taken, and is where {@code text} starts. */
   DecreeParser(Tokens tokens, Token verb, String text) {
@@ -50,7 +52,7 @@ final class DecreeParser {
           case "cancel" -> cancelJob();
           default -> null;
         };
-    return Optional.ofNullable(decree).map(known -> new Statement.Administer(text, known));
+    return Optional.ofNullable(decree).map(known -> new Statement.Administer(text, known, masked));
   }
 
   private boolean acceptUser() {
@@ -157,6 +159,7 @@ final class DecreeParser {
         text.substring(0, secret.start() - verb.start())
             + Passwords.MASK
             + text.substring(secret.end() - verb.start());
+    masked = Optional.of(new MaskedPassword(secret.value()));
     return Optional.of(secret.value())
         .filter(value -> !value.isEmpty())
         .map(value -> secret.blame(() -> Passwords.verifier(value)));

@@ -2,6 +2,7 @@ package io.stowage.sql.statement;
 
 import io.stowage.model.access.Decree;
 import io.stowage.model.table.Field;
+import io.stowage.sql.text.MaskedPassword;
 import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Optional;
@@ -79,7 +80,8 @@ public sealed interface Statement {
   record Explain(String text, boolean analyze, Planned statement) implements Statement {}
 
   /** A statement about users, rights or another job. Any password in its text is masked. */
-  record Administer(String text, Decree decree) implements Statement {}
+  record Administer(String text, Decree decree, Optional<MaskedPassword> password)
+      implements Statement {}
 
   /** SET, with the name in lower case. Several values are joined by ", ". */
   record SetSetting(String text, String name, String value) implements Statement {}

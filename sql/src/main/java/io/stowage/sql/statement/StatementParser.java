@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.Set;
 
 /** Turns text into statements, without a catalog. A query in one has a grammar of its own. */
@@ -192,7 +193,8 @@ public final class StatementParser {
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
     if (tokens.accept("owner", "to")) {
-      return new Statement.Administer(text, new Decree.SetOwner(table, tokens.name().value()));
+      return new Statement.Administer(
+          text, new Decree.SetOwner(table, tokens.name().value()), Optional.empty());
     }
     if (!tokens.accept("set")) {
       throw tokens.peek().syntaxError("SET, SPLIT PARTITION or OWNER TO");

@@ -9,7 +9,7 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Keeps passwords within the parser: only verifiers leave it, and texts that have none. */
+/** Keeps passwords within the parser: only slow hashes leave it, and texts that have none. */
 public final class Passwords {
   public static final String MASK = "'********'";
 
@@ -37,7 +37,10 @@ public final class Passwords {
       return new Verifier(
           Integer.parseInt(hashed.group(1)), hashed.group(2), hashed.group(3), hashed.group(4));
     }
-    byte[] salt = ScramFunctions.salt(SALT_BYTES, RANDOM);
+    return derive(password, ScramFunctions.salt(SALT_BYTES, RANDOM));
+  }
+
+  static Verifier derive(String password, byte[] salt) {
     byte[] salted =
         ScramFunctions.saltedPassword(
             MECHANISM,

@@ -27,6 +27,10 @@ library. A worker with 600 peers in both directions spends about 2 s on handshak
 The gateway has blocking sockets, and `SSLSocket` would have brought the JDK's speed back. The library `tls-channel` drives
 BoringSSL's engine over a blocking channel instead. Bouncy Castle only encodes certificates, and no worker loads it.
 
+After a client's close_notify, that library's `write` returns 0 instead of failing, and the JDK's stream over it turned that into a
+`RuntimeException` that ended the client's thread with a stack trace. It is now an `IOException`, as for any closed socket. The library
+returns early only when the engine says CLOSED, so a slow reader or a key update cannot cause it; `ClientSocketTest` tries both.
+
 ## What it costs the night
 `bench night --scale 2 --jobs 80 --seed 7 --workers 4 --worker-cores 2 --worker-memory 700m --planner blind`, with and without
 `STOWAGE_TLS=true`, side by side so that both met the same load (70 to 130 on 32 cores). Each night moved 1.1 GB between workers.

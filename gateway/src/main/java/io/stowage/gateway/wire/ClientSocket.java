@@ -7,7 +7,10 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.ByteBuffer;
 import java.nio.channels.Channels;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.WritableByteChannel;
 import java.security.NoSuchAlgorithmException;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
@@ -58,7 +61,33 @@ public final class ClientSocket implements Closeable {
             .build();
     channel.handshake();
     in = new MessageReader(Channels.newInputStream(channel));
-    out = new Outbox(Channels.newOutputStream(channel));
+    out = new Outbox(Channels.newOutputStream(new FailWhenClosed(channel)));
+  }
+
+  /**
+   * Once the client has sent close_notify, the library's writes take no bytes and report no error.
+   * That is the only way in which a write over a blocking socket takes none: it waits for a client
+   * that is merely slow.
+   */
+  private record FailWhenClosed(TlsChannel channel) implements WritableByteChannel {
+    @Override
+    public int write(ByteBuffer bytes) throws IOException {
+      int written = channel.write(bytes);
+      if (written == 0 && bytes.hasRemaining()) {
+        throw new ClosedChannelException();
+      }
+      return written;
+    }
+
+    @Override
+    public boolean isOpen() {
+      return channel.isOpen();
+    }
+
+    @Override
+    public void close() throws IOException {
+      channel.close();
+    }
   }
 
   /** The library asks for a context, although the engine comes from elsewhere. */

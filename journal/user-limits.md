@@ -9,6 +9,8 @@ One user used up the cluster's million job keys in 13 minutes, and nothing kept 
   after the disk was full. Each stage carries its user's limit, so workers need no list of users.
 - **Stored bytes are checked within Commit,** where two jobs cannot both take the last room. The price is that a job learns late, and
   that the files of a running job are not limited. The catalog does not know the disks' sizes, so the default is a fixed number.
+- **Only a superuser gives a table away.** An owner could once do so, and thus shed stored bytes or use up another user's limit.
+  Checking the receiver's limit would still let one user fill it. PostgreSQL also refuses, unless the giver is a member of the receiving role.
 - **A user is a name and the job that created it.** Sessions, jobs and keys carry both. Closing sessions at DROP USER would have to reach
   every coordinator, also one that is cut off; comparing in the catalog needs no message.
 - **Range bounds** were visible only in `system.tables.layout`. EXPLAIN prints the number of partitions, and no bounds.

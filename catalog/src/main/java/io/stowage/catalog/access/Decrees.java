@@ -48,6 +48,10 @@ public final class Decrees {
       case Decree.DropUser drop -> drop(actor, drop);
       case Decree.SetOwner(String table, String owner) -> {
         requireOwner(actor, table);
+        if (!owner.equals(actor.name())) {
+          // Otherwise a user could shed stored bytes, and use up another user's limit.
+          requireSuperuser(actor, "give a table to another user");
+        }
         rights.owners.put(table, existing(owner).name());
       }
       case Decree.GrantPrivileges(Decree.Privileges privileges) -> grant(actor, privileges);

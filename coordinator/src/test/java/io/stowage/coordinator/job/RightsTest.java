@@ -88,7 +88,11 @@ class RightsTest extends OnCluster {
     assertThat(eve.error("CREATE OR REPLACE TABLE t (k INT) FROM STDIN")).startsWith(DENIED);
     assertThat(eve.error("CREATE TABLE t (k INT)")).startsWith("42P07");
 
-    client.run("ALTER TABLE t OWNER TO eve");
+    assertThat(client.error("ALTER TABLE t OWNER TO eve"))
+        .as("it would evade max_stored_bytes")
+        .startsWith(DENIED)
+        .contains("only superusers");
+    admin.run("ALTER TABLE t OWNER TO eve");
     assertThat(client.error(COUNT)).startsWith(DENIED);
     changes.forEach(eve::run);
   }

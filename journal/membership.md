@@ -39,3 +39,9 @@ One core, a heap of 96 MB, the serial collector, compact headers:
 
 I expected a worker to shrink again when idle. It does not. Six hundred workers of under 180 MB each will need a smaller heap or
 other flags; which part of the growth is heap was not measured.
+
+## When every coordinator has moved
+A worker asked the catalog for coordinators once, as it started, and afterwards learned of others only from their answers to heartbeats.
+The catalog also lists dead coordinators. So a worker that started before any came back at a new address never joined, and one that was
+running when all of them moved was lost too. Waiting at the start for a live one would have cured only the first case. Now a worker asks
+the catalog again whenever a call fails and no coordinator that it knows is answering, one question at a time. A healthy cluster pays nothing.

@@ -62,6 +62,7 @@ final class StandIns implements AutoCloseable {
             address,
             address,
             coordinators,
+            List.of(),
             "machine-" + index / WORKERS_PER_MACHINE,
             "",
             1,

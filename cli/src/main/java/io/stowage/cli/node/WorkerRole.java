@@ -23,6 +23,7 @@ record WorkerRole(WorkerNode worker) implements Service {
                 node.listen(),
                 node.advertise(),
                 awaitCoordinators(node, secrets),
+                node.seeds(),
                 node.machine(),
                 node.rack(),
                 node.cores(),

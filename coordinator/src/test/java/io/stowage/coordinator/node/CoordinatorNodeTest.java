@@ -36,19 +36,9 @@ class CoordinatorNodeTest {
     try (CoordinatorNode first = coordinator("c0", seed)) {
       assertThatThrownBy(() -> first.session(Principal.ADMIN))
           .hasMessageContaining("try again shortly");
-      try (var _ =
-              CatalogServer.start(
-                  new CatalogConfig(
-                      "m0",
-                      "box",
-                      seed,
-                      seed,
-                      List.of(seed),
-                      folder.resolve("catalog"),
-                      secrets,
-                      true));
-          WorkerNode w0 = worker("w0", first);
-          WorkerNode w1 = worker("w1", first)) {
+      try (var _ = catalog(seed);
+          WorkerNode w0 = worker("w0", first.address(), seed);
+          WorkerNode w1 = worker("w1", first.address(), seed)) {
         TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
         assertThat(new Client(first.session(Principal.ADMIN)).run(job)).isEqualTo("SELECT 100");
         try (CoordinatorNode second = coordinator("c1", seed)) {
@@ -66,6 +56,28 @@ class CoordinatorNodeTest {
     }
   }
 
+  @Test
+  void aWorkerThatKnowsOnlyADeadCoordinatorLearnsOfANewOneFromTheCatalog() throws IOException {
+    Address seed = freeAddress();
+    try (var _ = catalog(seed)) {
+      Address old;
+      try (CoordinatorNode dead = coordinator("c0", seed)) {
+        TestCluster.eventually(dead::isUp);
+        old = dead.address();
+      }
+      try (WorkerNode worker = worker("w0", old, seed);
+          CoordinatorNode moved = coordinator("c0", seed)) {
+        TestCluster.eventually(() -> moved.isUp() && worker.isUp());
+      }
+    }
+  }
+
+  private CatalogServer catalog(Address seed) {
+    return CatalogServer.start(
+        new CatalogConfig(
+            "m0", "box", seed, seed, List.of(seed), folder.resolve("catalog"), secrets, true));
+  }
+
   private CoordinatorNode coordinator(String name, Address seed) {
     return CoordinatorNode.start(
         new CoordinatorConfig(
@@ -80,13 +92,14 @@ class CoordinatorNodeTest {
             Duration.ofHours(1)));
   }
 
-  private WorkerNode worker(String name, CoordinatorNode coordinator) {
+  private WorkerNode worker(String name, Address coordinator, Address seed) {
     return WorkerNode.start(
         new WorkerConfig(
             name,
             ANY,
             ANY,
-            List.of(coordinator.address()),
+            List.of(coordinator),
+            List.of(seed),
             name,
             "",
             1,

@@ -246,6 +246,7 @@ class UpkeepTest {
                 any,
                 any,
                 List.of(address),
+                List.of(),
                 "m-" + id,
                 "",
                 1,

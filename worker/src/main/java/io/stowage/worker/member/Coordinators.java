@@ -11,22 +11,33 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** The coordinators that a worker knows: those it was given, and those they have told it of. */
+/**
+ * The coordinators that a worker knows: those it was given, and those they have told it of. When
+ * none of them answers, it asks the catalog, since they may have come back at other addresses.
+ */
 public final class Coordinators {
   private final List<Address> seeds;
   private final Function<Address, CoordinatorLink> dial;
+  private final Supplier<List<Address>> catalog;
+  private final AtomicBoolean askingCatalog = new AtomicBoolean();
   private final Set<Long> reached = ConcurrentHashMap.newKeySet();
   private final Set<Address> unanswering = ConcurrentHashMap.newKeySet();
   private final AtomicInteger turn;
   private volatile List<Address> known;
 
   /** Workers that start at different turns spread their questions over the coordinators. */
-  public Coordinators(List<Address> seeds, Function<Address, CoordinatorLink> dial, int firstTurn) {
+  public Coordinators(
+      List<Address> seeds,
+      Supplier<List<Address>> catalog,
+      Function<Address, CoordinatorLink> dial,
+      int firstTurn) {
     if (seeds.isEmpty()) {
       throw new StowageException(
           SqlState.INVALID_PARAMETER_VALUE,
@@ -34,6 +45,7 @@ public final class Coordinators {
     }
     this.seeds = List.copyOf(seeds);
     this.known = this.seeds;
+    this.catalog = catalog;
     this.dial = dial;
     this.turn = new AtomicInteger(firstTurn);
   }
@@ -52,8 +64,29 @@ public final class Coordinators {
       return answer;
     } catch (StowageException e) {
       unanswering.add(address);
+      if (unanswering.containsAll(known)) {
+        askCatalog();
+      }
       throw e;
     }
+  }
+
+  /** One thread at a time, because heartbeats go on failing while the catalog is slow. */
+  private void askCatalog() {
+    if (askingCatalog.compareAndSet(false, true)) {
+      try {
+        List<Address> listed = catalog.get();
+        if (!listed.isEmpty()) {
+          learn(listed);
+        }
+      } finally {
+        askingCatalog.set(false);
+      }
+    }
+  }
+
+  private void learn(List<Address> listed) {
+    known = Stream.concat(seeds.stream(), listed.stream()).distinct().toList();
   }
 
   /** Sends every coordinator a heartbeat, each on its own, so that none delays another's. */
@@ -71,10 +104,7 @@ public final class Coordinators {
               .thenAccept(
                   standing -> {
                     reached.add(standing.coordinator());
-                    known =
-                        Stream.concat(seeds.stream(), standing.coordinators().stream())
-                            .distinct()
-                            .toList();
+                    learn(standing.coordinators());
                     onAnswer.accept(standing);
                   });
     }

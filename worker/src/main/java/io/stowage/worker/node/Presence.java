@@ -9,6 +9,7 @@ import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.origin.OriginFile;
 import io.stowage.protocol.remote.AddressBook;
 import io.stowage.protocol.remote.RemoteCoordinator;
+import io.stowage.protocol.remote.Seeds;
 import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.rpc.Transport;
 import io.stowage.protocol.version.Release;
@@ -63,6 +64,7 @@ public final class Presence implements AutoCloseable {
     coordinators =
         new Coordinators(
             config.coordinators(),
+            new Seeds(transport, config.catalog())::coordinators,
             at -> links.computeIfAbsent(at, _ -> new RemoteCoordinator(transport, at)),
             new WorkerId(config.name()).hashCode());
   }

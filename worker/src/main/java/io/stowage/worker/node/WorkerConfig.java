@@ -11,6 +11,7 @@ import java.util.List;
  * @param name lasting, and unique in the cluster
  * @param advertise where others reach it; port 0 stands for the port that it listens on
  * @param coordinators some of them; it learns of the others
+ * @param catalog the members that it asks for coordinators when none that it knows answers
  * @param rack empty if racks are not named
  * @param memory the bytes that its operators and held rows may use; the heap must be larger
  */
@@ -19,6 +20,7 @@ public record WorkerConfig(
     Address listen,
     Address advertise,
     List<Address> coordinators,
+    List<Address> catalog,
     String machine,
     String rack,
     int cores,
@@ -27,5 +29,6 @@ public record WorkerConfig(
     Secrets secrets) {
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
+    catalog = List.copyOf(catalog);
   }
 }

@@ -65,7 +65,7 @@ class StewardTest {
     return new Steward(
         shelf,
         OriginFile.in(folder, new UUID(0, 0)),
-        new Coordinators(List.of(Address.loopback(1)), _ -> scripted, 0),
+        new Coordinators(List.of(Address.loopback(1)), List::of, _ -> scripted, 0),
         () ->
             new Registration(
                 FIRST.worker(),

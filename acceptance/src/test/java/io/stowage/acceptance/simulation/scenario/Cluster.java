@@ -99,6 +99,7 @@ final class Cluster {
               address(name),
               address(name),
               coordinators.stream().map(Cluster::address).toList(),
+              List.of(),
               host.machine(),
               "",
               1,

@@ -62,6 +62,9 @@ class CatalogServerTest {
                           BackupPosition.getDefaultInstance(),
                           RemoteCatalog.DEFAULT_PATIENCE))
           .hasMessageContaining("credential");
+      assertThatThrownBy(
+              () -> new RemoteCatalog(stranger, group.seeds, Duration.ofSeconds(5)).topology())
+          .hasMessageContaining("credential");
       assertThatThrownBy(() -> group.start(0))
           .hasMessageContaining("another catalog node is using");
     }

@@ -35,6 +35,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JobsTest {
+  private static final int MORE_THAN_THE_HISTORY_KEEPS = 510_000;
+
   private final CheckedCatalog catalog = new CheckedCatalog();
   private final Scenario s = new Scenario(catalog, 3);
 
@@ -121,6 +123,24 @@ class JobsTest {
             new JobCommand.Finish(recorded(submit("b", "l")).id(), s.coordinator, Figures.NONE));
     assertThat(catalog.call(new Query.FindEnded(List.of(waiting, ended.id(), ended.id(), -1L))))
         .isEqualTo(Map.of(ended.id(), Optional.of(ended), -1L, Optional.empty()));
+  }
+
+  @Test
+  void keysOutliveTheBoundedHistory() {
+    Scenario fast = new Scenario(new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH)), 0);
+    Function<Optional<String>, Admission> submit =
+        key ->
+            fast.catalog.call(new JobCommand.Submit(fast.submission("a", key), Optional.empty()));
+    long id = recorded(submit.apply(Optional.of("k"))).id();
+    fast.cancel(id);
+    for (int i = 0; i < MORE_THAN_THE_HISTORY_KEEPS; i++) {
+      fast.cancel(recorded(submit.apply(Optional.empty())).id());
+    }
+
+    assertThat(fast.catalog.allJobs().findFirst().orElseThrow().id()).isGreaterThan(id);
+    Job first = ((Admission.Repeated) submit.apply(Optional.of("k"))).job();
+    assertThat(first.id()).isEqualTo(id);
+    assertThat(first.failure().map(Failure::state)).contains(FAILURE.state());
   }
 
   @Test

@@ -148,7 +148,8 @@ public final class Homes {
             SqlState.INSUFFICIENT_RESOURCES,
             "an output needs copies on two machines, but only one can be reached; start another and try again");
       }
-      List<WorkerId> writersRack = copies.stream().filter(this::sharesRack).toList();
+      List<WorkerId> writersRack =
+          Stream.concat(copies.stream(), spares.stream()).filter(this::sharesRack).toList();
       return new Destination(
           interval,
           partition,

@@ -83,7 +83,7 @@ public record Destination(
    *
    * @param thirdMayWait whether the rows could be computed again, so that copies beyond the second
    *     need only spare capacity
-   * @param writersRack those of the copies that share a named rack with the writer
+   * @param writersRack those of the copies and spares that share a named rack with the writer
    */
   public record CopyPolicy(boolean thirdMayWait, List<WorkerId> writersRack) {
     public CopyPolicy {

@@ -1,0 +1,191 @@
+"""Holds a record against each promise. `python3 promises.py RECORD` judges a record again."""
+
+import collections
+import json
+import sys
+
+from clients import BATCH_ROWS, digest, is_unknown, joined_rows, joined_summary
+from cluster import CATALOGS, COPY_DEADLINE_SECONDS, RACKS
+
+# The documents give no times for a copy that is not held back, so these two are this check's own.
+PROMPT_COPY_SECONDS = 20
+OVERDUE_COPY_SECONDS = 45
+
+
+def of(events, *kinds, code=None):
+    return [event for event in events if event["kind"] in kinds and code in (None, event.get("code"))]
+
+
+def congested(events):
+    """The events of statements that ran while the link was capped or lossy, and nothing else was wrong."""
+    periods = [(period["since"], period["at"]) for period in of(events, "congestion")]
+    return [e for e in events if "sent" in e and any(since <= e["sent"] <= until for since, until in periods)]
+
+
+def answers_are_right(events):
+    for read in of(events, "summary", code="ok"):
+        yield read["rows"] == joined_summary(read["step"]), read
+
+
+def confirmed_tables_stay_and_failed_ones_never_appear(events):
+    writes = {write["table"]: write for write in of(events, "join", "load")}
+    digests = {step: digest(joined_rows(step)) for step in {write["step"] for write in of(events, "join")}}
+    for read in of(events, "contents"):
+        write = writes[read["table"]]
+        if write["code"] == "ok":
+            yield read["rows"] == (write.get("digest") or digests[write["step"]]), read
+        else:
+            yield read["code"] == "42P01" or read["rows"] == digest([]), read
+
+
+def batches_appear_whole_and_once_and_stay(events):
+    appends, reads = of(events, "append"), of(events, "ledger", code="ok")
+    first_seen = {}
+    for read in reads:
+        for batch, *_ in read["rows"]:
+            first_seen.setdefault(batch, read["at"])
+    for read in reads:
+        seen = {batch for batch, *_ in read["rows"]}
+        required = {a["batch"] for a in appends if a["code"] == "ok" and a["at"] < read["sent"]}
+        required |= {batch for batch, at in first_seen.items() if at < read["sent"]}
+        allowed = {a["batch"] for a in appends if (a["code"] == "ok" or is_unknown(a["code"])) and a["sent"] < read["at"]}
+        broken = [row for row in read["rows"] if row[1:] != [BATCH_ROWS, sum(range(BATCH_ROWS))]]
+        yield required <= seen <= allowed and not broken, (read["at"], required - seen, seen - allowed, broken)
+
+
+def no_update_is_lost(events):
+    increments = of(events, "increment", code="ok")
+    for read in of(events, "counter", code="ok"):
+        least = sum(increment["at"] < read["sent"] for increment in increments)
+        most = sum(increment["sent"] < read["at"] for increment in increments)
+        yield read["rows"] in [[[n]] for n in range(least, most + 1)], (least, most, read)
+
+
+def a_key_has_one_outcome(events):
+    for again in of(events, "same key"):
+        yield again["code"] == again["first"], again
+
+
+def a_key_stands_for_one_statement(events):
+    for misuse in of(events, "misused key"):
+        yield misuse["code"] == "22023", misuse
+
+
+def every_outcome_becomes_known(events):
+    for statement in events:
+        if "code" in statement:
+            yield not is_unknown(statement["code"]) and statement["code"] not in ("53000", "XX000"), statement
+
+
+def no_job_moves_more_than_the_naive_plan(events):
+    for jobs in of(events, "jobs"):
+        for job, shuffled, naive, *_ in jobs["rows"]:
+            yield shuffled <= naive, job
+
+
+def congestion_fails_no_job(events):
+    for statement in congested(events):
+        if statement["kind"] != "misused key":
+            yield statement["code"] == "ok" and not statement["errors"], statement
+
+
+def congestion_repeats_no_work(events):
+    if of(events, "congestion"):
+        for job, _, _, target, retries, retry_bytes in of(events, "jobs")[0]["rows"]:
+            # The counter's two writers race, and the loser is meant to run again.
+            if target != "counter":
+                yield retries == retry_bytes == 0, (job, target, retries, retry_bytes)
+
+
+def congestion_gets_no_node_declared_dead(events):
+    """Members of the catalog are never declared dead: their state only says whether they answered just then."""
+    looks = of(congested(events), "nodes", code="ok")
+    views = [sorted(row for row in look["rows"] if row[0] not in CATALOGS) for look in looks]
+    for view in views:
+        yield view == views[0] and all(state == "up" for _, state, _ in view), view
+
+
+def copies_are_in_two_racks(events):
+    for look in of(congested(events), "holders", code="ok"):
+        for [machines] in look["rows"]:
+            yield len({rack for worker, rack in RACKS.items() if worker in machines}) == 2, look
+
+
+def third_copy_waits(events, kind):
+    """For each table written under congestion, the longest time after which it was still seen to lack a copy."""
+    looks = of(events, "copies", code="ok")
+    lacking = {name: look["sent"] for look in looks for name, copies, _ in look["rows"] if copies < 3}
+    return {w["table"]: max(0, lacking.get(w["table"], 0) - w["at"]) for w in of(congested(events), kind, code="ok")}
+
+
+def third_copies_of_outside_rows_do_not_wait(events):
+    for table, wait in third_copy_waits(events, "load").items():
+        yield wait <= PROMPT_COPY_SECONDS, (table, wait)
+
+
+def third_copies_of_computed_rows_wait_on_a_full_link(events):
+    if waits := third_copy_waits(events, "join"):
+        yield max(waits.values()) > PROMPT_COPY_SECONDS, waits
+
+
+def third_copies_follow_the_deadline(events):
+    for table, wait in third_copy_waits(events, "join").items():
+        yield wait <= COPY_DEADLINE_SECONDS + OVERDUE_COPY_SECONDS, (table, wait)
+
+
+def the_cluster_recovers_by_itself(events):
+    for recovery in of(events, "recovery"):
+        yield recovery["complete"] and not recovery["exited"], recovery
+
+
+def members_that_lack_a_write_do_not_answer(events):
+    for probe in of(events, "probe"):
+        yield probe["answer"] not in ("ok", "42P01"), probe
+
+
+PROMISES = [
+    answers_are_right,
+    confirmed_tables_stay_and_failed_ones_never_appear,
+    batches_appear_whole_and_once_and_stay,
+    no_update_is_lost,
+    a_key_has_one_outcome,
+    a_key_stands_for_one_statement,
+    every_outcome_becomes_known,
+    no_job_moves_more_than_the_naive_plan,
+    congestion_fails_no_job,
+    congestion_repeats_no_work,
+    congestion_gets_no_node_declared_dead,
+    copies_are_in_two_racks,
+    third_copies_of_outside_rows_do_not_wait,
+    third_copies_of_computed_rows_wait_on_a_full_link,
+    third_copies_follow_the_deadline,
+    the_cluster_recovers_by_itself,
+    members_that_lack_a_write_do_not_answer,
+]
+
+
+def judge(events):
+    """Prints the verdict on each promise, and returns the number of breaches."""
+    total = 0
+    for promise in PROMISES:
+        checks = list(promise(events))
+        breaches = [evidence for kept, evidence in checks if not kept]
+        verdict = f"{len(breaches)} BREACHES in" if breaches else "kept in"
+        print(f"{promise.__name__.replace('_', ' ')}: " + (f"{verdict} {len(checks)}" if checks else "untried"))
+        for evidence in breaches[:3]:
+            print("   ", str(evidence)[:700])
+        total += len(breaches)
+    statements = [event for event in events if "code" in event and event["kind"] != "misused key"]
+    print("faults:", len(of(events, "fault")), "outcomes:", dict(collections.Counter(s["code"] for s in statements)))
+    print("errors on the way:", dict(collections.Counter(error[1] for s in statements for error in s["errors"])))
+    for period in of(events, "congestion"):
+        print(period)
+    for kind in ("load", "join"):
+        if waits := sorted(third_copy_waits(events, kind).values()):
+            print(f"third copies of {len(waits)} {kind}s: median {waits[len(waits) // 2]:.1f} s, longest {waits[-1]:.1f} s")
+    return total
+
+
+if __name__ == "__main__":
+    with open(sys.argv[1]) as lines:
+        sys.exit(1 if judge([json.loads(line) for line in lines]) else 0)

@@ -15,8 +15,9 @@ import java.sql.SQLException;
  * <p>PostgreSQL 15 forgets that a grouping set can replace a key by NULL. In {@code WHERE a = 1
  * GROUP BY ROLLUP (a) ORDER BY a DESC} it takes {@code a} for a constant, and does not sort. So if
  * the answers to a query with grouping sets differ, DuckDB decides. DuckDB has faults of its own
- * where those sets are in a correlated subquery, so last of all PostgreSQL is asked again, with
- * {@code =} operators that its planner draws no such conclusions from.
+ * where those sets are in a correlated subquery, so last of all PostgreSQL is asked again, in a way
+ * that leaves its planner nothing to conclude: with subqueries that it cannot merge, and with
+ * {@code =} operators that it does not know for equalities.
  */
 final class References implements AutoCloseable {
   private final ReferenceDatabase postgres;
@@ -46,9 +47,9 @@ final class References implements AutoCloseable {
     if (actual.agreesWith(duckDb.ask(query.sql()), query.ordered())) {
       return Verdict.RIGHT_BY_DUCKDB;
     }
-    Answer second = postgres.askAfter(PostgresServer.USE_OPAQUE_EQUALITY, query.sql());
+    Answer second = postgres.askAfter(PostgresServer.USE_OPAQUE_EQUALITY, query.fencedSql());
     return actual.agreesWith(second, query.ordered())
-        ? Verdict.RIGHT_BY_OPAQUE_EQUALITY
+        ? Verdict.RIGHT_BY_PLAIN_POSTGRES
         : Verdict.WRONG_ANSWER;
   }
 

@@ -6,9 +6,10 @@ enum Verdict {
   /** PostgreSQL gave another answer to a query with grouping sets, but DuckDB gave ours. */
   RIGHT_BY_DUCKDB,
   /**
-   * Likewise, but PostgreSQL itself gave ours once its planner could not reason from equalities.
+   * Likewise, but PostgreSQL itself gave ours once its planner could not take one column for
+   * another.
    */
-  RIGHT_BY_OPAQUE_EQUALITY,
+  RIGHT_BY_PLAIN_POSTGRES,
   /** PostgreSQL raised an error, so the query is not counted. */
   DISCARDED,
   /** Stowage said that it does not support the query. */

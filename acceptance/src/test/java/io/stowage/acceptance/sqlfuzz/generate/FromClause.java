@@ -102,7 +102,7 @@ final class FromClause {
   private Item derived(String keyword, Scope scope) {
     String alias = alias(choices.among(ALIASES));
     Relation query = grammar.query(scope, List.of());
-    return aliased("%s(%s)".formatted(keyword, query.sql()), alias, query.outputs(), false);
+    return aliased("%s(%s)".formatted(keyword, query.asTable()), alias, query.outputs(), false);
   }
 
   private Item series() {

@@ -79,7 +79,7 @@ record Queries(Grammar grammar) {
                 name,
                 renamed ? "(%s)".formatted(list(names(outputs))) : "",
                 choices.oneOf("", "", "", "", "MATERIALIZED ", "NOT MATERIALIZED "),
-                query.sql()));
+                query.asTable()));
     return scope.with(name, new Scope.Table(outputs, false, false));
   }
 

@@ -4,6 +4,13 @@ import java.util.List;
 
 /** A query, and the columns of its result. */
 record Relation(String sql, List<Output> outputs, Form form) {
+  /**
+   * These marks enclose each derived table and WITH query, until {@link RandomQuery} removes them.
+   */
+  static final String TABLE_START = "{{";
+
+  static final String TABLE_END = "}}";
+
   /** How the query ends, which decides what may be put around it. */
   enum Form {
     /** One SELECT or VALUES, which needs no parentheses in a set operation. */
@@ -15,6 +22,10 @@ record Relation(String sql, List<Output> outputs, Form form) {
 
   List<SqlType> types() {
     return outputs.stream().map(Output::type).toList();
+  }
+
+  String asTable() {
+    return TABLE_START + sql + TABLE_END;
   }
 
   String asOperand() {

@@ -82,7 +82,7 @@ final class SelectList {
   /** A key that is selected may be given by its position, or by a name that no input has. */
   String groupKey(String key) {
     int position = expressions.indexOf(key);
-    if (position < 0) {
+    if (position < 0 || (scope.groups().orElseThrow().hasSets() && isSelectedTwice(key))) {
       return key;
     }
     String name = outputs.get(position).name();
@@ -95,6 +95,19 @@ final class SelectList {
                 option(2, () -> key),
                 option(1, () -> String.valueOf(position + 1)),
                 option(when(free, 2), () -> name)));
+  }
+
+  /**
+   * PostgreSQL groups by two equal outputs as two keys, of which a grouping set may have only one,
+   * but sorts by them as if they were the same. There is then no answer to compare with.
+   */
+  private boolean isSelectedTwice(String expression) {
+    String name = withoutTables(expression);
+    return expressions.stream().map(SelectList::withoutTables).filter(name::equals).count() > 1;
+  }
+
+  private static String withoutTables(String expression) {
+    return expression.replaceAll("\\b[a-z]\\w*\\.", "");
   }
 
   private String selectedKey() {

@@ -28,6 +28,7 @@ import io.stowage.sql.rewrite.scalar.Definitions;
 import io.stowage.sql.rewrite.scalar.Risk;
 import io.stowage.sql.rewrite.scalar.Simplifier;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -35,8 +36,10 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Moves each conjunct as far down as is right, into {@code Scan.filter} if it gets there. Conjuncts
- * keep their order, and one that can fail never overtakes another, which might be its guard.
+ * Moves each conjunct as far down as is right, into {@code Scan.filter} if it gets there. A
+ * conjunct that can fail never overtakes another, which might be its guard. Where conjuncts meet,
+ * those that cannot fail go first: a guard may arrive late, carried over from the other side of a
+ * join.
  */
 public final class PushFilters {
   private PushFilters() {}
@@ -66,7 +69,7 @@ public final class PushFilters {
   private static List<Expr> after(Expr first, List<Expr> pending) {
     Set<Expr> all = new LinkedHashSet<>(first.conjuncts());
     all.addAll(pending);
-    return List.copyOf(all);
+    return all.stream().sorted(Comparator.comparing(one -> Risk.of(one) != Risk.NONE)).toList();
   }
 
   private static Node intoScan(List<Expr> conjuncts, Scan scan, Node node) {

@@ -43,6 +43,7 @@ final class Aggregation {
   private final Token select;
   private final Map<Column, Reference> references = new HashMap<>();
   private final Map<List<?>, Term> results = new HashMap<>();
+  private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
   private Map<Expr, Integer> keys = Map.of();
 
   private @Nullable Grouping grouping;
@@ -57,11 +58,17 @@ final class Aggregation {
     this.select = select;
   }
 
-  /** {@code written} has the value of each key of the clause. Equal ones are one key. */
-  void groupBy(List<Expr> written, GroupBy clause) {
+  /**
+   * {@code written} has each key of the clause. Equal ones are one key. {@code values} differs from
+   * it where a key is a copy, made to keep two equal outputs apart.
+   */
+  void groupBy(List<Expr> written, List<Expr> values, GroupBy clause) {
     Map<Expr, Integer> positions = new LinkedHashMap<>();
     written.forEach(key -> positions.putIfAbsent(key, positions.size()));
     List<Integer> positionOf = written.stream().map(positions::get).toList();
+    for (int i = 0; i < values.size(); i++) {
+      firstKeyWithValue.putIfAbsent(values.get(i), positionOf.get(i));
+    }
     List<BitSet> sets = new ArrayList<>();
     for (List<Integer> members : clause.sets()) {
       BitSet set = new BitSet();
@@ -103,7 +110,7 @@ final class Aggregation {
   Term missingKeys(List<Term> arguments) {
     List<Integer> positions = new ArrayList<>();
     for (Term argument : arguments) {
-      Integer position = keys.get(Spans.groupable(argument));
+      Integer position = firstKeyWithValue.get(Spans.groupable(argument));
       if (position == null) {
         throw new StowageException(
             SqlState.GROUPING_ERROR, "the arguments of GROUPING must be in GROUP BY");

@@ -41,7 +41,8 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
       values.add(
           clause.keys().get(values.size()).value().token().blame(() -> Spans.groupable(value)));
     }
-    aggregation.groupBy(values, clause);
+    aggregation.groupBy(
+        values, keys.stream().map(key -> Spans.groupable(key.value())).toList(), clause);
     for (int i = 0; severalSets && i < values.size(); i++) {
       if (values.get(i) instanceof Literal constant
           && !(keys.get(i).value() instanceof Term.Span)) {

@@ -1,6 +1,8 @@
 package io.stowage.sql.rewrite.filter;
 
+import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Side;
@@ -11,15 +13,21 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Sorts a join's own conjuncts, and those that come from above, into where they are tested. One
  * that stays still tells each input what it implies there. One that can raise an error is not shown
  * rows without a match, and is kept out of an inner join, which the optimizer may reorder.
+ *
+ * <p>One that can merely overflow does go to its input, unless the join has null-safe keys. Such a
+ * join pairs two copies of a subquery's outer values, and the subquery's WHERE may have been tested
+ * on the other copy only.
  */
 final class JoinConditions {
   private final JoinKind kind;
   private final Node node;
+  private final boolean pairsDomains;
   private final List<Set<Expr>> inputs = List.of(new LinkedHashSet<>(), new LinkedHashSet<>());
   private final Set<Expr> residual = new LinkedHashSet<>();
   private final Set<Expr> above = new LinkedHashSet<>();
@@ -27,6 +35,10 @@ final class JoinConditions {
   JoinConditions(Join join, Node node, List<Expr> pending) {
     this.kind = join.kind();
     this.node = node;
+    this.pairsDomains =
+        join.keys().stream().anyMatch(Join.Key::nullSafe)
+            || Stream.concat(join.residual().conjuncts().stream(), pending.stream())
+                .anyMatch(this::isNullSafeKey);
     join.residual().conjuncts().forEach(kind == JoinKind.INNER ? this::placeInner : this::placeOwn);
     pending.forEach(kind == JoinKind.INNER ? this::placeInner : this::placeFromAbove);
     for (Side side : Side.values()) {
@@ -47,8 +59,19 @@ final class JoinConditions {
   }
 
   private void placeInner(Expr conjunct) {
-    boolean safe = Risk.of(conjunct) != Risk.ERROR;
+    Risk tolerated = pairsDomains && isOneSided(conjunct) ? Risk.NONE : Risk.OVERFLOW;
+    boolean safe = Risk.of(conjunct).compareTo(tolerated) <= 0;
     place(conjunct, safe, _ -> true, safe ? residual : above);
+  }
+
+  private boolean isNullSafeKey(Expr conjunct) {
+    return conjunct instanceof Call call
+        && call.function() == ScalarFunction.NOT_DISTINCT
+        && !isOneSided(conjunct);
+  }
+
+  private boolean isOneSided(Expr conjunct) {
+    return Stream.of(Side.values()).anyMatch(side -> node.input(side).visible().covers(conjunct));
   }
 
   private void placeOwn(Expr conjunct) {

@@ -1,5 +1,6 @@
 package io.stowage.sql.rewrite.join;
 
+import static io.stowage.model.expr.ScalarFunction.CASE;
 import static io.stowage.model.expr.ScalarFunction.CAST;
 import static io.stowage.model.expr.ScalarFunction.EQUAL;
 import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
@@ -87,13 +88,30 @@ public final class FindJoinKeys {
       int scale = Math.max(equality.left().type().scale(), equality.right().type().scale());
       keys.add(
           new Join.Key(
-              columnFor(rescaled(equality.left(), scale), left),
-              columnFor(rescaled(equality.right(), scale), right),
+              columnFor(
+                  rescaled(guarded(equality.left(), residual, node.input(Side.LEFT)), scale), left),
+              columnFor(
+                  rescaled(guarded(equality.right(), residual, node.input(Side.RIGHT)), scale),
+                  right),
               equality.nullSafe()));
     }
     List<Node> inputs =
         List.of(node.input(Side.LEFT).extended(left), node.input(Side.RIGHT).extended(right));
     return Node.join(kind, keys, residual, inputs);
+  }
+
+  /**
+   * An outer join cannot drop the rows that fail a condition on their own side. They match nothing,
+   * so a key that can fail is not computed for them.
+   */
+  private static Expr guarded(Expr key, Expr residual, Node input) {
+    List<Expr> guards =
+        residual.conjuncts().stream()
+            .filter(conjunct -> input.visible().covers(conjunct) && Risk.of(conjunct) == Risk.NONE)
+            .toList();
+    return guards.isEmpty() || Risk.of(key) == Risk.NONE
+        ? key
+        : Call.of(CASE, key.type(), Expr.and(guards), key, Literal.nullOf(key.type()));
   }
 
   private Column columnFor(Expr value, List<Assignment> computed) {

@@ -343,7 +343,7 @@ public final class Dispatcher {
 
   /**
    * While nothing ends: gives up on workers that are gone, and starts speculative tasks for
-   * stragglers. A task that may be waiting for the network gets none, which would only wait too.
+   * stragglers.
    */
   private boolean watch() {
     holdings.refresh();
@@ -358,9 +358,7 @@ public final class Dispatcher {
     launch(
         stragglers.among(running, pacer.nanos()).stream()
             .filter(
-                call ->
-                    !(call.stage().usesNetwork()
-                        && execution.clusterLoad().networkMayDelay(call.worker())))
+                call -> Stragglers.isWorthRepeating(call, execution.clusterLoad(), pacer.nanos()))
             .flatMap(call -> call.slots().stream())
             .filter(
                 run ->

@@ -1,5 +1,7 @@
 package io.stowage.coordinator.dispatch;
 
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ClusterLoad;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -15,6 +17,7 @@ import java.util.stream.Collectors;
  */
 final class Stragglers {
   static final Duration GRACE = Duration.ofSeconds(1);
+  private static final Duration HUNG = Duration.ofMinutes(1);
   private static final int TIMES_THE_MEDIAN = 3;
   private static final int ALWAYS_FEW = 4;
   private static final int ENDED_FOR_EACH_STRAGGLER = 20;
@@ -39,6 +42,21 @@ final class Stragglers {
               }
             });
     return late;
+  }
+
+  /**
+   * Whether a late call's own worker is to blame. If the network may be, a second try would move
+   * the same bytes over the same links. A worker that is not computing is waiting for a message,
+   * unless its disk hangs, which is assumed only after a long time.
+   */
+  static boolean isWorthRepeating(Call call, ClusterLoad load, long now) {
+    WorkerId worker = call.worker();
+    boolean usesNetwork = call.stage().usesNetwork();
+    if (usesNetwork && load.networkMayDelay(worker)) {
+      return false;
+    }
+    return now - call.startedAt() > HUNG.toNanos()
+        || (load.isComputing(worker) && !(usesNetwork && load.isTransferring(worker)));
   }
 
   /** When many are late the cluster is busy, and rivals would only make it busier. */

@@ -18,17 +18,18 @@ public final class LoadMonitor implements ClusterLoad {
   private static final double RECENT_WEIGHT = 0.15;
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
+  private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
 
   public void report(WorkerId worker, WorkerLoad load) {
     double before = tasksPerCore(worker);
-    loads.put(
-        worker,
-        new WorkerLoad(load.link(), before + RECENT_WEIGHT * (load.tasksPerCore() - before)));
+    averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
+    loads.put(worker, load);
   }
 
   /** Forgets the workers that no longer serve. */
   void retain(Topology topology) {
     loads.keySet().removeIf(worker -> !topology.serves(worker));
+    averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
   }
 
   public LinkLoad link(WorkerId worker) {
@@ -47,6 +48,22 @@ public final class LoadMonitor implements ClusterLoad {
 
   @Override
   public double tasksPerCore(WorkerId worker) {
-    return loads.getOrDefault(worker, WorkerLoad.IDLE).tasksPerCore();
+    return averageTasks.getOrDefault(worker, 0.0);
+  }
+
+  @Override
+  public boolean isComputing(WorkerId worker) {
+    WorkerLoad load = loads.get(worker);
+    return load == null || load.computing();
+  }
+
+  @Override
+  public boolean isTransferring(WorkerId worker) {
+    return loads.getOrDefault(worker, WorkerLoad.IDLE).transferring();
+  }
+
+  /** The attempts whose files some writer is still copying. */
+  public Stream<Long> copyingAttempts() {
+    return loads.values().stream().flatMap(load -> load.copying().stream());
   }
 }

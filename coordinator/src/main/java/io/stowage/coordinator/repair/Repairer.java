@@ -29,6 +29,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Carries out the repairs that the catalog lists. A file that is down to one copy, or has reached
@@ -39,7 +40,10 @@ import java.util.stream.Collectors;
 public final class Repairer {
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
 
-  /** For so many rounds after a job has ended, its writers may still be sending third copies. */
+  /**
+   * So many rounds after an attempt and its writers' copying have ended, the catalog knows its
+   * copies.
+   */
   private static final int ROUNDS_LEFT_TO_WRITERS = 3;
 
   private final Catalog catalog;
@@ -111,7 +115,10 @@ public final class Repairer {
   }
 
   private void noteLiveAttempts() {
-    recentlyLive.add(catalog.call(new Query.ListLiveAttempts()));
+    LiveAttempts live = catalog.call(new Query.ListLiveAttempts());
+    Set<Long> unfinished =
+        Stream.concat(live.numbers().stream(), load.copyingAttempts()).collect(Collectors.toSet());
+    recentlyLive.add(new LiveAttempts(live.asOf(), unfinished));
     if (recentlyLive.size() > ROUNDS_LEFT_TO_WRITERS) {
       recentlyLive.removeFirst();
     }
@@ -119,7 +126,7 @@ public final class Repairer {
 
   private boolean isDue(Repairs.Repair repair) {
     return repair.copies() < Copyset.SAFE_COPIES
-        || recentlyLive.getFirst().hasEnded(repair.file().id().attempt());
+        || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
   }
 
   private Priority priorityOf(Repairs.Repair repair) {

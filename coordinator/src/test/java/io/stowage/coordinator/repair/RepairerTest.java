@@ -29,6 +29,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Which copies are ordered when, with a catalog that lists what the test says. */
@@ -52,7 +53,7 @@ class RepairerTest {
 
   @Test
   void aThirdCopyWaitsForSpareCapacityUntilItsDeadline() {
-    load.report(C, new WorkerLoad(new LinkLoad(1), 0));
+    load.report(C, WorkerLoad.of(new LinkLoad(1)));
     listed = List.of(repair(50, 2));
     round();
     now = DEADLINE.minusSeconds(1);
@@ -77,7 +78,7 @@ class RepairerTest {
   void aFileThatFallsToOneCopyStopsWaitingInTheBackground() {
     listed = List.of(repair(50, 2));
     round();
-    load.report(C, new WorkerLoad(new LinkLoad(1), 0));
+    load.report(C, WorkerLoad.of(new LinkLoad(1)));
     listed = List.of(repair(50, 1));
     round();
 
@@ -88,7 +89,7 @@ class RepairerTest {
 
   @Test
   void aCoordinatorThatTakesOverKnowsHowLongCopiesHaveWaited() {
-    load.report(C, new WorkerLoad(new LinkLoad(1), 0));
+    load.report(C, WorkerLoad.of(new LinkLoad(1)));
     listed = List.of(repair(50, 2));
     repairer.standBy();
     now = DEADLINE;
@@ -97,6 +98,20 @@ class RepairerTest {
     assertThat(orders)
         .singleElement()
         .satisfies(order -> assertOrder(order, 50, Priority.FOREGROUND));
+  }
+
+  @Test
+  void aCopyThatItsWriterIsStillSendingIsNotSentAgain() {
+    load.report(A, new WorkerLoad(LinkLoad.IDLE, 0, false, false, List.of(50L)));
+    listed = List.of(repair(50, 2));
+    IntStream.range(0, 5).forEach(_ -> round());
+    load.report(A, WorkerLoad.IDLE);
+    round();
+    assertThat(orders).isEmpty();
+
+    round();
+    round();
+    assertThat(orders).hasSize(1);
   }
 
   private void round() {

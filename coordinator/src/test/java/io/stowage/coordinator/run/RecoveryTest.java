@@ -28,6 +28,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Faults within one attempt: they cost tasks, and not the job. */
 final class RecoveryTest {
@@ -108,9 +110,13 @@ final class RecoveryTest {
     assertThat(ran.run().figures().retries()).isEqualTo(2);
   }
 
-  @Test
-  void aTaskThatMayBeWaitingForTheNetworkIsNotRunTwice() throws InterruptedException {
-    rig.load.report(new WorkerId("w2"), new WorkerLoad(new LinkLoad(1), 0));
+  @ParameterizedTest
+  @CsvSource({"1, true, false", "0, true, true", "0, false, false"})
+  void aTaskThatMayBeWaitingForTheNetworkIsNotRunTwice(
+      double pressure, boolean computing, boolean transferring) throws InterruptedException {
+    rig.load.report(
+        new WorkerId("w2"),
+        new WorkerLoad(new LinkLoad(pressure), 1, computing, transferring, List.of()));
     Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
     rig.interceptor =
         (stage, tasks, send) ->

@@ -13,6 +13,16 @@ public interface ClusterLoad {
         }
 
         @Override
+        public boolean isComputing(WorkerId worker) {
+          return true;
+        }
+
+        @Override
+        public boolean isTransferring(WorkerId worker) {
+          return false;
+        }
+
+        @Override
         public double tasksPerCore(WorkerId worker) {
           return 0;
         }
@@ -20,6 +30,12 @@ public interface ClusterLoad {
 
   /** Whether a task on this worker may be late only because the network is busy. */
   boolean networkMayDelay(WorkerId worker);
+
+  /** Whether a task had a core at the worker's latest heartbeat. True if there was none yet. */
+  boolean isComputing(WorkerId worker);
+
+  /** Whether a task was then waiting for its input, or for a copy of its output. */
+  boolean isTransferring(WorkerId worker);
 
   /** The worker's unfinished tasks for each of its cores, averaged over some seconds. */
   double tasksPerCore(WorkerId worker);

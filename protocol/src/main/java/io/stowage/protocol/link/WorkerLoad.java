@@ -1,10 +1,29 @@
 package io.stowage.protocol.link;
 
+import java.util.List;
+
 /**
  * How busy a worker is, as its heartbeats say.
  *
- * @param tasksPerCore its unfinished tasks, whether they wait for a core or for the link
+ * @param tasksPerCore its unfinished tasks, whatever they wait for
+ * @param computing whether a task has a core, or waits for one
+ * @param transferring whether a task waits for its input, or for a copy of its output
+ * @param copying the attempts whose files it is still copying, perhaps after they have ended
  */
-public record WorkerLoad(LinkLoad link, double tasksPerCore) {
-  public static final WorkerLoad IDLE = new WorkerLoad(LinkLoad.IDLE, 0);
+public record WorkerLoad(
+    LinkLoad link,
+    double tasksPerCore,
+    boolean computing,
+    boolean transferring,
+    List<Long> copying) {
+  public static final WorkerLoad IDLE = of(LinkLoad.IDLE);
+
+  public WorkerLoad {
+    copying = List.copyOf(copying);
+  }
+
+  /** The load of a worker that has no tasks. */
+  public static WorkerLoad of(LinkLoad link) {
+    return new WorkerLoad(link, 0, false, false, List.of());
+  }
 }

@@ -31,7 +31,12 @@ public final class CoordinatorService {
                     link.heartbeat(
                         MembershipWire.decode(it.getMember()),
                         it.getReachedList(),
-                        new WorkerLoad(new LinkLoad(it.getLinkPressure()), it.getTasksPerCore()))))
+                        new WorkerLoad(
+                            new LinkLoad(it.getLinkPressure()),
+                            it.getTasksPerCore(),
+                            it.getComputing(),
+                            it.getTransferring(),
+                            it.getCopyingList()))))
         .answers(
             CoordinatorCalls.FIND_GARBAGE,
             it ->

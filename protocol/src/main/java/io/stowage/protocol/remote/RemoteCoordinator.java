@@ -50,7 +50,10 @@ public final class RemoteCoordinator implements CoordinatorLink {
             .setMember(MembershipWire.encode(member))
             .addAllReached(reached)
             .setLinkPressure((float) load.link().pressure())
-            .setTasksPerCore((float) load.tasksPerCore());
+            .setTasksPerCore((float) load.tasksPerCore())
+            .setComputing(load.computing())
+            .setTransferring(load.transferring())
+            .addAllCopying(load.copying());
     Peer route = heartbeatOverdue ? peer.over(TrafficClass.SINGLE_CALL) : peer;
     try {
       var standing = route.call(CoordinatorCalls.HEARTBEAT, beat.build(), FROM_MEMORY);

@@ -74,8 +74,8 @@ final class StageRun {
         tasks.stream()
             .map(
                 task ->
-                    inputs
-                        .arrival(task)
+                    shop.awaitedTransfers()
+                        .add(inputs.arrival(task))
                         .thenApplyAsync(
                             _ -> secure(compute(task)), shop.slots().of(stage.attempt())))
             .toList();
@@ -117,7 +117,7 @@ final class StageRun {
   }
 
   private Computed secure(TaskResult result) {
-    return new Computed(result, outbox.secure(result.written()));
+    return new Computed(result, shop.awaitedTransfers().add(outbox.secure(result.written())));
   }
 
   /** An error of the job's dooms the other tasks too: they stop, and report the same. */

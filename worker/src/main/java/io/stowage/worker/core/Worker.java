@@ -119,6 +119,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
             transfers,
             slots,
             new Replicator(self, store, courier, clock),
+            new Pending(),
             observers);
     var _ =
         sweeper.scheduleWithFixedDelay(
@@ -133,7 +134,13 @@ public final class Worker implements WorkerLink, AutoCloseable {
   }
 
   public WorkerLoad currentLoad() {
-    return new WorkerLoad(shop.transfers().load(), (double) unfinishedTasks.get() / cores);
+
+    return new WorkerLoad(
+        shop.transfers().load(),
+        (double) unfinishedTasks.get() / cores,
+        shop.slots().isBusy(),
+        !shop.awaitedTransfers().isEmpty(),
+        shop.replicator().copyingAttempts());
   }
 
   public MemoryPool memory() {

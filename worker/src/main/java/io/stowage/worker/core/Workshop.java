@@ -7,6 +7,7 @@ import io.stowage.model.limit.TempSpace;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import io.stowage.protocol.link.Failures;
+import io.stowage.protocol.link.Pending;
 import io.stowage.protocol.link.Workers;
 import io.stowage.protocol.rpc.Causes;
 import io.stowage.storage.store.DamagedFileException;
@@ -15,7 +16,11 @@ import io.stowage.worker.replica.Replicator;
 import io.stowage.worker.slot.Slots;
 import io.stowage.worker.transfer.TransferScheduler;
 
-/** What every run on a worker uses. */
+/**
+ * What every run on a worker uses.
+ *
+ * @param awaitedTransfers the downloads and copies that tasks are waiting for
+ */
 record Workshop(
     WorkerId self,
     Workers workers,
@@ -25,6 +30,7 @@ record Workshop(
     TransferScheduler transfers,
     Slots slots,
     Replicator replicator,
+    Pending awaitedTransfers,
     Observers observers) {
 
   /** The same, with temporary files that count against a user's quota. */
@@ -39,6 +45,7 @@ record Workshop(
         transfers,
         slots,
         replicator,
+        awaitedTransfers,
         observers);
   }
 

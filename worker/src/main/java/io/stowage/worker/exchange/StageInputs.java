@@ -10,6 +10,7 @@ import io.stowage.model.stage.Piece;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.protocol.link.Futures;
+import io.stowage.protocol.link.Priority;
 import io.stowage.worker.held.PieceRows;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -41,7 +42,7 @@ public final class StageInputs implements Resource {
       inboxes.values().forEach(inbox -> wants.put(inbox, inbox.site().wantsOf(task)));
       expectedBytes +=
           wants.values().stream().flatMap(List::stream).mapToLong(Want::expectedBytes).sum();
-      var rank = around.transfers().downloadRank(expectedBytes);
+      var rank = around.transfers().rank(Priority.FOREGROUND, expectedBytes);
       wants.forEach((inbox, own) -> inbox.add(task, own, rank));
     }
   }

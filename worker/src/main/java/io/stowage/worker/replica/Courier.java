@@ -137,7 +137,7 @@ public final class Courier implements AutoCloseable {
       this.to = route.to();
       this.cancelled = cancelled;
       this.totalBytes = files.stream().mapToLong(DataFile::size).sum();
-      this.rank = transfers.uploadRank(route.priority(), totalBytes);
+      this.rank = transfers.rank(route.priority(), totalBytes);
     }
 
     double run() {

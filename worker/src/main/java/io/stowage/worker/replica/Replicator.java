@@ -147,6 +147,16 @@ public final class Replicator {
         .thenApply(_ -> known.stream().flatMap(each -> each.resultNow().files().stream()).toList());
   }
 
+  /** The attempts that have safe files of which further copies are under way, in order. */
+  public List<Long> copyingAttempts() {
+    return background.entrySet().stream()
+        .filter(each -> !each.getValue().isDone())
+        .map(each -> each.getKey().attempt())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
   /** Forgets the tasks whose copies ended before {@code cutoff}. */
   public void expire(Instant cutoff) {
     background.values().removeIf(each -> each.isDone() && each.resultNow().at().isBefore(cutoff));

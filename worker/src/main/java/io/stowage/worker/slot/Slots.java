@@ -59,6 +59,10 @@ public final class Slots implements AutoCloseable {
     return work -> threads.execute(new Turn(attempt, arrivals.getAndIncrement(), work));
   }
 
+  public boolean isBusy() {
+    return jobs.getActiveCount() > 0;
+  }
+
   /** Whether work is waiting for a thread. */
   public boolean hasQueue() {
     return !jobs.getQueue().isEmpty();

@@ -8,13 +8,22 @@ import java.time.Duration;
  * <p>TCP limits each connection alone, and a hundred of them still overflow a link's queue. This
  * window is steered by delay: it grows while requests take less than {@link #TARGET_DELAY}, and
  * shrinks while they take longer. So it settles at what the link carries in that time, whatever the
- * link's speed and whoever shares it. At 100 Mbit/s that is 3 MB.
+ * link's speed and whoever shares it. At 100 Mbit/s that is 1.6 MB.
  */
 final class CongestionWindow {
-  /** Long enough to keep a link busy through short pauses, such as a peer's sync or collection. */
-  static final Duration TARGET_DELAY = Duration.ofMillis(250);
+  /**
+   * A link's queue holds about 100 ms. A longer target loses packets, and TCP then waits for
+   * seconds.
+   */
+  static final Duration TARGET_DELAY = Duration.ofMillis(125);
 
   private static final long SMALLEST_BYTES = 192 << 10;
+
+  /**
+   * Added in each round trip, whatever the delay. Without it any division of a shared link is
+   * stable, and a worker that once fell behind stays behind, with its whole stage waiting for it.
+   */
+  private static final long FAIRNESS_BYTES = 64 << 10;
 
   private final long largest;
   private long bytes;
@@ -33,21 +42,20 @@ final class CongestionWindow {
     return bytes < largest / 2;
   }
 
-  /** About how long the link would take to carry so many bytes. */
-  long nanosFor(long transferBytes) {
-    return (long) ((double) transferBytes / bytes * TARGET_DELAY.toNanos());
-  }
-
   /**
-   * Learns from one finished request. Each moves the window by at most its own size, so one slow
-   * peer among many has little effect.
+   * Learns from one finished request. Each moves the window by about its own size at most, so one
+   * slow peer among many has little effect.
    *
    * @param wasFull whether the window was holding transfers back. If not, a quick answer says
    *     nothing about a larger window.
    */
   void observe(long requestBytes, long delayNanos, boolean wasFull) {
     double ratio = (double) delayNanos / TARGET_DELAY.toNanos();
-    double change = ratio > 1 ? 1 / ratio - 1 : wasFull ? 1 - ratio : 0;
+    double change = ratio > 1 ? 1 / ratio - 1 : 1 - ratio;
+    change += (double) FAIRNESS_BYTES / bytes;
+    if (change > 0 && !wasFull) {
+      return;
+    }
     bytes = Math.clamp(bytes + (long) (change * requestBytes), SMALLEST_BYTES, largest);
   }
 }

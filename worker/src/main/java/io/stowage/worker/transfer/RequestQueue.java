@@ -13,7 +13,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
- * CongestionWindow}, and no peer gets more than half of it. Not safe for several threads.
+ * CongestionWindow}, and the peers that have requests share it equally. Not safe for several
+ * threads.
  */
 final class RequestQueue {
   private static final int FEWEST_IN_FLIGHT = 2;
@@ -26,6 +27,7 @@ final class RequestQueue {
               .thenComparingLong(each -> each.request.rank().dueNanos())
               .thenComparingLong(each -> each.arrival));
   private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
+  private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
   private long arrivals;
   private long bytesInFlight;
   private int requestsInFlight;
@@ -60,6 +62,7 @@ final class RequestQueue {
     void leave() {
       foregroundBacklog -= request.foregroundBytes();
       waiting.remove(this);
+      requestsByPeer.computeIfPresent(request.peer(), (_, count) -> count == 1 ? null : count - 1);
       if (inFlight) {
         count(-1);
       }
@@ -88,6 +91,7 @@ final class RequestQueue {
   Entry add(Request request) {
     Entry entry = new Entry(request);
     waiting.add(entry);
+    requestsByPeer.merge(request.peer(), 1, Integer::sum);
     foregroundBacklog += request.foregroundBytes();
     return entry;
   }
@@ -104,7 +108,7 @@ final class RequestQueue {
         break;
       }
       long atPeer = bytesByPeer.getOrDefault(request.peer(), 0L);
-      if (atPeer < window.bytes() / 2) {
+      if (atPeer < window.bytes() / Math.max(2, requestsByPeer.size())) {
         entry.start();
         return Optional.of(entry);
       }

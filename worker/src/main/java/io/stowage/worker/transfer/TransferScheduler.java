@@ -18,10 +18,10 @@ import java.util.function.Supplier;
  * directions at once, so downloads and uploads each have a {@link RequestQueue} with its own
  * window.
  *
- * <p>Waiting requests go in the order of their {@link Rank}. Suppose that the link carries 10 MB/s,
- * and a download of 100 MB starts at 0 s: it is due at 10 s. One of 1 MB that starts at 3 s is due
- * at 3.1 s and overtakes it, but nothing that starts after 10 s does. So small jobs are not held up
- * by large ones, and large ones do not starve.
+ * <p>Waiting requests go in the order of their {@link Rank}. Each transfer is due when a link of 10
+ * MB/s would have carried it. Suppose that a download of 100 MB starts at 0 s: it is due at 10 s.
+ * One of 1 MB that starts at 3 s is due at 3.1 s and overtakes it, but nothing that starts after 10
+ * s does. So small jobs are not held up by large ones, and large ones do not starve.
  *
  * <p>Background requests wait while the foreground has more to move than a window holds. That goes
  * for downloads too: in an exchange, a worker sends about as much as it receives.
@@ -37,6 +37,12 @@ public final class TransferScheduler {
 
   /** Copies go to few peers, and a transfer has one parcel in flight, so parcels are larger. */
   private static final int UPLOADS_PER_WINDOW = 2;
+
+  /**
+   * 10 MB/s. It is the same everywhere, so that all workers serve jobs in the same order: a stage
+   * is not done until its last task is.
+   */
+  private static final long NOMINAL_NANOS_PER_BYTE = 100;
 
   private static final int SMALLEST_REQUEST_BYTES = 32 << 10;
   private static final double PRESSURE_MEMORY_NANOS = 10e9;
@@ -72,15 +78,9 @@ public final class TransferScheduler {
     this.pressureAt = nanoClock.getAsLong();
   }
 
-  /** The rank of a download of about so many bytes that starts now. */
-  public synchronized Rank downloadRank(long bytes) {
-    return new Rank(
-        Priority.FOREGROUND, nanoClock.getAsLong() + downloads.window().nanosFor(bytes));
-  }
-
-  /** The rank of an upload of so many bytes that starts now. */
-  public synchronized Rank uploadRank(Priority priority, long bytes) {
-    return new Rank(priority, nanoClock.getAsLong() + uploads.window().nanosFor(bytes));
+  /** The rank of a transfer of about so many bytes that starts now. */
+  public Rank rank(Priority priority, long bytes) {
+    return new Rank(priority, nanoClock.getAsLong() + bytes * NOMINAL_NANOS_PER_BYTE);
   }
 
   /** How much one fetch should ask for. */

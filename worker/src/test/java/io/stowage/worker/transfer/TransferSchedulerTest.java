@@ -33,19 +33,33 @@ class TransferSchedulerTest {
   @Test
   void theWindowSettlesAtWhatTheLinkCarriesInTheTargetDelay() {
     CongestionWindow window = new CongestionWindow(32 * MB);
-    for (int bytesPerSecond : List.of(12 * MB, MB, 1000 * MB, 4 * MB)) {
+    for (int bytesPerSecond : List.of(12 * MB, 2 * MB, 1000 * MB, 4 * MB)) {
       for (int request = 0; request < 2000; request++) {
         window.observe(window.bytes() / 16, window.bytes() * 1_000_000_000L / bytesPerSecond, true);
       }
       assertThat((double) window.bytes())
-          .isCloseTo(Math.min(32 * MB, bytesPerSecond / 4), Percentage.withPercentage(1));
+          .isCloseTo(
+              Math.min(32 * MB, bytesPerSecond / 8 + (64 << 10)), Percentage.withPercentage(1));
     }
+  }
+
+  @Test
+  void twoWindowsOnOneLinkBecomeEqual() {
+    CongestionWindow ahead = new CongestionWindow(32 * MB);
+    CongestionWindow behind = new CongestionWindow(2 * MB);
+    for (int request = 0; request < 2000; request++) {
+      long delay = (ahead.bytes() + behind.bytes()) * 1_000_000_000L / (12 * MB);
+      ahead.observe(ahead.bytes() / 16, delay, true);
+      behind.observe(behind.bytes() / 16, delay, true);
+    }
+    assertThat((double) behind.bytes())
+        .isCloseTo((double) ahead.bytes(), Percentage.withPercentage(5));
   }
 
   @Test
   void aSmallTransferOvertakesALargeOneUntilThatIsDue() throws InterruptedException {
     List<Started> filling = fillWindow();
-    submit("large", Priority.FOREGROUND, new WorkerId("c"), 160 * MB);
+    submit("large", Priority.FOREGROUND, new WorkerId("c"), 100 * MB);
     clock.set(TimeUnit.SECONDS.toNanos(1));
     submit("early", Priority.FOREGROUND, new WorkerId("d"), MB);
     clock.set(TimeUnit.SECONDS.toNanos(11));
@@ -110,10 +124,10 @@ class TransferSchedulerTest {
     var _ =
         priority == Priority.FOREGROUND
             ? scheduler.download(
-                new TransferScheduler.Request(scheduler.downloadRank(bytes), peer, MB, bytes), call)
+                new TransferScheduler.Request(scheduler.rank(priority, bytes), peer, MB, bytes),
+                call)
             : scheduler.upload(
-                new TransferScheduler.Request(
-                    scheduler.uploadRank(priority, bytes), peer, MB, bytes),
+                new TransferScheduler.Request(scheduler.rank(priority, bytes), peer, MB, bytes),
                 call);
   }
 }

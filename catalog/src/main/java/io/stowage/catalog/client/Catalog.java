@@ -51,18 +51,14 @@ public interface Catalog {
                     last.map(summary -> summary.table().name()).orElse(""), Query.MAX_PAGE)));
   }
 
-  /** Every job in the history, read a page at a time as the stream is consumed. */
+  /** Every job in the history, read a few pages at a time as the stream is consumed. */
   default Stream<Job> allJobs() {
     return jobs(new Query.ListJobs(JobFilter.ALL, false, true, Query.MAX_PAGE));
   }
 
   /** Likewise, those of this page and of the pages after it. */
   default Stream<Job> jobs(Query.ListJobs first) {
-    return Stream.iterate(
-            call(first),
-            page -> !page.isEmpty(),
-            page -> page.size() < first.limit() ? List.of() : call(first.after(page.getLast())))
-        .flatMap(List::stream);
+    return new JobScan(this::call, first).jobs();
   }
 
   private static <T> Stream<T> pages(Function<Optional<T>, List<T>> after) {

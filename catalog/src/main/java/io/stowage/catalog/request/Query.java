@@ -64,13 +64,9 @@ public sealed interface Query<R> extends Request<R> {
    */
   record ListJobs(JobFilter filter, boolean newestFirst, boolean withText, int limit)
       implements Query<List<Job>> {
-    /** A full page of the jobs that follow this one. */
-    public ListJobs after(Job last) {
-      JobFilter.Range rest =
-          newestFirst
-              ? new JobFilter.Range(Long.MIN_VALUE, last.id() - 1)
-              : new JobFilter.Range(last.id() + 1, Long.MAX_VALUE);
-      return new ListJobs(filter.withIdsIn(rest), newestFirst, withText, MAX_PAGE);
+    /** The same query for a page of the greatest size, and only among these ids. */
+    public ListJobs fullPageOf(JobFilter.Range ids) {
+      return new ListJobs(filter.withIdsIn(ids), newestFirst, withText, MAX_PAGE);
     }
   }
 

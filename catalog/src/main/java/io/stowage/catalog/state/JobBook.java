@@ -113,9 +113,9 @@ final class JobBook {
     Comparator<Job> byId = Comparator.comparingLong(Job::id);
     return () ->
         Stream.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()))
+            .map(job -> job.abridgedTo(query.withText() ? Submission.SHOWN_CHARS : 0))
             .sorted(query.newestFirst() ? byId.reversed() : byId)
             .limit(limit)
-            .map(job -> job.abridgedTo(query.withText() ? Submission.SHOWN_CHARS : 0))
             .toList();
   }
 

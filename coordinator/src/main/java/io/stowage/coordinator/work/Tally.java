@@ -70,6 +70,9 @@ public final class Tally {
    */
   public Catalog offTheClock(Catalog catalog) {
     return new Catalog() {
+      private int calls;
+      private long waitingSince;
+
       @Override
       public <R> R call(Request<R> request) {
         return waitFor(() -> catalog.call(request));
@@ -81,11 +84,24 @@ public final class Tally {
       }
 
       private <T> T waitFor(Supplier<T> answer) {
-        long start = nanoClock.getAsLong();
+        startWaiting();
         try {
           return answer.get();
         } finally {
-          catalogNanos += nanoClock.getAsLong() - start;
+          stopWaiting();
+        }
+      }
+
+      private synchronized void startWaiting() {
+        if (calls++ == 0) {
+          waitingSince = nanoClock.getAsLong();
+        }
+      }
+
+      // Calls that overlap count once.
+      private synchronized void stopWaiting() {
+        if (--calls == 0) {
+          catalogNanos += nanoClock.getAsLong() - waitingSince;
         }
       }
     };

@@ -1,0 +1,54 @@
+package io.stowage.catalog.client;
+
+import io.stowage.catalog.job.Job;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.Query.ListJobs;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Reads jobs in the order of their ids. Decoding them is what takes the time, so after the first
+ * page it asks for several at once. After job 1000, a round asks for ids 1001 to 2000, 2001 to 3000
+ * and so on, none of which can overflow a page. The round's last page is open at its far end, so it
+ * crosses any gap in the ids, and is short only when there are no more jobs.
+ */
+record JobScan(Function<ListJobs, List<Job>> read, ListJobs first) {
+  private static final int PAGES_PER_ROUND = 8;
+
+  private record Round(List<Job> jobs, boolean isLast) {}
+
+  private static final Round END = new Round(List.of(), true);
+
+  /** Reads a round only when the stream has used up the one before. */
+  Stream<Job> jobs() {
+    List<Job> page = read.apply(first);
+    return Stream.iterate(
+            new Round(page, page.size() < first.limit()),
+            round -> !round.jobs().isEmpty(),
+            round -> round.isLast() ? END : roundAfter(round.jobs().getLast().id()))
+        .flatMap(round -> round.jobs().stream());
+  }
+
+  private Round roundAfter(long id) {
+    List<List<Job>> pages =
+        IntStream.range(0, PAGES_PER_ROUND)
+            .mapToObj(page -> first.fullPageOf(idsOf(page, id)))
+            .gather(Gatherers.mapConcurrent(PAGES_PER_ROUND, read))
+            .toList();
+    return new Round(
+        pages.stream().flatMap(List::stream).toList(), pages.getLast().size() < Query.MAX_PAGE);
+  }
+
+  private JobFilter.Range idsOf(int page, long after) {
+    long near = (long) page * Query.MAX_PAGE + 1;
+    long far = near + Query.MAX_PAGE - 1;
+    boolean open = page == PAGES_PER_ROUND - 1;
+    return first.newestFirst()
+        ? new JobFilter.Range(open ? Long.MIN_VALUE : after - far, after - near)
+        : new JobFilter.Range(after + near, open ? Long.MAX_VALUE : after + far);
+  }
+}

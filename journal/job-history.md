@@ -53,8 +53,31 @@ A second run, of 520,000 jobs, timed reads through psql, twice each, at a load o
 | The last hour's 8,400 | 3.6 and 1.6 s |
 | `GROUP BY state` over all 600,000 rows | **Not finished after several minutes** |
 
-The last is a shortfall, and has not been profiled. Every row is decoded, encoded and decoded again by reflection, and then travels
-inside the plan. A scan by the workers, of the blocks themselves, is the likely cure.
+The last led to [the changes below](#reading-the-whole-history).
 
 The 90-second flood, unchanged, passed at 5e6581a on the same busy machine: every promise held, 85% of the peak got done, and memory
 went from 2,823 to 4,357 and 4,586 MB, which is 5% over the second half. It sent about 68,000 jobs, half as many as the run that failed.
+
+## Reading the whole history
+`SELECT state, count(*) FROM system.jobs GROUP BY 1` was profiled over 499,776 jobs and 99,904 refusals, with a catalog member of 512 MB
+and a coordinator of 1 GB. We had suspected the plan, in which the rows travel. In fact nearly all the time went into 600 pages read one
+after another. In the catalog, 60% of the samples decoded records and 26% encoded them again, by reflection, and each page decoded up to
+a thousand records from each of the three logs to keep a thousand in all.
+
+`JobScan` now asks for eight pages at once. Seven are ranges of a thousand ids, so they decode nothing in vain. No message changed.
+
+| On a busy machine (a load of 30 to 55 on 32 cores) | |
+|---|---|
+| Before | 111 s |
+| After, three runs | 13.4, 12.6 and 17.1 s |
+| With three sums and a maximum as well, on a worker of 4 GB | 16.2 s, with up to 464 MB of the coordinator's heap in use |
+| The same scan with one sum, on a worker of 1 GB | Refused: the plan would exceed that worker's 25 MB |
+| Eight scans at once, at first | **The coordinator ran out of memory** |
+| Eight at once, with `LargeReads` | Six answered after 16 to 76 s and two were refused after 65 s; a job beside them took 0.3 s |
+
+Each statement was limited to 32 MB of rows, but as objects and as a message they take many times that, and eight may run at once.
+So a statement now needs the coordinator's one permit to hold more than 1 MB. A shared budget in bytes would let scans fail each other
+halfway. A read of system tables also did not notice a cancellation while it collected rows, and now does.
+
+This is still slow for 600,000 rows, and much of the gain needs spare cores on the catalog's leader. A scan by the workers, of the
+compressed blocks themselves, would remove both that and the limits on size. It needs new messages, and has not been built.

@@ -19,6 +19,7 @@ import io.stowage.coordinator.order.Submissions;
 import io.stowage.coordinator.order.Terms;
 import io.stowage.coordinator.reply.Reply;
 import io.stowage.coordinator.reply.RowStream;
+import io.stowage.coordinator.system.LargeReads;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.model.access.Decree;
@@ -33,6 +34,7 @@ import io.stowage.sql.bind.Description;
 import io.stowage.sql.statement.CopyOptions;
 import io.stowage.sql.statement.Statement;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,7 @@ import java.util.function.Function;
 public final class Jobs implements Backend, AutoCloseable {
   private static final int MOST_LOOKUPS = 8;
   private static final int MOST_WAITING_LOOKUPS = 1000;
+  private static final Duration LARGE_READ_PATIENCE = Duration.ofMinutes(1);
 
   private final InsistentCatalog catalog;
   private final Office office;
@@ -63,6 +66,7 @@ public final class Jobs implements Backend, AutoCloseable {
             standing,
             Map.copyOf(engines),
             new Room(capacity),
+            new LargeReads(LARGE_READ_PATIENCE),
             new Errands(this.catalog),
             new CopyReports(this.catalog),
             new Recalls(this.catalog),

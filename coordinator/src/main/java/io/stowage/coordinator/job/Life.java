@@ -9,6 +9,7 @@ import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
+import io.stowage.coordinator.system.LargeReads;
 import io.stowage.coordinator.tiling.Unavailable;
 import io.stowage.coordinator.work.Answer;
 import io.stowage.coordinator.work.Harvest;
@@ -106,6 +107,12 @@ final class Life {
   }
 
   private Step attempt(Settings settings) {
+    try (LargeReads.Reader reader = office.largeReads().newReader()) {
+      return attempt(settings, reader);
+    }
+  }
+
+  private Step attempt(Settings settings, LargeReads.Reader reader) {
     if (deaths.needIsolation() || docket.isSuspect()) {
       Optional<Job> settled = docket.awaitIsolation(cancellation);
       if (settled.isPresent()) {
@@ -115,7 +122,7 @@ final class Life {
     }
     Work work;
     try {
-      work = cancellation.polled(() -> office.prepare(order, input, now, settings, tally));
+      work = cancellation.polled(() -> office.prepare(order, input, now, settings, tally, reader));
     } catch (Unavailable e) {
       // Before it waits, the job must be on record, where its key may have an outcome already.
       return new Step.Settled(docket.submit().orElseThrow(() -> e));

@@ -5,6 +5,7 @@ import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.order.Cancellation;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.system.LargeReads;
 import io.stowage.coordinator.work.Site;
 import io.stowage.coordinator.work.Tally;
 import io.stowage.coordinator.work.Work;
@@ -35,7 +36,15 @@ record Lookup(Office office, Order order, Cancellation cancellation, Instant now
   }
 
   private Step attempt(Settings settings) {
-    Work work = office.prepare(order, Optional.empty(), now, settings, tally);
+    try (LargeReads.Reader reader = office.largeReads().newReader()) {
+      return attempt(settings, reader);
+    }
+  }
+
+  private Step attempt(Settings settings, LargeReads.Reader reader) {
+    Work work =
+        cancellation.polled(
+            () -> office.prepare(order, Optional.empty(), now, settings, tally, reader));
     Map<String, Manifest> inputs = new HashMap<>();
     for (Assumption assumption : work.intent().assumptions()) {
       Optional<Manifest> input =

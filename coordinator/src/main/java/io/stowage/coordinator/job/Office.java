@@ -6,6 +6,7 @@ import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.order.Terms;
+import io.stowage.coordinator.system.LargeReads;
 import io.stowage.coordinator.work.Preparation;
 import io.stowage.coordinator.work.Site;
 import io.stowage.coordinator.work.Snapshot;
@@ -31,6 +32,7 @@ record Office(
     Standing standing,
     Map<String, Engine> engines,
     Room room,
+    LargeReads largeReads,
     Errands errands,
     CopyReports reports,
     Recalls recalls,
@@ -39,14 +41,21 @@ record Office(
     return Snapshot.read(statement, user, now, catalog, standing::topology);
   }
 
-  Work prepare(Order order, Optional<Spool> input, Instant now, Settings settings, Tally tally) {
+  Work prepare(
+      Order order,
+      Optional<Spool> input,
+      Instant now,
+      Settings settings,
+      Tally tally,
+      LargeReads.Reader reader) {
     // A statement that was only skimmed is parsed here.
     var _ = tally.planning(order.statement()::reads);
     Preparation preparation =
         new Preparation(
             tally.offTheClock(catalog),
             snapshot(order.statement(), order.terms().user(), now),
-            settings);
+            settings,
+            reader);
     return tally.planning(() -> preparation.of(order, input));
   }
 

@@ -29,6 +29,7 @@ final class RowCollector {
   private final Scan scan;
   private final Limit limit;
   private final boolean inOrder;
+  private final LargeReads.Reader reader;
   private List<List<Value>> rows = new ArrayList<>();
   private long bytes;
 
@@ -36,7 +37,8 @@ final class RowCollector {
   private boolean undecided;
 
   /** {@code inOrder} says that rows come in the order of the limit. */
-  RowCollector(Sought sought, boolean inOrder) {
+  RowCollector(Sought sought, boolean inOrder, LargeReads.Reader reader) {
+    this.reader = reader;
     this.scan = sought.scan();
     this.limit = sought.limit();
     this.inOrder = inOrder;
@@ -72,6 +74,7 @@ final class RowCollector {
           "the query reads more than %d MB of %s; ask for fewer rows or columns"
               .formatted(MOST_BYTES >> 20, scan.table()));
     }
+    reader.hold(bytes);
     return inOrder && !undecided && rows.size() >= limit.end();
   }
 

@@ -39,15 +39,16 @@ public final class SystemTables {
     return Optional.ofNullable(BY_NAME.get(name)).map(SystemTable::table);
   }
 
-  public static Query inline(Query query, Catalog catalog, Principal user) {
+  public static Query inline(
+      Query query, Catalog catalog, Principal user, LargeReads.Reader reader) {
     SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(query.shared());
-    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, catalog, user));
-    return new Query(shared, inline(query.root(), NO_LIMIT, catalog, user));
+    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, catalog, user, reader));
+    return new Query(shared, inline(query.root(), NO_LIMIT, catalog, user, reader));
   }
 
   /** {@code limit} is one that stands above the plan, with nothing but projections in between. */
   private static LogicalPlan inline(
-      LogicalPlan plan, Limit limit, Catalog catalog, Principal user) {
+      LogicalPlan plan, Limit limit, Catalog catalog, Principal user, LargeReads.Reader reader) {
     if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
       SystemTable<?> table = BY_NAME.get(scan.table());
       Sight sight =
@@ -56,7 +57,7 @@ public final class SystemTables {
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
       Sought sought =
           new Sought(scan, ordersByOwnColumns ? limit : NO_LIMIT, table.table().fields(), sight);
-      return new RowCollector(sought, table.deliversInOrder(sought))
+      return new RowCollector(sought, table.deliversInOrder(sought), reader)
           .collect(table.rows(catalog, sought));
     }
     Limit below =
@@ -65,6 +66,6 @@ public final class SystemTables {
             : plan.operator() instanceof Project ? limit : NO_LIMIT;
     return new LogicalPlan(
         plan.operator(),
-        plan.inputs().stream().map(input -> inline(input, below, catalog, user)).toList());
+        plan.inputs().stream().map(input -> inline(input, below, catalog, user, reader)).toList());
   }
 }

@@ -9,6 +9,7 @@ import io.stowage.coordinator.reply.Presentation;
 import io.stowage.coordinator.run.Product;
 import io.stowage.coordinator.run.Run;
 import io.stowage.coordinator.system.ConstantQuery;
+import io.stowage.coordinator.system.LargeReads;
 import io.stowage.coordinator.system.SystemTables;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.Query;
@@ -25,8 +26,11 @@ public final class Preparation {
   private final Snapshot snapshot;
   private final Settings settings;
   private final Targets targets;
+  private final LargeReads.Reader reader;
 
-  public Preparation(Catalog catalog, Snapshot snapshot, Settings settings) {
+  public Preparation(
+      Catalog catalog, Snapshot snapshot, Settings settings, LargeReads.Reader reader) {
+    this.reader = reader;
     this.catalog = catalog;
     this.snapshot = snapshot;
     this.settings = settings;
@@ -66,7 +70,10 @@ public final class Preparation {
     return targets.placed(
         statement,
         SystemTables.inline(
-            snapshot.binder().bind(statement, order.parameters()), catalog, snapshot.user()));
+            snapshot.binder().bind(statement, order.parameters()),
+            catalog,
+            snapshot.user(),
+            reader));
   }
 
   private Work query(Statement.Planned statement, Query query) {

@@ -3,6 +3,8 @@ package io.stowage.sql.rewrite.filter;
 import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Side;
@@ -20,9 +22,9 @@ import java.util.stream.Stream;
  * that stays still tells each input what it implies there. One that can raise an error is not shown
  * rows without a match, and is kept out of an inner join, which the optimizer may reorder.
  *
- * <p>One that can merely overflow does go to its input, unless the join has null-safe keys. Such a
- * join pairs two copies of a subquery's outer values, and the subquery's WHERE may have been tested
- * on the other copy only.
+ * <p>One that can merely overflow does go to an input or a key, unless the join has null-safe keys.
+ * Such a join may pair two copies of a subquery's outer values, and the subquery's WHERE may have
+ * been tested on the other copy only.
  */
 final class JoinConditions {
   private final JoinKind kind;
@@ -35,10 +37,7 @@ final class JoinConditions {
   JoinConditions(Join join, Node node, List<Expr> pending) {
     this.kind = join.kind();
     this.node = node;
-    this.pairsDomains =
-        join.keys().stream().anyMatch(Join.Key::nullSafe)
-            || Stream.concat(join.residual().conjuncts().stream(), pending.stream())
-                .anyMatch(this::isNullSafeKey);
+    this.pairsDomains = mayPairDomains(join, pending);
     join.residual().conjuncts().forEach(kind == JoinKind.INNER ? this::placeInner : this::placeOwn);
     pending.forEach(kind == JoinKind.INNER ? this::placeInner : this::placeFromAbove);
     for (Side side : Side.values()) {
@@ -59,19 +58,26 @@ final class JoinConditions {
   }
 
   private void placeInner(Expr conjunct) {
-    Risk tolerated = pairsDomains && isOneSided(conjunct) ? Risk.NONE : Risk.OVERFLOW;
+    Risk tolerated = pairsDomains ? Risk.NONE : Risk.OVERFLOW;
     boolean safe = Risk.of(conjunct).compareTo(tolerated) <= 0;
     place(conjunct, safe, _ -> true, safe ? residual : above);
+  }
+
+  /** A domain is the distinct values of some columns, and may be shared. */
+  private boolean mayPairDomains(Join join, List<Expr> pending) {
+    boolean nullSafe =
+        join.keys().stream().anyMatch(Join.Key::nullSafe)
+            || Stream.concat(join.residual().conjuncts().stream(), pending.stream())
+                .anyMatch(this::isNullSafeKey);
+    return nullSafe
+        && node.has(operator -> operator instanceof Aggregate || operator instanceof HeldScan);
   }
 
   private boolean isNullSafeKey(Expr conjunct) {
     return conjunct instanceof Call call
         && call.function() == ScalarFunction.NOT_DISTINCT
-        && !isOneSided(conjunct);
-  }
-
-  private boolean isOneSided(Expr conjunct) {
-    return Stream.of(Side.values()).anyMatch(side -> node.input(side).visible().covers(conjunct));
+        && Stream.of(Side.values()).noneMatch(side -> node.input(side).visible().covers(call))
+        && Risk.of(call) == Risk.NONE;
   }
 
   private void placeOwn(Expr conjunct) {

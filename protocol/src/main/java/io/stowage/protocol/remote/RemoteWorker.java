@@ -46,11 +46,11 @@ record RemoteWorker(WorkerConnection connection, EncodedStages stages, Directory
       new Options(TrafficClass.CONTROL, Optional.empty(), false);
   private static final Options NOTICE = new Options(TrafficClass.CONTROL, BOUND, true);
   private static final Options LONG_DOWNLOAD =
-      new Options(TrafficClass.DOWNLOAD, Optional.empty(), true);
-  private static final Options DOWNLOAD = new Options(TrafficClass.DOWNLOAD, BOUND, true);
+      new Options(TrafficClass.BULK, Optional.empty(), true);
+  private static final Options DOWNLOAD = new Options(TrafficClass.BULK, BOUND, true);
   private static final Options LONG_UPLOAD =
-      new Options(TrafficClass.UPLOAD, Optional.empty(), false);
-  private static final Options UPLOAD = new Options(TrafficClass.UPLOAD, BOUND, false);
+      new Options(TrafficClass.BULK, Optional.empty(), false);
+  private static final Options UPLOAD = new Options(TrafficClass.BULK, BOUND, false);
 
   @Override
   public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {

@@ -55,7 +55,7 @@ final class WorkerConnection {
 
   private static final int CHECKS_BETWEEN_PINGS = 16;
   private static final Duration PING_DEADLINE = CHECK_INTERVAL.multipliedBy(CHECKS_BETWEEN_PINGS);
-  private static final int MOST_RESENDS = 32;
+  private static final int MOST_RESENDS = 8;
 
   private final WorkerId worker;
   private final Transport transport;

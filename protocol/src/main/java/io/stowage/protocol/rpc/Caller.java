@@ -19,40 +19,27 @@ import java.util.concurrent.TimeUnit;
 
 /** The calling end of a connection, with its unanswered calls. For the channel's own thread. */
 final class Caller extends SimpleChannelInboundHandler<Frame> {
-  private static final long TICK_MILLIS = 500;
+  /** After one such silence a peer that owes answers is pinged, and after two it is given up. */
+  private static final long SILENCE_SECONDS = 10;
 
-  /**
-   * A peer that owes answers is pinged half way through such a silence, and given up at its end.
-   */
-  private static final int STALL_TICKS = 40;
+  /** A connection that is not used for so many silences is closed. */
+  private static final int IDLE_SILENCES = 12;
 
-  /**
-   * The same for downloads, once the connection has worked. After a run of lost packets TCP waits
-   * for up to many seconds, even if the link has become idle, and a whole stage would wait with it.
-   */
-  private static final int DOWNLOAD_STALL_TICKS = 5;
-
-  /** A connection that is not used for so long is closed. */
-  private static final int IDLE_TICKS = 240;
-
-  private final TrafficClass traffic;
   private final Channel channel;
   private final FrameWriter writer;
   private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
   private long calls;
-  private int stallLimit = STALL_TICKS;
-  private int stalledTicks;
-  private int idleTicks;
+  private int silences;
+  private boolean pinged;
   private boolean retired;
 
-  Caller(Channel channel, VersionHandshake handshake, TrafficClass traffic) {
-    this.traffic = traffic;
+  Caller(Channel channel, VersionHandshake handshake) {
     this.channel = channel;
     writer = new FrameWriter(channel);
     channel
         .pipeline()
         .addLast(
-            new IdleStateHandler(TICK_MILLIS, 0, 0, TimeUnit.MILLISECONDS),
+            new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
             new FrameReader(),
             writer,
             handshake.gate(this::giveUp),
@@ -72,7 +59,7 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
       Optional<Duration> deadline,
       CompletableFuture<byte[]> answer) {
     long call = ++calls;
-    idleTicks = 0;
+    silences = 0;
     unanswered.put(call, answer);
     EventLoop loop = channel.eventLoop();
     Optional<Future<?>> timer =
@@ -114,7 +101,6 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, Frame frame) {
-    stallLimit = traffic == TrafficClass.DOWNLOAD ? DOWNLOAD_STALL_TICKS : STALL_TICKS;
     switch (frame.kind()) {
       case ANSWER -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
       case FAILURE -> {
@@ -136,14 +122,12 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
     if (!(event instanceof IdleStateEvent silence)) {
       return;
     }
-    if (silence.isFirst()) {
-      stalledTicks = 0;
-      idleTicks = 0;
-    }
-    stalledTicks = unanswered.isEmpty() && stalledTicks < stallLimit / 2 ? 0 : stalledTicks + 1;
-    if (stalledTicks >= stallLimit || ++idleTicks > IDLE_TICKS) {
+    pinged &= !silence.isFirst();
+    if (pinged || ++silences > IDLE_SILENCES) {
       close(new StalledConnectionException(true));
-    } else if (stalledTicks == stallLimit / 2) {
+    } else if (!unanswered.isEmpty()) {
+      pinged = true;
+      silences = 0;
       writer.send(Frame.of(Frame.Kind.PING, 0));
     }
   }

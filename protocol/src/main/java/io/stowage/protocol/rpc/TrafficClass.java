@@ -9,14 +9,8 @@ public enum TrafficClass {
   /** Short messages, such as heartbeats and tasks. Their packets ask routers for low delay. */
   CONTROL,
 
-  /**
-   * Calls that bring rows here. They can be sent again, so a connection that stalls is soon
-   * replaced.
-   */
-  DOWNLOAD,
-
-  /** Calls that carry rows or files to the peer. */
-  UPLOAD,
+  /** Rows and files. */
+  BULK,
 
   /**
    * A new connection for this call alone. A connection that has lost several packets in a row backs

@@ -172,11 +172,11 @@ public final class Transport implements AutoCloseable {
   private Caller connect(Route route, EventLoop loop) {
     Channel channel = new NioSocketChannel();
     channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
-    if (route.traffic() == TrafficClass.CONTROL || route.traffic() == TrafficClass.SINGLE_CALL) {
+    if (route.traffic() != TrafficClass.BULK) {
       channel.config().setOption(ChannelOption.IP_TOS, LOW_DELAY);
     }
     var _ = loop.register(channel);
-    Caller caller = new Caller(channel, handshake, route.traffic());
+    Caller caller = new Caller(channel, handshake);
     authenticator.guardOutgoing(channel);
     callers.put(route, caller);
     var _ = channel.closeFuture().addListener(_ -> callers.remove(route, caller));

@@ -79,8 +79,11 @@ final class LaneDownloader {
     List<List<Download>> shuffled = new ArrayList<>(unopened.values());
     Collections.shuffle(shuffled, new SplittableRandom(around.self().hashCode() + attempt));
     Queue<List<Download>> queue = new ConcurrentLinkedQueue<>(shuffled);
-    long byteLimit =
-        SMALLEST_OPENING_BYTES + around.transfers().unscheduledBytes() / Math.max(1, queue.size());
+    CompletableFuture<Void> allArrived =
+        CompletableFuture.allOf(
+            downloads.stream().map(Download::arrival).toArray(CompletableFuture<?>[]::new));
+    long unscheduled = around.transfers().reserveUnscheduled(allArrived);
+    long byteLimit = SMALLEST_OPENING_BYTES + unscheduled / Math.max(1, queue.size());
     for (int i = 0; i < MOST_OPENINGS_AT_ONCE; i++) {
       openNext(queue, byteLimit);
     }

@@ -51,6 +51,7 @@ public final class TransferScheduler {
   private final int largestRequest;
   private final RequestQueue downloads;
   private final RequestQueue uploads;
+  private long unscheduledBytes;
   private double pressure;
   private long pressureAt;
 
@@ -99,9 +100,15 @@ public final class TransferScheduler {
     return Math.clamp(queue.window().bytes() / perWindow, SMALLEST_REQUEST_BYTES, largestRequest);
   }
 
-  /** How much may be asked for without a turn, so that a small exchange takes one round trip. */
-  public synchronized long unscheduledBytes() {
-    return Math.max(0, downloads.spareBytes()) / 2;
+  /**
+   * How much may be asked for without a turn, so that a small exchange takes one round trip. Each
+   * caller gets half of what the others have left of the window, until its download has ended.
+   */
+  public synchronized long reserveUnscheduled(CompletableFuture<?> download) {
+    long bytes = Math.max(0, downloads.spareBytes() - unscheduledBytes) / 2;
+    unscheduledBytes += bytes;
+    var _ = download.whenComplete((_, _) -> update(() -> unscheduledBytes -= bytes));
+    return bytes;
   }
 
   public synchronized LinkLoad load() {

@@ -92,7 +92,7 @@ class TransferSchedulerTest {
     submit("third copy", Priority.BACKGROUND, B, MB);
     Started job = started.take();
     assertThat(started.poll(100, TimeUnit.MILLISECONDS)).isNull();
-    assertThat(scheduler.unscheduledBytes()).isZero();
+    assertThat(scheduler.reserveUnscheduled(new CompletableFuture<>())).isZero();
 
     clock.set(TimeUnit.SECONDS.toNanos(10));
     assertThat(scheduler.load().isSaturated()).isTrue();
@@ -102,6 +102,16 @@ class TransferSchedulerTest {
     assertThat(started.take().name()).isEqualTo("third copy");
     clock.set(TimeUnit.SECONDS.toNanos(60));
     assertThat(scheduler.load().isBusy()).isFalse();
+  }
+
+  @Test
+  void smallExchangesShareOneWindow() {
+    CompletableFuture<Void> download = new CompletableFuture<>();
+    assertThat(scheduler.reserveUnscheduled(download)).isEqualTo(2 * MB);
+    assertThat(scheduler.reserveUnscheduled(download)).isEqualTo(MB);
+
+    download.complete(null);
+    assertThat(scheduler.reserveUnscheduled(download)).isEqualTo(2 * MB);
   }
 
   private List<Started> fillWindow() throws InterruptedException {

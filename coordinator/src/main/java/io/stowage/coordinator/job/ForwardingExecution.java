@@ -18,10 +18,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /** Passes on every call that a subclass does not override. */
-abstract class ForwardingExecution implements Execution {
+public abstract class ForwardingExecution implements Execution {
   private final Execution execution;
 
-  ForwardingExecution(Execution execution) {
+  protected ForwardingExecution(Execution execution) {
     this.execution = execution;
   }
 

@@ -36,8 +36,8 @@ import java.util.Set;
 
 /** One walk over a plan from its leaves up, which ends in a {@link Rejection} or accepts it. */
 final class Derivation {
-  private static final int FACTS_KEPT_AT_FIRST = 256;
-  private static final int FACTS_KEPT_BEFORE_REJECTING = 8192;
+  /** How many facts of a held plan are kept whole, in one walk after another. */
+  private static final List<Integer> FACTS_KEPT = List.of(256, 1024, 8192);
 
   private final Leaves leaves;
   private final HeldOutputs held;
@@ -52,13 +52,15 @@ final class Derivation {
    * rejection is final, so it must not be due to a summary of a held plan's facts.
    */
   static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
-    try {
-      new Derivation(plan, tables, trusted, FACTS_KEPT_AT_FIRST).walk(plan);
-    } catch (Rejection rejection) {
-      if (!trusted.containsAll(tables.keySet())) {
-        throw rejection;
+    for (int factsKept : FACTS_KEPT) {
+      try {
+        new Derivation(plan, tables, trusted, factsKept).walk(plan);
+        return;
+      } catch (Rejection rejection) {
+        if (factsKept == FACTS_KEPT.getLast() || !trusted.containsAll(tables.keySet())) {
+          throw rejection;
+        }
       }
-      new Derivation(plan, tables, trusted, FACTS_KEPT_BEFORE_REJECTING).walk(plan);
     }
   }
 

@@ -25,11 +25,15 @@ import java.util.stream.Stream;
  */
 final class Facts {
   /** {@code keepsNull}: if all of {@code from} is NULL then so is {@code to}. */
-  private record Dependency(BitSet from, BitSet to, boolean keepsNull) {
+  @SuppressWarnings("ArrayRecordComponent") // Dependencies are never compared.
+  private record Dependency(BitSet from, int[] premises, BitSet to, boolean keepsNull) {
+    /** In a large plan it is far quicker to walk a list of a few variables than their set. */
+    Dependency(BitSet from, BitSet to, boolean keepsNull) {
+      this(from, from.stream().toArray(), to, keepsNull);
+    }
+
     boolean appliesTo(BitSet known) {
-      for (int variable = from.nextSetBit(0);
-          variable >= 0;
-          variable = from.nextSetBit(variable + 1)) {
+      for (int variable : premises) {
         if (!known.get(variable)) {
           return false;
         }

@@ -24,6 +24,9 @@ import java.util.stream.Stream;
  * <p>Facts are added to a fresh {@link #copy}, and not changed once they describe an operator.
  */
 final class Facts {
+  /** To find what determines each column takes a closure for each pair of them. */
+  private static final int MOST_COLUMNS_EXPLAINED = 16;
+
   /** {@code keepsNull}: if all of {@code from} is NULL then so is {@code to}. */
   @SuppressWarnings("ArrayRecordComponent") // Dependencies are never compared.
   private record Dependency(BitSet from, int[] premises, BitSet to, boolean keepsNull) {
@@ -238,7 +241,7 @@ final class Facts {
     return summary;
   }
 
-  /** Nothing, each column alone, the identity, and a key of which no part can be spared. */
+  /** Nothing, each column alone, the identity, a minimal key, and what determines each column. */
   private List<BitSet> premises(List<Column> columns) {
     BitSet key = variables.of(columns);
     List<BitSet> premises = new ArrayList<>(List.of(new BitSet(), identity()));
@@ -248,7 +251,25 @@ final class Facts {
       key.set(variable, !closure(key).get(identity));
     }
     premises.add(key);
+    if (columns.size() <= MOST_COLUMNS_EXPLAINED) {
+      BitSet all = variables.of(columns);
+      all.stream().mapToObj(one -> determinant(one, all)).distinct().forEach(premises::add);
+    }
     return premises;
+  }
+
+  /** A minimal set of the others that determines a variable, of the earliest ones; or none. */
+  private BitSet determinant(int variable, BitSet all) {
+    BitSet others = (BitSet) all.clone();
+    others.clear(variable);
+    if (!closure(others).get(variable)) {
+      return new BitSet();
+    }
+    for (int other = others.length() - 1; other >= 0; other = others.previousSetBit(other - 1)) {
+      others.clear(other);
+      others.set(other, !closure(others).get(variable));
+    }
+    return others;
   }
 
   /** The same facts about other variables. */

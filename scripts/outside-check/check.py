@@ -89,14 +89,16 @@ class Check:
 
     def congestion(self):
         self.network.cap(self.mbit)
+        since = self.record.now()
         with self.load(joiners=6, rest=0):
             for loss, seconds in [(0, 130), (2, 50)]:
                 self.network.lose(loss)
-                since, before = self.record.now(), self.network.bytes_sent()
+                before = self.network.bytes_sent()
                 self.client.append_with_parameters()
                 time.sleep(seconds)
                 mbit = (self.network.bytes_sent() - before) * 8e-6 / (self.record.now() - since)
-                self.record.add("congestion", since=since, loss=loss, mbit=round(mbit, 1), dropped=self.network.heal())
+                dropped = self.network.heal()
+                since = self.record.add("congestion", since=since, loss=loss, mbit=round(mbit, 1), dropped=dropped)["at"]
         self.await_recovery("congestion")
         self.network.uncap()
         self.look_at_jobs()

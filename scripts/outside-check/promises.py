@@ -1,4 +1,4 @@
-"""Holds a record against each promise. `python3 promises.py RECORD` judges a record again."""
+"""Holds a record against each promise. Run with the path of a record, it judges that record again."""
 
 import collections
 import json

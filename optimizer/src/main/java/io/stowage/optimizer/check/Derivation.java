@@ -36,15 +36,20 @@ import java.util.Set;
 
 /** One walk over a plan from its leaves up, which ends in a {@link Rejection} or accepts it. */
 final class Derivation {
-  /** How many facts of a held plan are kept whole, in one walk after another. */
-  private static final List<Integer> FACTS_KEPT = List.of(256, 1024, 8192);
+  /** For one walk after another, each slower than the last. */
+  private static final List<HeldOutputs.Detail> DETAILS =
+      List.of(
+          new HeldOutputs.Detail(256, 0),
+          new HeldOutputs.Detail(256, 16),
+          new HeldOutputs.Detail(8192, 0));
 
   private final Leaves leaves;
   private final HeldOutputs held;
 
-  private Derivation(JobPlan plan, Map<String, Table> tables, Set<String> trusted, int factsKept) {
+  private Derivation(
+      JobPlan plan, Map<String, Table> tables, Set<String> trusted, HeldOutputs.Detail detail) {
     this.leaves = new Leaves(new Variables(), tables, trusted);
-    this.held = new HeldOutputs(plan, factsKept);
+    this.held = new HeldOutputs(plan, detail);
   }
 
   /**
@@ -52,12 +57,12 @@ final class Derivation {
    * rejection is final, so it must not be due to a summary of a held plan's facts.
    */
   static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
-    for (int factsKept : FACTS_KEPT) {
+    for (HeldOutputs.Detail detail : DETAILS) {
       try {
-        new Derivation(plan, tables, trusted, factsKept).walk(plan);
+        new Derivation(plan, tables, trusted, detail).walk(plan);
         return;
       } catch (Rejection rejection) {
-        if (factsKept == FACTS_KEPT.getLast() || !trusted.containsAll(tables.keySet())) {
+        if (detail.equals(DETAILS.getLast()) || !trusted.containsAll(tables.keySet())) {
           throw rejection;
         }
       }

@@ -24,9 +24,6 @@ import java.util.stream.Stream;
  * <p>Facts are added to a fresh {@link #copy}, and not changed once they describe an operator.
  */
 final class Facts {
-  /** To find what determines each column takes a closure for each pair of them. */
-  private static final int MOST_COLUMNS_EXPLAINED = 16;
-
   /** {@code keepsNull}: if all of {@code from} is NULL then so is {@code to}. */
   @SuppressWarnings("ArrayRecordComponent") // Dependencies are never compared.
   private record Dependency(BitSet from, int[] premises, BitSet to, boolean keepsNull) {
@@ -219,7 +216,7 @@ final class Facts {
   }
 
   /** Some of what follows for these columns, in few facts that mention no others. */
-  Facts about(List<Column> columns) {
+  Facts about(List<Column> columns, int mostExplained) {
     BitSet kept = variables.of(columns);
     kept.set(identity);
     Facts summary = new Facts(variables, identity);
@@ -233,7 +230,7 @@ final class Facts {
       }
     }
     kept.stream().filter(variable -> isNotNull(classOf(variable))).forEach(summary.notNull::set);
-    for (BitSet premise : premises(columns)) {
+    for (BitSet premise : premises(columns, mostExplained)) {
       BitSet implied = closure(premise);
       implied.and(kept);
       summary.addDependency(premise, implied);
@@ -241,8 +238,11 @@ final class Facts {
     return summary;
   }
 
-  /** Nothing, each column alone, the identity, a minimal key, and what determines each column. */
-  private List<BitSet> premises(List<Column> columns) {
+  /**
+   * Nothing, each column alone, the identity, a minimal key, and, if the columns are few, what
+   * determines each. That takes a closure for each pair of them.
+   */
+  private List<BitSet> premises(List<Column> columns, int mostExplained) {
     BitSet key = variables.of(columns);
     List<BitSet> premises = new ArrayList<>(List.of(new BitSet(), identity()));
     for (int variable : key.stream().toArray()) {
@@ -251,7 +251,7 @@ final class Facts {
       key.set(variable, !closure(key).get(identity));
     }
     premises.add(key);
-    if (columns.size() <= MOST_COLUMNS_EXPLAINED) {
+    if (columns.size() <= mostExplained) {
       BitSet all = variables.of(columns);
       all.stream().mapToObj(one -> determinant(one, all)).distinct().forEach(premises::add);
     }

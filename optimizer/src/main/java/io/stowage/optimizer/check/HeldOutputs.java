@@ -19,16 +19,20 @@ import java.util.stream.Stream;
 
 /** The held plans checked so far, and what a reader of one gets. */
 final class HeldOutputs {
-  private final int mostFactsKeptWhole;
+  private final Detail detail;
   private final Map<Integer, Rows> outputs = new HashMap<>();
   private final Map<Integer, Integer> readers = new HashMap<>();
 
   /**
-   * Each reader gets its own copy of the facts, so they could double with every held plan. Above
-   * the given number they are replaced by a summary, which may lose some.
+   * Each reader gets its own copy of the facts, so they could double with every held plan.
+   *
+   * @param mostFactsKeptWhole more are replaced by a summary, which may lose some
+   * @param mostColumnsExplained a summary of no more columns says what determines each of them
    */
-  HeldOutputs(JobPlan plan, int mostFactsKeptWhole) {
-    this.mostFactsKeptWhole = mostFactsKeptWhole;
+  record Detail(int mostFactsKeptWhole, int mostColumnsExplained) {}
+
+  HeldOutputs(JobPlan plan, Detail detail) {
+    this.detail = detail;
     if (!plan.held().isEmpty()) {
       plan.nodes()
           .forEach(
@@ -43,8 +47,12 @@ final class HeldOutputs {
   void add(int id, Rows rows) {
     Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
     boolean multiplies =
-        readers.getOrDefault(id, 0) > 1 && rows.facts().size() > mostFactsKeptWhole;
-    outputs.put(id, multiplies ? rows.knowing(rows.facts().about(ofInterest(rows))) : rows);
+        readers.getOrDefault(id, 0) > 1 && rows.facts().size() > detail.mostFactsKeptWhole();
+    outputs.put(
+        id,
+        multiplies
+            ? rows.knowing(rows.facts().about(ofInterest(rows), detail.mostColumnsExplained()))
+            : rows);
   }
 
   /** The layout may be stated on a column that is not returned, but equals one that is. */

@@ -89,3 +89,69 @@ No run gave a wrong answer or lost a confirmed write.
 | (i) `FaultsTest` reads jobs after the third, not the first | Yes. Two jobs that create users come first, and it still asks for exactly the same two rows. |
 | (j) The simulation's transport, and its heartbeat's threads | Yes. Questions, answers and cancellations cross the same links at the same rates, and a question still arrives after its caller has died. Seeds 0 to 299 pass at 472e12b, with 56,674 messages lost, 9,718 late and 58,284 repeated. All eight of its planted bugs are caught, by seed 31 at the latest. The heartbeat's threads are virtual there, so it cannot show one that starves. |
 | (k) Nested NOT IN and self-joined WITH must now succeed | Yes. They go deeper than what was refused, and the first counts its scans. But the refusal that was left passed however long it took: finding 6. |
+
+## The second check: full links, racks and write errors
+This one was made after the work on slow networks, again by someone who had written none of the code. Its client is kept in
+[`scripts/outside-check`](../scripts/outside-check/README.md), so anyone can repeat it. It starts its nodes with `stowage node`, since `up` cannot
+name racks: three catalog members, two coordinators, and six workers in racks of four and two. The machine was busy, so times say little.
+
+### The promises
+| Promise | Check |
+|---|---|
+| A fault costs time, never a right answer | Joins of 60,000 rows that exchange both inputs and their output, against answers computed in Python. Each is summed at once, and read row by row at the end. |
+| Confirmed data is never lost; nothing partial or failed appears | Batches from COPY, VALUES and SELECT must be read whole, once, and from their confirmation on. A counter must equal its increments. Each run ends by emptying two workers' disks and reading every table. |
+| An old or empty disk catches up first | Workers and members come back on both kinds, also after all nodes were killed. Two members that lack a confirmed write are started without the third, and must not answer. |
+| One outcome for a key | A fifth of the writes are sent again, to either coordinator. Another text, other COPY rows or another bound parameter must get 22023. |
+| Congestion fails no job, repeats no work and gets no worker declared dead | Six clients keep a link of 30 Mbit/s 99% full for three minutes, the last with 2% of the packets lost. No statement may see an error or have a retry, and no incarnation may change. |
+| Third copies of computed rows wait, but only until the deadline | With `--copy-deadline 60`, some must wait over 20 s, and all must exist after 105 s. Those two limits are the check's own. |
+| Third copies of COPY and VALUES never wait | They must exist within 20 s. |
+| The second copy is in another rack | The holders of each partition are read as soon as its job returns. |
+| A member recovers from write errors | Its writes fail for 9 s. It must then come back by itself. |
+
+Twelve forgeries of a record were tried. One passed, because the first six jobs on the capped link were not judged. Now they are, and all twelve are caught.
+
+### Runs
+| Commit | Scenario | Faults | Statements | Tables read whole | Keys used again | Third copies of computed rows, median and longest | Of outside rows, longest | Breaches |
+|---|---|--:|--:|--:|--:|---|---|---|
+| d08d39a | Congestion | 1 | 1,233 | 136 | 68 | 59 s, 70 s | 0.0 s | findings 1 to 3 |
+| d08d39a | Faults, seed 1 | 20 | 2,944 | 126 | 173 |  |  | none |
+| 204c9e4* | Congestion | 1 | 1,260 | 134 | 75 | 59 s, 66 s | 1.3 s | none |
+| 204c9e4* | Faults, seed 2 | 20 | 4,042 | 150 | 289 |  |  | none |
+| e748b5c | Congestion | 1 | 1,251 | 137 | 84 | 57 s, 66 s | 1.6 s | none |
+| e748b5c | Faults, seed 3 | 20 | 4,068 | 152 | 277 |  |  | none |
+| bf71881 | Congestion | 1 | 1,256 | 137 | 72 | 58 s, 66 s | 0.1 s | none |
+| bf71881 | Faults, seed 4 | 20 | 3,530 | 130 | 248 |  |  | none |
+
+\* Before a rebase. Copies are looked at about every two seconds. The fault in a congestion run is the loss of two disks at its end.
+
+### Findings
+No run gave a wrong answer, lost a confirmed write, or gave a key two outcomes. Under faults a few statements failed with 58030, as
+documented: a query whose worker died while it delivered rows, or a COPY whose coordinator died.
+
+1. **Cured: on a full link, a job could be published with all its copies in one rack.** When the copy to the other rack is slow, the writer
+   also tries a spare. It was told which members share its rack, but not which spares do, so any spare counted as another rack. It struck one
+   partition in 746, so the clean runs since prove little by themselves. `HomesTest` fails without the cure.
+2. **Open: with 2% loss on a full link, `system.nodes` once showed a healthy catalog member as `down`**, in one look of 81. A member has two seconds
+   to describe itself. No job depends on that state, but an operator's alarm might. The check first counted this as a death, and now looks only at
+   workers and coordinators, which is what is promised.
+3. The check also took 21 retries for repeated work. Its two writers of the counter race, and the loser is meant to run again. It now
+   records each job's target, and no later run had a retry on any other.
+4. **Cured: the two planted bugs that remove Commit's fence no longer compiled.** As in the first check, nothing in the build notices that. All 23
+   compile now; only the simulation's eight were run.
+
+**Not checked:** faults that overlap, other than on a capped link and in the two staged cases; a link for each worker; TLS; five members; upgrades;
+clocks; full disks; real power cuts; poison jobs; overload; racks under faults; the repair of a file that is down to one copy going first; and work that
+was repeated but is not counted in `system.jobs`.
+
+### Fault tests that were changed since 9615486
+| | Is it as strict as before? |
+|---|---|
+| The flood | Yes. `Overload`, `Flood` and `OverloadTest` are unchanged. Only the way that their clients parse a URL is new. |
+| `FaultsTest`, from 13 faults to 15 | Yes. There are two new kinds, it still draws one of each, and no limit moved. But the seed now draws other victims and times, and in a long run each old kind is a quarter rarer, since there are 17 kinds for 13. |
+| Two members are never skewed at once | Yes. It restricts only a new kind. But nothing on real processes tries the documented case of no third clock to outvote a wrong one; `JobsTest` does, on the state machine. |
+| The rules of `bench faults` | Stricter. A slow or lossy link excuses no failed job or read and no death, and a fallback to the naive plan is a breach. The same holds for fallbacks in `RealCluster`, the simulation and the coordinator's `FaultsTest`, which allows only the one that it plants. |
+| The simulation | No check, rate or limit moved. All eight of its planted bugs are caught at e748b5c, one only after finding 4. But its new probe of a link answers at once and is never wrong, and nothing makes its links full, so it tries neither a false alarm nor a copy that waits. |
+| `JobsTest.keysOutliveTheBoundedHistory` | **No.** Its replacement built a catalog with an empty history by hand, so it would pass if eviction dropped keys too. It is back, with 510,000 jobs. One weakening stays, because the system changed: once a job has left the history, its key gives the same SQLSTATE but no longer the same message. |
+| `CatalogServerTest`, on strangers | **No.** It went from the catalog's client to one raw call, so it no longer showed that the client gives the reason. It now does both. |
+| `TransportTest` | Nearly. It runs with and without TLS. A stranger now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its patience ends. |
+| `LifecycleTest`, `RecoveryTest`, `UpkeepTest`, `SocketEngineTest`, `RegistrarTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |

@@ -121,6 +121,8 @@ Twelve forgeries of a record were tried. One passed, because the first six jobs 
 | e748b5c | Faults, seed 3 | 20 | 4,068 | 152 | 277 |  |  | none |
 | bf71881 | Congestion | 1 | 1,256 | 137 | 72 | 58 s, 66 s | 0.1 s | none |
 | bf71881 | Faults, seed 4 | 20 | 3,530 | 130 | 248 |  |  | none |
+| **4fde0d1** | Congestion | 1 | 1,284 | 138 | 77 | 58 s, 65 s | 0.0 s | none |
+| **4fde0d1** | Faults, seed 5 | 20 | 3,198 | 122 | 222 |  |  | none |
 
 \* Before a rebase. Copies are looked at about every two seconds. The fault in a congestion run is the loss of two disks at its end.
 

@@ -191,7 +191,8 @@ public final class Dispatcher {
         if (!settled || running.isEmpty()) {
           launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
         }
-        Optional<Call> call = pacer.await(ended, Stragglers.GRACE.dividedBy(4));
+        Optional<Call> call = pacer.await(ended, Stragglers.SAMPLE_INTERVAL);
+        stragglers.sample(running, execution.clusterLoad(), pacer.nanos());
         settled = call.isPresent() ? receive(call.get()) : watch();
       }
     } finally {
@@ -356,9 +357,7 @@ public final class Dispatcher {
     }
     Map<Integer, List<SlotRun>> lostOf = new HashMap<>();
     launch(
-        stragglers.among(running, pacer.nanos()).stream()
-            .filter(
-                call -> Stragglers.isWorthRepeating(call, execution.clusterLoad(), pacer.nanos()))
+        stragglers.among(running).stream()
             .flatMap(call -> call.slots().stream())
             .filter(
                 run ->

@@ -9,26 +9,46 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
  * Tells which calls have taken so much longer than their stage's others that a second try is worth
- * it.
+ * it. Time in which a call may have waited for the network does not count: a second try would move
+ * the same bytes over the same links.
  */
 final class Stragglers {
-  static final Duration GRACE = Duration.ofSeconds(1);
+  static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
+  private static final Duration GRACE = Duration.ofSeconds(1);
   private static final Duration HUNG = Duration.ofMinutes(1);
   private static final int TIMES_THE_MEDIAN = 3;
   private static final int ALWAYS_FEW = 4;
   private static final int ENDED_FOR_EACH_STRAGGLER = 20;
 
   private final Map<StageRun, List<Long>> durations = new HashMap<>();
+  private Map<Call, Long> computingNanos = Map.of();
+  private OptionalLong sampledAt = OptionalLong.empty();
+
+  /** Adds the time since the last sample to the calls that are not waiting for the network. */
+  void sample(Collection<Call> running, ClusterLoad load, long now) {
+    if (sampledAt.isPresent() && now - sampledAt.getAsLong() < SAMPLE_INTERVAL.toNanos()) {
+      return;
+    }
+    Map<Call, Long> updated = new HashMap<>();
+    for (Call call : running) {
+      long elapsed = Math.min(now - sampledAt.orElse(now), now - call.startedAt());
+      long added = mayWaitForNetwork(call, load, now) ? 0 : elapsed;
+      updated.put(call, computingNanos.getOrDefault(call, 0L) + added);
+    }
+    computingNanos = updated;
+    sampledAt = OptionalLong.of(now);
+  }
 
   void ended(Call call, long now) {
     durations.computeIfAbsent(call.stage(), _ -> new ArrayList<>()).add(now - call.startedAt());
   }
 
-  List<Call> among(Collection<Call> running, long now) {
+  List<Call> among(Collection<Call> running) {
     List<Call> late = new ArrayList<>();
     running.stream()
         .collect(Collectors.groupingBy(Call::stage, LinkedHashMap::new, Collectors.toList()))
@@ -38,25 +58,23 @@ final class Stragglers {
                   durations.getOrDefault(stage, List.of()).stream().sorted().toList();
               if (areFew(calls.size(), ended.size())) {
                 long limit = GRACE.toNanos() + TIMES_THE_MEDIAN * ended.get(ended.size() / 2);
-                calls.stream().filter(call -> now - call.startedAt() > limit).forEach(late::add);
+                calls.stream()
+                    .filter(call -> computingNanos.getOrDefault(call, 0L) > limit)
+                    .forEach(late::add);
               }
             });
     return late;
   }
 
-  /**
-   * Whether a late call's own worker is to blame. If the network may be, a second try would move
-   * the same bytes over the same links. A worker that is not computing is waiting for a message,
-   * unless its disk hangs, which is assumed only after a long time.
-   */
-  static boolean isWorthRepeating(Call call, ClusterLoad load, long now) {
+  /** A worker that is not computing is waiting for a message, unless its disk hangs. */
+  private static boolean mayWaitForNetwork(Call call, ClusterLoad load, long now) {
     WorkerId worker = call.worker();
     boolean usesNetwork = call.stage().usesNetwork();
     if (usesNetwork && load.networkMayDelay(worker)) {
-      return false;
+      return true;
     }
-    return now - call.startedAt() > HUNG.toNanos()
-        || (load.isComputing(worker) && !(usesNetwork && load.isTransferring(worker)));
+    return now - call.startedAt() < HUNG.toNanos()
+        && (!load.isComputing(worker) || (usesNetwork && load.isTransferring(worker)));
   }
 
   /** When many are late the cluster is busy, and rivals would only make it busier. */

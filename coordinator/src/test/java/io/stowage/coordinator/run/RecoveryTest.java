@@ -128,6 +128,27 @@ final class RecoveryTest {
   }
 
   @Test
+  void aTaskWhoseInputCameLateIsNotRunTwiceOnceItComputes() throws InterruptedException {
+    WorkerId worker = new WorkerId("w2");
+    rig.load.report(worker, new WorkerLoad(LinkLoad.IDLE, 1, false, true, List.of()));
+    Executor downloaded = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+    Executor computed = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
+    rig.interceptor =
+        (stage, tasks, send) ->
+            stage.id() == 1 && tasks.getFirst().worker().equals(worker)
+                ? send.get()
+                    .whenCompleteAsync(
+                        (_, _) ->
+                            rig.load.report(
+                                worker, new WorkerLoad(LinkLoad.IDLE, 1, true, false, List.of())),
+                        downloaded)
+                    .thenApplyAsync(outcomes -> outcomes, computed)
+                : send.get();
+
+    assertThat(rig.run(THREE_STAGES).run().figures().retries()).isZero();
+  }
+
+  @Test
   void workMovesOffAFullDiskAndFailsSayingSoIfAllAreFull() throws InterruptedException {
     fillDisks(new WorkerId("w2")::equals);
     Rig.Ran ran = rig.run(THREE_STAGES);

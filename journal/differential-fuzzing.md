@@ -70,6 +70,7 @@ On a shared machine, 12 threads ran 6,000 jobs in 54 s, warm-up included. A job 
 | `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the held NULLs and the vanishing draft); stopped |
 | `scripts/fuzz 200000 100000 12` | 8b1d96d with those two fixes | 100,000 | none wrong, in 1,234 s |
 | `scripts/fuzz 300000 100000 16` | 0df8a4f, after every fix above | 100,000 | none wrong, in 428 s on 16 cores |
+| Ten parts, with seeds from 700000 | 4fde0d1, with [the new front end](sql-front-end.md) | 125,000 | none wrong, in 106 to 170 s a part on 8 cores |
 
 The second was pinned to 12 cores of a machine at a load of about 100. Of its 400,000 runs, 250,000 gave rows. After a
 crash, 6,033 repeated tasks and 2,009 needed a new attempt.

@@ -90,7 +90,8 @@ and with trust in contents, though neither was seen to matter.
 ## Jobs of many waves
 The rest of a job is planned again after each wave, so a join of 64 tables was planned for 3.3 s in all, on a busy machine. Those
 re-plans only improve physical choices, and so may depend on a clock where the join order may not. They now stop after half a second
-in all. Those that the byte bound demands still happen, and the fuzzer runs a seventh of its jobs with no others.
+in all. Those that the byte bound demands still happen, and the fuzzer runs a seventh of its jobs with no others. After a
+second in all, the next refused broadcast ends broadcasting for the job ([found by the SQL fuzzer](sql-fuzzing.md)).
 
 Three other causes of slow planning were [found from outside](outside-check.md). NOT IN read its subquery twice, so nesting doubled
 the plan: a subquery with NOT INs of its own is now shared. The checker's facts doubled with every self-join of a WITH query: beyond 256

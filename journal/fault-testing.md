@@ -69,6 +69,12 @@ hour and 108% of it got done; memory went from 2,500 to 3,883 and 4,683 MB. But 
 failed. The run's details were not kept. It sent some 116,000 jobs, and `system.jobs` remembers the last 50,000, refusals included, so the
 likely cause is that refusals pushed confirmed jobs out of it before the checker looked. A later run confirmed it. No other rule was broken.
 
+**With that mended, the longer flood passed** on the quiet machine, in one run at 204c9e4. The peak was 354,960 jobs an hour, arrivals were
+10.0 times that, and **86%** of it got done. Memory went from 2,946 to 4,153 and 4,685 MB, which is 13% over the second half. Of 105,386
+jobs, 26,294 ran and 79,092 were refused. Every rule that the run tried held, among them all 210,772 checks that a key has one outcome.
+**On a machine of eight cores it failed**, at ad52fc9: every rule held over 83,630 jobs, and memory was 2,762, 3,748 and 3,927 MB, but
+only **64%** of the peak got done.
+
 On the busy machine, one run to a row. *Apart* means six cores for the nodes, through a
 `--launcher` that pins them, and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.
 

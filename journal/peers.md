@@ -1,9 +1,9 @@
 # Spark and DuckDB as contestants
 
 Stowage's targets are ratios to Spark and DuckDB, so a slow peer would be a false gain. This is how they are run, and what was
-tried to make them faster. **All timings are from a 32-core machine with a load average of 35 to 155 from other work**, with the
+tried to make them faster. **All timings before "On a quiet machine" are from a 32-core machine with a load average of 35 to 155 from other work**, with the
 peer pinned to 16 cores. Jobs an hour swung by a factor of two with that load, so the choices follow processor seconds, and a gap
-under 15% is a tie. They should be looked at again on a quiet machine: `--spark-buckets`, `--spark-set` and `--duckdb-set` do that.
+under 15% is a tie. Only DuckDB's threads have been tried again since; `--spark-buckets`, `--spark-set` and `--duckdb-set` do that.
 
 ## Taking turns
 Two runs of DuckDB with nothing changed once differed by a third. So `--contestants` loads each system once and has them run the
@@ -71,8 +71,8 @@ Freight at scale 1, three rounds of 120 jobs, all variants in turn in each round
 | inputs in DuckDB's own tables, in memory | 49, 47, 43 | 32, 52, 51 |
 
 Sorted inputs save it a quarter. LZ4 took no more processor time in any round, and is what Stowage writes. **Wrong guess: as many threads as
-cores.** The eight submitting threads work too, so 16 meant 23 on 16 cores. It now gets 9, which makes 16. That gain may be the
-load's doing, so a quiet run should also try `--duckdb-set threads=16` and quote the better.
+cores.** The eight submitting threads work too, so 16 meant 23 on 16 cores. It now gets 9, which makes 16. A quiet machine
+showed a smaller gain, below.
 
 ## Checking three systems' answers
 Values are compared for all of them. Spark agreed with the reference on all 40 templates and TPC-H's 22 queries, at scale 0.05.
@@ -88,3 +88,21 @@ Values are compared for all of them. Spark agreed with the reference on all 40 t
 Every job has a key, and is sent again through any coordinator while its outcome is unknown, 200 times at most. A frozen
 coordinator closes no socket, so 60 s of silence counts as unknown too (not tried). With one of two coordinators killed three
 seconds into a night of 120 jobs, all were right, each had one row in `system.jobs`, and the slowest took 8.7 s.
+
+## On a quiet machine
+At ea9e2d5, DuckDB ran with 9 and with 16 threads (`--contestants duckdb --seed 310 --duckdb-set threads=N`). The two ran side by side,
+each on its own 16 cores of an otherwise idle machine, so their rates compare with each other but not with those of a run alone.
+
+| Thousand jobs an hour, by round | 9 threads | 16 threads |
+|---|---|---|
+| Night, scale 1, 120 jobs | 100, 155, 148 | 96, 144, 136 |
+| TPC-H, scale 1, 66 jobs | 189, 182, 168 | 171, 190, 173 |
+| TPC-H, scale 10, 22 jobs | 12.8, 15.6, 15.0 | 12.7, 13.5, 15.0 |
+
+Nine threads are 4 to 9% better for the night and tie for TPC-H, so they stay.
+
+**Not tried again:** DuckDB on the night at scale 10, its other settings, and all of Spark's. On the quiet machine Spark kept about 14.5
+of its 16 cores busy, so choosing by processor seconds was probably sound at scale 1. Its buckets at scale 10 are still a guess.
+
+In one round of [the night at scale 10](../docs/performance.md#the-night-at-scale-10), DuckDB ran 25 times slower than in the others,
+and two jobs failed on a full disk while spilling. The cause is not known. Its memory limit is the first setting to look at.

@@ -19,6 +19,7 @@ import io.stowage.protocol.version.VersionWire;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -104,6 +105,7 @@ public final class Replica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.standing = standing;
+    restoreEmptyMetadata(groupFolder(group, folder));
     machine = new LogMachine(new Snapshots(groupFolder(group, folder)));
     rpc = new PeerRpc(group, transport, standing);
     server =
@@ -125,6 +127,19 @@ public final class Replica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       server.close();
       throw explain(e, folder);
+    }
+  }
+
+  /**
+   * If Ratis fails to write its term and vote, it still puts the empty file in place of the last.
+   * That is no reason to give the log up: rejoining voids every earlier term and vote anyway, and
+   * the epochs that it needs for that are promised in another file.
+   */
+  private static void restoreEmptyMetadata(Path groupFolder) throws IOException {
+    Path metadata = groupFolder.resolve("current").resolve("raft-meta");
+    if (Files.exists(metadata) && Files.size(metadata) == 0) {
+      Path restored = groupFolder.resolve("raft-meta.new");
+      Durably.move(Files.writeString(restored, "term=0\nvotedFor=\n"), metadata);
     }
   }
 

@@ -227,6 +227,26 @@ class CatalogServerTest {
   }
 
   @Test
+  void aMemberWhoseVoteWasEmptiedByAFullDiskKeepsItsLog() throws IOException {
+    try (LocalGroup group = new LocalGroup(root, 3).found()) {
+      Scenario s = new Scenario(group.catalog, 2);
+      group.stop(2);
+      s.write("t", w(0), w(1));
+      group.stop(0, 1);
+      group.wipe(0);
+      for (Path vote : group.files(1, "raft-meta")) {
+        if (vote.endsWith("raft-meta")) {
+          Files.writeString(vote, "");
+        }
+      }
+
+      group.start(0, 1, 2);
+      assertThat(names(group)).containsExactly("t");
+      assertThat(group.folder(1).resolve("damaged")).doesNotExist();
+    }
+  }
+
+  @Test
   void aBackupRestoresWithCollectionSuspended() throws IOException {
     try (LocalGroup group = new LocalGroup(root, 3).found()) {
       Scenario s = new Scenario(group.catalog, 2);

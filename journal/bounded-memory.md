@@ -92,8 +92,12 @@ a counted repetition in a regular expression is compiled as copies; reading a nu
 
 **So this run failed its own check.** Both refusals were `max(u)` over a frame of five rows: the window kept the texts of frames that
 it had passed, up to 1,024 of them. The commit after it gives them up. The episodes that had met this were then run again with the same seed,
-and passed; the whole run was not repeated. The last row shows that a worker of 300 MB has little to spare: reservations for the
+and passed. The last row shows that a worker of 300 MB has little to spare: reservations for the
 batch in hand are granted even by a full pool.
+
+**The whole run was repeated at d08d39a, on a quiet machine of eight cores, and passed.** Of 512 statements, 426 succeeded, 58 met a limit, 2 were
+out of range and 26 timed out. No node died, and all 1,320 jobs of the night were right. Every timeout was answered within 0.5 s. The cluster was idle
+within 0.3 s of it, except after a write to a million range partitions, which took 2.4 s and so misses "about a second".
 
 The short form, in `HostileStatementsTest`, took 56 s on the same busy machine.
 

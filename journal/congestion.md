@@ -43,10 +43,17 @@ Heartbeats carry each worker's *pressure*: the share of the last ten seconds in 
 [window](flow-control.md) holds. A task that downloads or writes gets no speculative copy while its worker's pressure is over a tenth,
 or while that of a tenth of all workers is. A task that only scans still may, since it moves nothing.
 
+That was not enough. A link that is slow but carries only small jobs raises no pressure, and on links of 2 Mbit/s eight jobs started 31 speculative
+tasks. So heartbeats also say whether the worker is computing, and whether a task waits for a transfer. A late task is repeated only if its
+worker is computing and, where the stage uses the network, waits for no transfer. A worker that does neither is waiting for a message, or
+its disk hangs, which is assumed after a minute. The same jobs then started none in three runs of five, and 3 and 15 in the others.
+Once [small exchanges shared one window](flow-control.md#small-exchanges), they started none in three runs.
+
+We took that for the end of it, until `SlowNetworkTest` failed in the whole suite, with 23. Lateness was still counted from a call's start, so a task
+whose input had come late got its copy as soon as it began to compute, and on a busy machine a heartbeat catches that moment. Now only the time
+in which the network is not to blame counts. Twelve runs on overloaded cores then restarted no task, and carried 1.09 to 1.24 times the useful bytes.
+
 ## What it showed
 These changes were not measured apart from [flow control](flow-control.md), which has the figures. With both, no job failed on any
 capped network that we tried, and no worker was declared dead. On a congested link a job got round a one-way cut in 11.6 s, and a
 silent death was declared in 9.2 s ([the tests](measuring-the-network.md)).
-
-**Left alone.** A link that is slow but carries only small jobs raises no pressure, so its delays can still start speculative tasks:
-28 in a fault run of slow links and packet loss, where the old code started 256.

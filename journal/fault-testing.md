@@ -40,6 +40,18 @@ after each. The third kept every promise.**
   eight oversubscribed cores. A coordinator now warms up on a larger job, four times and under each planner. On a calmer machine
   the slowest of the first eight plans fell from 171, 221 and 168 ms to 79, 88 and 79. A machine that is starved enough can still take 3 s.
 
+**With write errors, skewed clocks, slow links and packet loss**, 17 kinds in all. Each ran alone on a machine of eight cores.
+
+| Command | Commit | Jobs | Faults | Outcome |
+|---|---|---|---|---|
+| `--seed 5` | ad52fc9 | 23,697 | 202 | Every rule held; `NO_FALLBACK` was untried. |
+| `--seed 9 --jobs 2000 --faults 85` | bf71881 | 11,914 | 86 | Every rule held. |
+| `--seed 2 --upgrade` | d08d39a | 30,822 | 134, and 37 steps of upgrade and rollback | **Failed**: the catalog stayed down. See below. |
+
+The upgrade's steps all succeeded. Then one member's disk was full while bytes of another's log were flipped, and
+[the first gave up its log too](write-errors.md#a-full-disk-emptied-the-vote). No answer was wrong, but seven jobs never learned their outcome and the
+tables could not be read at the end. **The cause is fixed, but this run has not been repeated.**
+
 **Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs were
 confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held but that on
 garbage, which the three workers' `origin` files broke by 288 bytes; see below.

@@ -47,15 +47,16 @@ A system could pass all of these by never suspecting anyone. `bench faults detec
 direction on the congested link, and then kills one without letting a packet out. A small job must get around the cut in 30 s, and
 the death must be declared in 15 s. On the new code they took 11.6 s (5.9 s without the cut) and 9.2 s.
 
-## Open
+## What the test found later
 `SlowNetworkTest` passed when flow control came. After the block codec was changed, its bound on the kernel's bytes no longer held. Every job
-was still published and right. The bound has not been loosened.
+was still published and right. The bound was not loosened.
 
 | At c458eee | Carried over useful bytes | Tasks restarted | Useful share of the links |
 |---|---|---|---|
 | One link of 12 Mbit/s, three runs | 1.28, **1.32**, 1.25 | 0 | 73%, 65%, 74% |
 | 2 Mbit/s for each worker | **1.49** | **31**, with `retry_bytes` of 0 | 42% |
 
-Duplicate TCP segments were 0.4 MB of an excess of 7.6, and an idle cluster sends 13 KB/s. We suspect speculative copies of tasks that only
-wait for the link. We also suspect that the excess is older, and that compression on the link hid it: `wire_bytes` is counted before
-that, so useful bytes are overstated by whatever it saves. Neither is confirmed.
+Duplicate TCP segments were only 0.4 MB of an excess of 7.6. We fixed three causes: [speculative copies](congestion.md#speculative-tasks) of tasks
+that only waited for the link, [third copies](third-copies.md) that repair sent while their writers still did, and
+[small exchanges](flow-control.md#small-exchanges) that bypassed the window. At bf71881 the ratio was 1.13 on one link, and 1.10 in each of three runs
+with a link for each worker. Useful bytes are still overstated by what the link's compression saves on exchanges.

@@ -16,7 +16,8 @@ seconds could be sent twice, by the writer and by repair.
 | **The writer while there is room, and otherwise repair** | Built. |
 
 The writer's background parcels wait while exchanges or second copies have a backlog, and it gives the copy up once its pressure passes 0.35.
-Repair leaves a file alone for three rounds after its job has *ended*. Its transfers now outlast its rounds, so a background copy that
+Repair leaves a file alone for three rounds after its job has *ended* and its writer's heartbeats have stopped listing it as being copied.
+(The three rounds alone were our first attempt. On a slow link a writer needs longer, and the copy was again sent twice.) Repair's transfers now outlast its rounds, so a background copy that
 is crawling never holds up a file that is down to one copy; such a file's background transfer is cancelled and made again in the foreground.
 
 Rows are recomputable if the job reads published tables, none of which it replaces or appends to. COPY, import, VALUES and

@@ -24,6 +24,15 @@ catalog until that one is back.
 A rejoin costs the others an election, so the member first writes and syncs 4 MB, once a second, until that succeeds. Errors in writing
 a term, a vote or a received snapshot end the run of Ratis too, since it changes those in memory before it writes them.
 
+## A full disk emptied the vote
+[A long run](fault-testing.md#runs) showed that a failed write can also destroy what was there. Ratis writes its term and vote to a new file, and renames that
+into place when it is closed, even if the write failed. The member then found an empty file, took its log for damaged and set it aside. Another member's
+log had really been damaged in the same second, so two of three were blank, and the catalog rightly refused to start.
+
+An empty file is now written again with term 0 and no vote, and the log is kept. [Rejoining](rejoin.md) voids all earlier terms and votes at every
+start, and the epochs that it needs are promised in our own file. Restoring the term from memory would not survive a kill. The simulation does not
+model a member that forgets only its term, so this rests on that argument and on one test in `CatalogServerTest`.
+
 ## The fault
 `WRITE_ERRORS` sets the running process's limit on file size to 0 with `prlimit`. Every write to a file then fails, also into allocated
 space, and it needs no privileges. It does not make a sync fail by itself, nor a read. The fault counts only if a member says that it is

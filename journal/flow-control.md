@@ -1,0 +1,90 @@
+# Flow control
+
+**Decision.** Each worker has two delay-based windows, one for all its downloads and one for all its uploads. A task's input is
+downloaded before the task takes a core. Jobs are admitted well beyond the memory that they would need all at once.
+
+Every figure from separate machines is from one run, and those machines differ in speed by a factor of two. Differences of under a
+fifth between two runs mean little. Seeds 21 and 47 were used for tuning. The results are in [docs/scale.md](../docs/scale.md#a-saturated-network).
+
+## The problem
+On 100 machines capped at 100 Mbit/s, a round that the links could carry in 251 s had not ended after 1,042 s. [Mistaking congestion for
+death](congestion.md) made it fail, but three other things made it slow.
+
+- Nothing bounded the bytes in flight towards a machine. A hundred senders overflowed its link's queue, and TCP backed off.
+- Every receiver read its senders in the same order, so most links were idle while one was full.
+- A task held its core while it waited for its input, and fetched only while it had a core. A one-core worker used its link or its core, never both.
+
+## Bounding the bytes in flight
+| | Outcome |
+|---|---|
+| Senders push, with credits from each receiver | Not built. A receiver that pulls already gives credits, and a pushed block has nowhere to go when its task moves. |
+| A fixed bound, as Spark has | Not built. 48 MB is four seconds of queue at 100 Mbit/s, and what suits that link would throttle 10 Gbit/s. |
+| A configured link speed | Not built. It is wrong as soon as the link is shared, which is the customer's case. |
+| One window for both directions, steered by delay | Built first. At 30 Mbit/s workers had a backlog 93% of the time, yet used half of their links: an upload took the place of a download, although a link carries both at once. |
+| **A window for each direction** | Built. The same run used 60 to 77% of the links. |
+
+A request is a sixteenth of the download window, so that about sixteen senders are busy for each receiver, and they are chosen in a
+different order on each worker.
+
+### The target delay
+On 16 machines a longer target seemed better, so we first chose 250 ms.
+
+| Target, ms | 125 | 250 | 500 | 1,000 |
+|---|---|---|---|---|
+| Share of the links in use, over the workers | 54-66% | 63-69% | 60-71% | 63-77% |
+
+That was a wrong guess, because the kernel counts retransmissions as use: at 250 ms they were 20 to 25% of the packets. On 100 machines
+some connection always lost several packets in a row, and then a whole stage waited 6 to 9 s for it, on idle links. We also saw that any
+division of a shared link between windows was stable, so a worker that had fallen behind stayed behind.
+
+| 100 machines at 100 Mbit/s, scale 500 | Seconds for 40 jobs |
+|---|---|
+| 250 ms (the rule of 3d34136) | 102.8 |
+| 250 ms, 128 KB added in each round trip, and half the reaction to lateness | 123.1 |
+| **125 ms, and 64 KB added in each round trip** | 92.8 |
+| The same, and a download connection that is silent for 2.5 s is replaced (e748b5c) | 92.4 |
+
+The constant increase makes windows converge to equal shares, as in TCP. Replacing a silent connection should have cut the backoff short,
+since a new one does not inherit it. It gained nothing there, and on links of 2 Mbit/s it sent 238 of 581 requests again, so it was removed.
+
+### Small exchanges
+The first call to a sender may have to wait while the sender arranges its rows, so its delay says nothing about the link, and it takes no turn.
+Its answer carries the blocks if they are few, which saves small jobs a round trip. At first each stage could ask for half of the spare window that
+way. Counting bytes by kind of call showed that eight jobs on links of 2 Mbit/s moved *all* their exchanges so: the windows learned nothing and the
+links overflowed. Stages now share that allowance. The kernel's bytes fell from 1.23-1.27 times the useful ones to 1.10, in three runs.
+
+## Who goes first
+A stage ends with its last task, so it helps little if each worker serves the jobs in a different order. Every transfer is due when a link of
+10 MB/s would have carried it, and requests go in that order. Small jobs overtake large ones, and large ones do not starve.
+We first took each worker's measured speed, with which workers disagreed about the order. Control messages have connections of their own and
+are never queued. [Third copies](third-copies.md) go only when nothing else waits.
+
+## Overlap
+`StageInputs` downloads a task's whole input, to memory or to disk, before the task takes a slot. The alternative, a task that gives
+up its slot whenever its input runs dry, would keep its hash tables and sort buffers meanwhile, so the memory would limit how many can wait.
+The price is that an input which does not fit in memory is written and read once more. A download survives its task's failure, so a lost
+sender costs only that sender's share.
+
+## Admission
+With 16 workers at scale 80, only two of eight jobs ran during the first 24 s. [Admission](admission.md) added up their estimated memory, although
+a job holds that memory only while its tasks have cores. Running jobs may now need eight times the memory between them. A job that moves nothing
+then computes while others wait for the links. The factor was chosen so that all eight run, and was not tuned further.
+
+## Compression
+While a worker's link is slow and busy and no task waits for a core, blocks and parcels are compressed again with zstd. That saved about 12% of
+the exchanges' bytes and 14% of the copies'. [A better block codec](block-codec.md) saved more, 27 to 32%, on every network.
+
+## What we learned about the targets
+- **Half of blind's exchange bytes never leave their worker.** Of 85.0 GB, 40.5 were deliveries to self: the blind planner repartitions rows
+  by the key that they are already partitioned by, so they go to where they are. The arithmetic behind "aware does twice blind's jobs" counted
+  those bytes on the links. We did not make blind send them, which would have been a worse opponent and not a better system.
+- **With one core for each worker, 100 Mbit/s is no longer the only limit.** The uncapped round takes 65 s and the capped one 97, in which
+  the links are under half full and the cores a third. Our explanation is that each stage waits for its slowest machine and each round for its longest
+  job (45 s), and that eight jobs are too few to fill those gaps. More jobs at a time have not been tried.
+- **Flow control gained nothing on an uncapped network**: 88.9 and 69.7 s at 3d34136, with TLS, against 91.4 and 66.6 s at 9615486 without.
+  We had guessed that the idle cores there were waiting for the network, but the slowest machine was 95% busy. Cheaper operators then brought only 64 s.
+
+## Left alone
+- Receivers start to download when the sending stage has ended. Downloading from each sender as it ends would hide the slowest sender.
+- `wire_bytes` is counted before the link's compression, and `retry_bytes` misses a repeat that is abandoned half way.
+- A job keeps a slot for as long as a task runs, so long tasks delay short jobs.

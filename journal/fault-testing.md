@@ -51,6 +51,8 @@ after each. The third kept every promise.**
 The upgrade's steps all succeeded. Then one member's disk was full while bytes of another's log were flipped, and
 [the first gave up its log too](write-errors.md#a-full-disk-emptied-the-vote). No answer was wrong, but seven jobs never learned their outcome and the
 tables could not be read at the end. **The cause is fixed, but this run has not been repeated.**
+Two short runs with the fix (`--roles catalog --kinds full_disk,flipped_bytes,write_errors,restart --workers 3 --faults 30`, seeds 101 and 102) kept every
+promise over 12,484 jobs and 61 faults. We did not look whether either of them emptied the file again.
 
 **Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs were
 confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held but that on

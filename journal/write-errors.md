@@ -33,6 +33,9 @@ An empty file is now written again with term 0 and no vote, and the log is kept.
 start, and the epochs that it needs are promised in our own file. Restoring the term from memory would not survive a kill. The simulation does not
 model a member that forgets only its term, so this rests on that argument and on one test in `CatalogServerTest`.
 
+A review found no way for this to lose a write with three or five members. But a lone member could elect itself in term 1 before it has rejoined,
+so it still refuses to start on an empty file. It writes that file only when it starts, just after it has found its disk writable.
+
 ## The fault
 `WRITE_ERRORS` sets the running process's limit on file size to 0 with `prlimit`. Every write to a file then fails, also into allocated
 space, and it needs no privileges. It does not make a sync fail by itself, nor a read. The fault counts only if a member says that it is

@@ -105,7 +105,10 @@ public final class Replica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.standing = standing;
-    restoreEmptyMetadata(groupFolder(group, folder));
+    // A lone member could elect itself before it has rejoined, in a term below that of its log.
+    if (group.members().size() > 1) {
+      restoreEmptyMetadata(groupFolder(group, folder));
+    }
     machine = new LogMachine(new Snapshots(groupFolder(group, folder)));
     rpc = new PeerRpc(group, transport, standing);
     server =

@@ -60,5 +60,6 @@ have metaphors for names. A renamed catalog record needs the same rename in its 
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
-- The test command has not been run on 2 cores.
+- The test command has not been run on 2 cores. On 32 it takes about seven and a half minutes.
+- Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - All 23 planted bugs compile, but only the simulation's eight have been run against the present code.

@@ -19,6 +19,10 @@ Each file records one design decision: the problem, the options with their numbe
 
 ### First
 - **`bench faults --upgrade --seed 2` failed, and has not been repeated** since [its cause](write-errors.md#a-full-disk-emptied-the-vote) was fixed. It takes 45 minutes.
+- The SQL fuzzer has been shown to find 14 of the 15 reported bugs at 9615486, but [not yet an EXISTS within two INs](sql-fuzzing.md#on-the-old-code).
+  Its recorded run also ended as failed, because of the five timeouts below.
+- `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
+  for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
 - The night at scale 10 did 1.8 times DuckDB's jobs, where 2.5 had been measured at 9615486 with another seed and on another machine. The two versions have
   not been run alternately at that scale, so a regression is possible. At scale 1 the new one was 2 to 8% slower (5e6581a).
 

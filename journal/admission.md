@@ -56,7 +56,7 @@ arrivals to the job thus cost an eighth of the cluster before the catalog's part
 Refused rows share the history of 50,000 jobs, so a long flood pushes older rows out of `system.jobs`. Keys outlive that.
 
 ## Memory
-Reasoned, and pinned by `RoomTest`, `FootprintTest` and `OverloadTest`; its effect on a night that spills has not been measured.
+Reasoned, and pinned by `RoomTest`, `MemoryEstimatorTest` and `OverloadTest`; its effect on a night that spills has not been measured.
 
 A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two
 steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated bytes

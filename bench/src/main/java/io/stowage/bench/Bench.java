@@ -6,7 +6,7 @@ import io.stowage.bench.control.Headroom;
 import io.stowage.bench.control.Latency;
 import io.stowage.bench.faults.Faults;
 import io.stowage.bench.freight.Freight;
-import io.stowage.bench.hostile.Hostile;
+import io.stowage.bench.hostile.HostileStatementFuzzer;
 import io.stowage.bench.kernels.KernelBenchmarks;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.Skew;
@@ -29,7 +29,7 @@ import picocli.CommandLine.ScopeType;
       Arrivals.class,
       Refer.class,
       Faults.class,
-      Hostile.class,
+      HostileStatementFuzzer.class,
       Headroom.class,
       Latency.class,
       KernelBenchmarks.class

@@ -42,7 +42,7 @@ final class Scenario implements AutoCloseable {
     references = new References(server, arbiter);
   }
 
-  void run(Findings findings) throws SQLException {
+  void run(FuzzResults findings) throws SQLException {
     for (TinyTable table : tables) {
       references.define(table);
       table.stowageDefinition().forEach(this::define);
@@ -59,7 +59,7 @@ final class Scenario implements AutoCloseable {
     }
   }
 
-  private void runQuery(int number, Findings findings) {
+  private void runQuery(int number, FuzzResults findings) {
     String planner = choices.oneOf("aware", "aware", "aware", "aware", "blind", "naive");
     String broadcast = choices.oneOf("on", "on", "off");
     stowage.set("planner", planner);

@@ -21,7 +21,7 @@ class SqlFuzzTest {
         PostgresServer.HOW_TO_INSTALL);
     assertThat(programs).as(PostgresServer.HOW_TO_INSTALL).isPresent();
 
-    Findings findings = new Findings(1);
+    FuzzResults findings = new FuzzResults(1);
     new SqlFuzzer(programs.get(), findings).run(0, QUERIES, 4);
 
     // Speed is for the long run to judge, on a machine that does nothing else.

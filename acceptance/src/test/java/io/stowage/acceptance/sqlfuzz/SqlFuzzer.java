@@ -15,9 +15,9 @@ import java.util.stream.IntStream;
 /** Runs the scenarios of consecutive seeds side by side. {@code scripts/fuzz-sql} starts it. */
 public final class SqlFuzzer {
   private final Path postgresPrograms;
-  private final Findings findings;
+  private final FuzzResults findings;
 
-  SqlFuzzer(Path postgresPrograms, Findings findings) {
+  SqlFuzzer(Path postgresPrograms, FuzzResults findings) {
     this.postgresPrograms = postgresPrograms;
     this.findings = findings;
   }
@@ -25,7 +25,7 @@ public final class SqlFuzzer {
   /** The arguments are the first seed, and the numbers of queries, threads and examples. */
   public static void main(String[] arguments) throws IOException, SQLException {
     long start = System.nanoTime();
-    Findings findings = new Findings(Integer.parseInt(arguments[3]));
+    FuzzResults findings = new FuzzResults(Integer.parseInt(arguments[3]));
     new SqlFuzzer(
             PostgresServer.programs()
                 .orElseThrow(() -> new IOException(PostgresServer.HOW_TO_INSTALL)),

@@ -34,7 +34,13 @@ import picocli.CommandLine.Spec;
     description =
         "Runs a night while nodes fail, and checks what its clients saw against the promises.",
     showDefaultValues = true,
-    subcommands = {KillOne.class, Detection.class, Overload.class, Watch.class, Check.class})
+    subcommands = {
+      KillOne.class,
+      FailureDetectionCheck.class,
+      Overload.class,
+      Watch.class,
+      Check.class
+    })
 public final class Faults implements Callable<Integer> {
   /** Between episodes, so that some jobs meet no fault and must show two full copies. */
   private static final Duration CALM = Duration.ofSeconds(1);

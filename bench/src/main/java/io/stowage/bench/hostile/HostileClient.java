@@ -44,10 +44,10 @@ final class HostileClient implements AutoCloseable {
   }
 
   private final Connections connections;
-  private final Findings findings;
+  private final FuzzResults findings;
   private final Consumer<String> trace;
 
-  HostileClient(List<URI> coordinators, Findings findings, Consumer<String> trace)
+  HostileClient(List<URI> coordinators, FuzzResults findings, Consumer<String> trace)
       throws SQLException {
     this.connections = new Connections(coordinators, "SET planner = 'aware'");
     this.findings = findings;
@@ -118,7 +118,7 @@ final class HostileClient implements AutoCloseable {
 
   private Optional<String> judge(String sql, Leeway leeway, Duration timeout, Call call) {
     long start = System.nanoTime();
-    trace.accept("sending " + Findings.abbreviated(sql));
+    trace.accept("sending " + FuzzResults.abbreviated(sql));
     String outcome = "succeeded";
     try {
       return Optional.of(
@@ -147,7 +147,7 @@ final class HostileClient implements AutoCloseable {
               .formatted(
                   outcome,
                   Duration.ofNanos(System.nanoTime() - start).toMillis(),
-                  Findings.abbreviated(sql)));
+                  FuzzResults.abbreviated(sql)));
     }
   }
 

@@ -47,7 +47,7 @@ public final class Room {
     }
   }
 
-  /** Asks for a job's {@link Footprint}. */
+  /** Asks for the memory that {@link MemoryEstimator} expects a job to need. */
   public synchronized Claim claim(long footprint) {
     Claim claim = new Claim(footprint);
     if (claim.heavy) {

@@ -117,11 +117,11 @@ final class RepairTransfer {
 
   /** The copies that the target has gained. */
   Stream<Copies> made() {
-    return Findings.of(route.to(), made, topology, asOf);
+    return FuzzResults.of(route.to(), made, topology, asOf);
   }
 
   /** The copies that the source has found damaged. */
   Stream<Copies> damaged() {
-    return Findings.of(route.from(), damaged, topology, asOf);
+    return FuzzResults.of(route.from(), damaged, topology, asOf);
   }
 }

@@ -167,7 +167,7 @@ public final class Repairer {
                 transfers.add(
                     new RepairTransfer(
                         route, files, priority, workers, topology, asOf, clock.get())));
-    Findings surplus = new Findings(topology, asOf);
+    FuzzResults surplus = new FuzzResults(topology, asOf);
     plan.surplus().forEach(surplus::add);
     surplus.report(catalog, CopyCommand.DropSurplus::new);
   }

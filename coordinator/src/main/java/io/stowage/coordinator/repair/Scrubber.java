@@ -47,7 +47,7 @@ public final class Scrubber {
     if (unread.isEmpty() && !startNextTables()) {
       return pace.scrubPause();
     }
-    Findings damaged = new Findings(topology, asOf);
+    FuzzResults damaged = new FuzzResults(topology, asOf);
     List<CompletableFuture<Void>> answers = new ArrayList<>();
     long heaviest = 0;
     for (Map.Entry<WorkerId, Deque<DataFile>> entry : unread.entrySet()) {

@@ -2,7 +2,7 @@ package io.stowage.coordinator.work;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.Intent;
-import io.stowage.coordinator.admission.Footprint;
+import io.stowage.coordinator.admission.MemoryEstimator;
 import io.stowage.coordinator.copy.Spool;
 import io.stowage.coordinator.order.Order;
 import io.stowage.coordinator.reply.Presentation;
@@ -114,7 +114,7 @@ public final class Preparation {
     Plan plan = snapshot.plan(query, settings);
     return new Work(
         new Intent(plan.checked().assumptions(), statement.writes()),
-        new Footprint(snapshot.cluster().workers()).of(plan.checked().plan()),
+        new MemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
         site -> {
           Run run = site.run(plan);
           return new Harvest(targets.change(statement, query, run, site), answer.apply(run));

@@ -71,7 +71,7 @@ public final class Conversation {
 
   private void query(Message message) throws IOException {
     String text = message.string();
-    long bytes = Footprint.of(message, text.chars().filter(letter -> letter == ';').count());
+    long bytes = MemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count());
     client.memory().reserve(bytes);
     try {
       execute(client.session().parse(text));

@@ -53,7 +53,7 @@ final class ExtendedQuery {
           SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
     }
     Prepared prepared = new Prepared(parsed.getFirst(), declared);
-    statements.put(name, prepared, Footprint.of(message, prepared.parameterCount()));
+    statements.put(name, prepared, MemoryEstimator.of(message, prepared.parameterCount()));
     out.signal(Outbox.Signal.PARSE_COMPLETE);
   }
 
@@ -64,7 +64,8 @@ final class ExtendedQuery {
     Formats formats = Formats.read(message);
     var parameters = prepared.parameters(message.list(message::value), formats, client.session());
     // A portal keeps its statement alive, even after that has been closed.
-    long bytes = Footprint.of(message, parameters.size()) + Footprint.of(prepared.statement());
+    long bytes =
+        MemoryEstimator.of(message, parameters.size()) + MemoryEstimator.of(prepared.statement());
     portals.put(name, new Portal(client, prepared, parameters, Formats.read(message)), bytes);
     out.signal(Outbox.Signal.BIND_COMPLETE);
   }

@@ -16,7 +16,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
-class FootprintTest {
+class MemoryEstimatorTest {
   private static final PhysicalOperator SORT = new Sort(List.of(), 0);
 
   private static PhysicalPlan node(
@@ -34,7 +34,7 @@ class FootprintTest {
   }
 
   private static long onFourWorkers(PhysicalPlan root) {
-    return new Footprint(4).of(new JobPlan(new LinkedHashMap<>(), root));
+    return new MemoryEstimator(4).of(new JobPlan(new LinkedHashMap<>(), root));
   }
 
   @Test

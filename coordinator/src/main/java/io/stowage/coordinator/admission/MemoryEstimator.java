@@ -27,7 +27,7 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 
 /** Estimates how much of one worker's memory a plan would fill if it never spilled. */
-public record Footprint(int workers) {
+public record MemoryEstimator(int workers) {
   public long of(JobPlan plan) {
     double held =
         plan.held().values().stream()

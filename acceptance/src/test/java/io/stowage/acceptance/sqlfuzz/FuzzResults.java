@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The counts of a whole run, and its shrunken failures. All threads share one. */
-final class Findings {
+final class FuzzResults {
   private static final int MOST_SYMPTOMS_SHOWN = 30;
   private static final int PROGRESS_INTERVAL = 10_000;
   private static final double MOST_REFUSED = 0.01;
@@ -26,7 +26,7 @@ final class Findings {
   private Duration longestPlanning = Duration.ZERO;
 
   /** Shrinks and prints so many queries for each symptom. */
-  Findings(int mostExamples) {
+  FuzzResults(int mostExamples) {
     this.mostExamples = mostExamples;
   }
 

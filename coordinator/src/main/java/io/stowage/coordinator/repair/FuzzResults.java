@@ -18,12 +18,12 @@ import java.util.stream.Stream;
  * from before the copies were made or examined, so news of a worker that has restarted or discarded
  * files meanwhile is ignored. Safe for many threads.
  */
-final class Findings {
+final class FuzzResults {
   private final Topology topology;
   private final long asOf;
   private final Map<WorkerId, List<FileId>> files = new TreeMap<>();
 
-  Findings(Topology topology, long asOf) {
+  FuzzResults(Topology topology, long asOf) {
     this.topology = topology;
     this.asOf = asOf;
   }

@@ -34,7 +34,7 @@ import picocli.CommandLine.Spec;
     description =
         "On a congested link, cuts one worker off from another in one direction, and then lets one die silently. Both must be noticed within seconds.",
     showDefaultValues = true)
-final class Detection implements Callable<Integer> {
+final class FailureDetectionCheck implements Callable<Integer> {
   /** The system allows six seconds of silence. The rest is for asking over the congested link. */
   private static final Duration TO_DECLARE_DEAD = Duration.ofSeconds(15);
 

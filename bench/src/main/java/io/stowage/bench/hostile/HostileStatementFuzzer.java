@@ -43,7 +43,7 @@ import picocli.CommandLine.Spec;
     description =
         "Sends hostile statements and data to small workers, beside a freight night. No node may die or run out of memory, and the night must be right.",
     showDefaultValues = true)
-public final class Hostile implements Callable<Integer> {
+public final class HostileStatementFuzzer implements Callable<Integer> {
   /** The episodes take these in turn. */
   private static final List<Consumer<Attack>> KINDS =
       List.of(
@@ -131,7 +131,7 @@ public final class Hostile implements Callable<Integer> {
       description = "The command that starts the cluster.")
   Path launcher;
 
-  private final Findings findings = new Findings();
+  private final FuzzResults findings = new FuzzResults();
   private final AtomicInteger started = new AtomicInteger();
 
   @Override
@@ -226,7 +226,7 @@ public final class Hostile implements Callable<Integer> {
       throws SQLException {
 
     for (int next = started.getAndIncrement();
-        next < episodes && nodes.stream().allMatch(Hostile::isAlive);
+        next < episodes && nodes.stream().allMatch(HostileStatementFuzzer::isAlive);
         next = started.getAndIncrement()) {
       int episode = first + next * step;
       try (HostileClient client =

@@ -4,13 +4,13 @@ import io.stowage.gateway.wire.Message;
 import io.stowage.sql.statement.Statement;
 
 /** Estimates how much heap is taken by what a client's messages are turned into. */
-final class Footprint {
+final class MemoryEstimator {
   /** A string with one character outside Latin-1 takes two bytes for each. */
   private static final int PER_BYTE = 2;
 
   private static final int PER_OBJECT = 128;
 
-  private Footprint() {}
+  private MemoryEstimator() {}
 
   /**
    * The {@code parts} are statements or parameters. They must be counted apart from the bytes:

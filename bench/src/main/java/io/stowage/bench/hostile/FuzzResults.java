@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /** How the statements of a run ended, and what should not have happened. Safe for many threads. */
-final class Findings {
+final class FuzzResults {
   private static final int LONGEST_QUOTE = 400;
 
   private final Map<String, Integer> outcomes = new TreeMap<>();

@@ -93,7 +93,7 @@ public final class Bench {
       @Option(
               names = "--budget",
               paramLabel = "N",
-              description = "Recipes that one search may try.")
+              description = "Alternatives that one search may cost.")
           Optional<Long> budget) {
     System.out.print(
         PlanningBenchmark.run(

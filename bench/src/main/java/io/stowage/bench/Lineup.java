@@ -37,7 +37,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Starts and loads the systems of a run, and stops them. Stowage's planners share one cluster. */
+/**
+ * Starts the systems that a benchmark compares, loads the workload's tables into each, and stops
+ * them on closing. Stowage's planners share one cluster.
+ */
 final class Lineup implements AutoCloseable {
   private final Run run;
   private final Machines machines;
@@ -47,7 +50,10 @@ final class Lineup implements AutoCloseable {
   private final Path scratch;
   private @Nullable Cluster cluster;
 
-  /** The processes are those on this machine. */
+  /**
+   * A Stowage cluster and the means to measure it. {@code nodes} lists only processes on this
+   * machine.
+   */
   private record Cluster(
       List<URI> coordinators,
       Links links,
@@ -203,7 +209,7 @@ final class Lineup implements AutoCloseable {
     return resource;
   }
 
-  /** In the reverse order of opening. */
+  /** Closes everything in the reverse order of opening. */
   @Override
   public void close() throws IOException {
     opened.close();

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Option;
 
-/** The options that say what the systems run on. */
+/** The command-line options that describe the cluster, the cores and the peers' settings. */
 final class Machines {
   private static final String SPARK_MEMORY = "6g";
   static final String ROUTED_MEMORY = "1g";
@@ -137,7 +137,10 @@ final class Machines {
     return linkMbit != null && !namesRunningCluster();
   }
 
-  /** Threads and processes that start later inherit the pinning. */
+  /**
+   * Pins this process to the cores of {@code --cpus}. Threads and processes that start later
+   * inherit the pinning.
+   */
   void pin() throws IOException {
     if (cpus != null) {
       String self = Long.toString(ProcessHandle.current().pid());
@@ -145,7 +148,10 @@ final class Machines {
     }
   }
 
-  /** A thread that submits a job works on it too, and DuckDB counts only one of those. */
+  /**
+   * The value of DuckDB's {@code threads} setting. Every thread that submits a job also works on
+   * it, but DuckDB counts only one such thread, so the others are subtracted.
+   */
   int duckDbThreads(int concurrency) {
     int all = workers * cores();
     return Math.max(Math.ceilDiv(all, 2), all - concurrency + 1);

@@ -7,7 +7,7 @@ import io.stowage.bench.workload.Slate;
 import io.stowage.bench.workload.Workload;
 import java.util.Objects;
 
-/** The jobs that a run's options ask for. */
+/** Generates the timed jobs and the warm-up jobs that the command-line options ask for. */
 record Program(String name, Workload workload, int jobs, Run run) implements Contest.Program {
   /** Spark goes on getting faster for about 300 jobs. */
   private static final int SPARK_WARM_UP_JOBS = 400;
@@ -23,7 +23,9 @@ record Program(String name, Workload workload, int jobs, Run run) implements Con
         name, contestant.system(), contestant.planner(), run.scale, seed, run.concurrency);
   }
 
-  /** Never the jobs of a timed slate. */
+  /**
+   * The warm-up jobs. They come from another seed than the timed jobs, so they never equal them.
+   */
   Slate warmUp(Contestant contestant) {
     int enough = contestant == Contestant.SPARK ? Math.max(jobs, SPARK_WARM_UP_JOBS) : jobs;
     int count = Objects.requireNonNullElse(run.warmup, enough);

@@ -28,7 +28,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
-/** The options that all workloads share, and the run that they describe. */
+/**
+ * The command-line options that all workloads share. {@link #measure} runs the benchmark that they
+ * describe.
+ */
 final class Run {
   enum Target {
     STOWAGE,
@@ -128,13 +131,13 @@ final class Run {
 
   @Mixin Machines machines;
 
-  /** Prints the report, and returns the exit code. */
+  /** Runs the benchmark, prints its report, and returns the exit code. */
   int measure(String name, Workload workload, int jobs)
       throws SQLException, IOException, InterruptedException {
     return measure(name, workload, jobs, _ -> List.of());
   }
 
-  /** Likewise, with further lines below a single system's report. */
+  /** As above, and prints the lines of {@code remarks} below the report of a single system. */
   int measure(String name, Workload workload, int jobs, Function<Report, List<String>> remarks)
       throws SQLException, IOException, InterruptedException {
     validate(workload, jobs);

@@ -14,7 +14,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What became of a night.
+ * The results of a night of jobs that arrived on a timetable.
  *
  * @param totals over its jobs, from {@code system.jobs}. Checks and drops are not among them.
  * @param changes the cluster's health, whenever it was seen to change
@@ -34,7 +34,10 @@ record Account(
           "spilled_bytes",
           "retries");
 
-  /** {@code workers} is the fewest that were ever up, since the dead can be given no task. */
+  /**
+   * Sums the night's rows of {@code system.jobs}. {@code workers} is the fewest workers that were
+   * up at any time, since a job cannot have tasks on a dead one.
+   */
   static Map<String, Long> totals(StowageOverJdbc cluster, String prefix, long workers)
       throws SQLException {
     Map<String, String> figures = new LinkedHashMap<>();

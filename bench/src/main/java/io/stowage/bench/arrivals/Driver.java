@@ -22,8 +22,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * Sends each job at its time, as one of the users. Its output is checked on the cluster, by a job
- * of its own, and dropped when its last reader is done.
+ * Submits each job at its arrival time, as one of the users. A separate query computes the checksum
+ * of the output on the cluster. The output is dropped when its last reader is done.
  */
 final class Driver {
   private final References references;
@@ -37,7 +37,7 @@ final class Driver {
   private final long startNanos = System.nanoTime();
   private final Queue<Passage> passages = new ConcurrentLinkedQueue<>();
 
-  /** A driver that has at most {@code atOnce} jobs on the cluster, however many have arrived. */
+  /** Keeps at most {@code atOnce} jobs on the cluster, however many have arrived. */
   Driver(References references, List<Job> jobs, List<StowageOverJdbc> users, int atOnce) {
     this.references = references;
     this.jobs = jobs;
@@ -48,7 +48,8 @@ final class Driver {
   }
 
   /**
-   * Arrivals are independent of each other, so they bunch. Some users send far more than others.
+   * Submits all jobs within {@code period}. Arrival times are independent of each other, so they
+   * come in bursts, and some users submit far more jobs than others.
    */
   void run(Duration period) throws InterruptedException {
     Random random = new Random(references.seed());
@@ -64,7 +65,7 @@ final class Driver {
     }
   }
 
-  /** Of the jobs that are over so far. */
+  /** The outcomes of the jobs that have ended so far. */
   List<Passage> passages() {
     return List.copyOf(passages);
   }

@@ -4,9 +4,10 @@ import io.stowage.bench.systems.StowageOverJdbc;
 import java.sql.SQLException;
 
 /**
- * How the cluster stood at one moment, in seconds from the night's start.
+ * The number of live nodes and replicas at one moment.
  *
- * @param fewestCopies of any piece of the workload's own tables
+ * @param at seconds from the start of the night
+ * @param fewestCopies the fewest replicas that any file of the workload's input tables has
  */
 record Health(double at, long workersUp, long coordinatorsUp, long fewestCopies) {
   static Health sample(double at, StowageOverJdbc cluster, String outputPrefix)

@@ -4,7 +4,8 @@ import io.stowage.bench.night.Outcome;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One job's way through the night, in seconds from its start.
+ * When one job arrived, was sent and ended, in seconds from the start of the night, and whether its
+ * answer was right.
  *
  * @param sent later than {@code arrived} if its inputs were not published yet
  * @param problem why it was not published, or not right

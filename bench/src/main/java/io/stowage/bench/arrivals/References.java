@@ -14,8 +14,9 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The right answers to some freight jobs. A longer night goes through them again under new names,
- * which gains the cluster nothing: it keeps no results.
+ * Checksums of the right answers to a list of freight jobs, computed beforehand on DuckDB. A longer
+ * night repeats those jobs under new names. That does not favour the cluster, which caches no
+ * results.
  */
 record References(double scale, long seed, List<Checksum> checksums) {
   static References compute(double scale, long seed, int count, Path scratch) throws SQLException {

@@ -11,7 +11,8 @@ import java.util.UUID;
 import java.util.stream.Collectors;
 
 /**
- * The users of a night, each with connections of their own, which start at different coordinators.
+ * The database users who submit a night's jobs. Each has its own connections, and they start at
+ * different coordinators.
  */
 record Staff(List<StowageOverJdbc> users) implements AutoCloseable {
 

@@ -12,11 +12,12 @@ import java.util.Map;
 import java.util.SplittableRandom;
 
 /**
- * Rounds in which every entry runs the same new jobs while the others stand by. Who goes first
- * moves on each round, so that no one always follows the same rival.
+ * Compares systems in rounds. In each round every system runs the same new jobs while the others
+ * are idle. The order rotates from round to round, so that no system always follows the same other
+ * one.
  */
 public record Contest(List<Entry> entries, Program program) {
-  /** What is to be run, and what to call it. */
+  /** Supplies each round's jobs, and the description that its report carries. */
   public interface Program {
     Slate slate(String prefix, long seed);
 

@@ -3,7 +3,7 @@ package io.stowage.bench.contest;
 import com.fasterxml.jackson.annotation.JsonValue;
 import java.util.Locale;
 
-/** A system, and for Stowage its planner. */
+/** A system that can be compared: Spark, DuckDB, or Stowage with one of its planners. */
 public enum Contestant {
   AWARE,
   BLIND,

@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * A contestant that is up and has its tables.
+ * A system that is running and has loaded the workload's tables.
  *
  * @param processes those of its processes that are on this machine
  * @param meter present for Stowage

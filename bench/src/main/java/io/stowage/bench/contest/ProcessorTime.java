@@ -8,8 +8,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Holds a contestant's turn back until all have gone quiet, after their copying, collecting and
- * compiling. Then it counts the processor time of the turn, so that a report shows if they did.
+ * Measures the processor time of one system's run, and that of the other systems meanwhile. It
+ * first waits until all systems are idle, since they may still be replicating files, collecting
+ * garbage or compiling. The report shows both times, so a reader can see whether the others stayed
+ * idle.
  */
 final class ProcessorTime implements Night.Timekeeper {
   private static final Duration GLANCE = Duration.ofMillis(500);

@@ -9,17 +9,18 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * One figure of the first contestant over a rival's. Only figures of the same round are divided, as
- * they come from the same jobs and much the same state of the machine.
+ * One metric of the first system divided by that of another. Only values of the same round are
+ * divided, since they come from the same jobs and much the same state of the machine.
  *
- * @param worst for the first contestant: the fewest jobs an hour, or the most of a cost
+ * @param worst the ratio least favourable to the first system: the lowest for jobs an hour, and the
+ *     highest for a cost
  */
 public record Ratio(
     String figure, Contestant rival, List<Double> rounds, double median, double worst) {
   private static final List<Cost> COSTS =
       List.of(Cost.WIRE_BYTES, Cost.SHUFFLED_BYTES, Cost.SORTED_ROWS);
 
-  /** Those that both report, and that the rival never had as zero. */
+  /** The ratios of the metrics that both systems report, and that were never zero for the rival. */
   static List<Ratio> between(Contestant first, Contestant rival, List<Round> rounds) {
     Pairing pairing = new Pairing(first, rival, rounds);
     Optional<Ratio> speed =

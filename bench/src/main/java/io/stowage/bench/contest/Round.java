@@ -4,13 +4,13 @@ import io.stowage.bench.night.Report;
 import java.util.Map;
 import java.util.Objects;
 
-/** What the contestants made of one slate of jobs. */
+/** Every compared system's results for one list of jobs. */
 public record Round(int number, long seed, Map<Contestant, Turn> turns) {
   /**
-   * Processor times are those of the contestants' processes on this machine.
+   * One system's results in a round. Processor times count only processes on this machine.
    *
-   * @param othersCpuSeconds spent meanwhile by the others, who should be idle. DuckDB shares its
-   *     process with the benchmark, whose own work as a client so shows here.
+   * @param othersCpuSeconds spent meanwhile by the other systems, which should be idle. DuckDB runs
+   *     in the benchmark's process, so the benchmark's own work as a client shows here too.
    */
   public record Turn(double cpuSeconds, double othersCpuSeconds, Report report) {}
 

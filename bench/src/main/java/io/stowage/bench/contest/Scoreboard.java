@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Stream;
 
-/** Standings as tables for a terminal, with what matters most at the end. */
+/** Formats a comparison as tables for a terminal, with the most important figures last. */
 final class Scoreboard {
   private static final String TURN =
       "%-5s %-7s %9s %6s %6s %8s %8s %7s %9s %8s %9s %11s %9s %9s %6s";

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 
-/** A job that did worse for knowing the layouts. */
+/**
+ * A job that moved more bytes, or took longer, under the aware planner than under the blind one.
+ */
 public record Setback(String job, String template, double aware, double blind) {
   static List<Setback> movedMore(List<Round> rounds) {
     return in(rounds, job -> job.costs().of(Cost.SHUFFLED_BYTES).orElse(0.0));

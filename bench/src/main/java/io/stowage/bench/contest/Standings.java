@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * The result of a contest. Ratios are those of the first contestant to each of the others.
+ * The result of a comparison. Ratios are those of the first system to each of the others.
  *
- * @param templates over all rounds, as are the groups
- * @param movedMore in shuffled bytes
- * @param ranSlower in milliseconds
+ * @param movedMore the jobs that shuffled more bytes under aware than under blind
+ * @param ranSlower the jobs that took more milliseconds under aware than under blind
+ * @param templates statistics over all rounds, as are {@code groups}
  */
 public record Standings(
     List<Contestant> contestants,
@@ -44,7 +44,7 @@ public record Standings(
         .sum();
   }
 
-  /** They end with {@code ifAllRight}, unless a job failed or was wrong. */
+  /** The printed report. Its last line is {@code ifAllRight}, unless a job failed or was wrong. */
   public List<String> lines(String ifAllRight) {
     return new Scoreboard(this).lines(ifAllRight);
   }

@@ -1,6 +1,4 @@
-/**
- * Several systems take turns at the same jobs on the same cores, and are compared round by round.
- */
+/** Compares several systems, which take turns at running the same jobs on the same cores. */
 @NullMarked
 package io.stowage.bench.contest;
 

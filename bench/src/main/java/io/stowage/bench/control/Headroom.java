@@ -23,7 +23,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench headroom}. */
+/**
+ * {@code ./stowage bench headroom}: measures how many jobs a second the coordinators and the
+ * catalog sustain, with stub workers.
+ */
 @Command(
     name = "headroom",
     description =
@@ -116,8 +119,8 @@ public final class Headroom implements Callable<Integer> {
   }
 
   /**
-   * In turn: no exchange, a broadcast, a replicated table, an exchange that narrows, and one from
-   * all to all.
+   * Cycles through five kinds of job: one with no exchange, a broadcast join, a join with a
+   * replicated table, an exchange to few workers, and an exchange from all workers to all.
    */
   private static Job job(int client, int n) {
     String output = "output_" + client;

@@ -20,7 +20,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench latency}. */
+/** {@code ./stowage bench latency}: times trivial jobs from submission to durable publication. */
 @Command(
     name = "latency",
     description =
@@ -73,7 +73,7 @@ public final class Latency implements Callable<Integer> {
     return ExitCode.OK;
   }
 
-  /** No two have the same text or the same target. */
+  /** A client's n-th job. No two jobs have the same text or the same target. */
   private static Job job(int client, int n) {
     return Rush.job(
         "output_%d_%d".formatted(client, n),

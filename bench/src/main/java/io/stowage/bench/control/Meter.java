@@ -7,9 +7,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** The processor time that a cluster's nodes have used, by role, since it was made. */
+/**
+ * Measures the processor time that a cluster's nodes have used since this meter was created, by
+ * role.
+ */
 final class Meter {
-  /** The role of this process. */
+  /** The role under which the benchmark's own process is counted. */
   static final String SELF = "benchmark";
 
   private final Map<String, List<Long>> processes = new HashMap<>();

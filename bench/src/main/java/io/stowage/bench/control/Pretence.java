@@ -28,13 +28,13 @@ import java.util.Random;
 import java.util.stream.LongStream;
 
 /**
- * Makes up a task's report without touching a row. Leaves yield the rows that the task was given,
- * and every other operator the share of them that the planner expected.
+ * Invents a task's report without processing a row. A leaf reports the rows that the task was
+ * assigned, and every other operator the share of its input that the planner estimated.
  */
 record Pretence(Stage stage, Task task) {
   private static final int SKETCHED_VALUES = 100;
 
-  /** As large as a real writer's sketch of a field, and with values of the worker's own. */
+  /** A distinct-count sketch as large as a real writer's, with different values for each worker. */
   static Bytes sketchOf(WorkerId worker) {
     byte[] ranks = new byte[DistinctSketch.BUCKETS];
     new Random(worker.hashCode())

@@ -13,7 +13,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 
-/** Clients that each send their next job as soon as the last is published. */
+/** Runs clients that each submit their next job as soon as the previous one is published. */
 final class Rush {
   /** Makes a client's n-th job. */
   interface Jobs {

@@ -35,8 +35,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 
 /**
- * Answers a coordinator as a worker would, at once, and does no work. It keeps the names of its
- * files, so that the catalog has garbage to collect.
+ * A stub that answers a coordinator's calls at once, as a worker would, but does no work. It
+ * remembers the ids of the files that it claims to have written, so that garbage collection is
+ * exercised too.
  */
 final class StandIn implements WorkerLink, Shelf {
   private static final int REMEMBERED_TASKS = 1024;

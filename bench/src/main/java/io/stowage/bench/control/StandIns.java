@@ -20,8 +20,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 
 /**
- * Stand-in workers in this process. Each has a port of its own, and joins, beats and collects
- * garbage with a real worker's code.
+ * Runs many stub workers in this process. Each has its own port, and uses a real worker's code to
+ * join the cluster, send heartbeats and collect garbage.
  */
 final class StandIns implements AutoCloseable {
   private static final int WORKERS_PER_MACHINE = 4;

@@ -1,4 +1,7 @@
-/** Measures the control plane alone: how soon it ends one job, and how many it ends a second. */
+/**
+ * Measures the control plane alone: the latency of one job, and the number of jobs a second that it
+ * sustains.
+ */
 @NullMarked
 package io.stowage.bench.control;
 

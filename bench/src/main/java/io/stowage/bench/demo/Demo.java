@@ -72,7 +72,10 @@ public final class Demo implements Callable<Integer> {
     }
   }
 
-  /** Blind goes second, so that whatever warming up is left to do works in its favour. */
+  /**
+   * Runs the night under both planners. Blind goes second, so that any remaining JIT warm-up
+   * favours it.
+   */
   private Savings compare(Freight freight, List<URI> urls, Answers answers)
       throws SQLException, IOException, InterruptedException {
     try (var _ = new FallbackCheck(urls);

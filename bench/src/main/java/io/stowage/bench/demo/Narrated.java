@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
-/** A system that tells of its progress every so many jobs. */
+/** Wraps a system, and prints a line of progress after every few tables and jobs. */
 final class Narrated implements SystemUnderTest {
   private static final int EVERY = 10;
 

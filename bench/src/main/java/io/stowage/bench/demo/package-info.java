@@ -1,4 +1,7 @@
-/** A first look: one small night, with and without layout reuse. */
+/**
+ * {@code ./stowage demo}: runs one small night with and without layout reuse, and prints the
+ * savings.
+ */
 @NullMarked
 package io.stowage.bench.demo;
 

@@ -16,7 +16,7 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench faults check}. */
+/** {@code ./stowage bench faults check}: checks a recorded history against the promises. */
 @Command(name = "check", description = "Checks a record against the promises. It needs no cluster.")
 final class Check implements Callable<Integer> {
   @Spec CommandSpec command;

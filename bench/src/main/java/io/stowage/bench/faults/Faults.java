@@ -42,7 +42,10 @@ import picocli.CommandLine.Spec;
       Check.class
     })
 public final class Faults implements Callable<Integer> {
-  /** Between episodes, so that some jobs meet no fault and must show two full copies. */
+  /**
+   * The pause between episodes of faults. Jobs that run in it meet no fault, and must show two full
+   * replicas.
+   */
   private static final Duration CALM = Duration.ofSeconds(1);
 
   @Spec CommandSpec command;
@@ -52,7 +55,7 @@ public final class Faults implements Callable<Integer> {
   @Option(names = "--jobs", paramLabel = "N", description = "The fewest jobs to send.")
   int jobs = 5_000;
 
-  @Option(names = "--faults", paramLabel = "N", description = "The fewest faults to strike.")
+  @Option(names = "--faults", paramLabel = "N", description = "The fewest faults to inject.")
   int faults = 200;
 
   @Option(names = "--at-once", paramLabel = "N", description = "The most faults that overlap.")
@@ -134,8 +137,8 @@ public final class Faults implements Callable<Integer> {
   }
 
   /**
-   * Faults go on until there have been enough of them, and of jobs. An upgrade takes one step
-   * before each episode, so that faults strike a cluster of two releases.
+   * Injects faults until enough faults and enough jobs have been recorded. A rolling upgrade takes
+   * one step before each episode, so that faults hit a cluster that runs two releases.
    */
   private void play(Trial trial, Episodes episodes, Optional<Path> previous)
       throws IOException, InterruptedException {

@@ -20,7 +20,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench faults kill-one}. */
+/**
+ * {@code ./stowage bench faults kill-one}: kills one worker at peak load, and compares the jobs'
+ * times before and after.
+ */
 @Command(
     name = "kill-one",
     description =

@@ -23,7 +23,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench faults overload}. */
+/**
+ * {@code ./stowage bench faults overload}: submits jobs at a multiple of the peak rate, and checks
+ * throughput and memory.
+ */
 @Command(
     name = "overload",
     description =
@@ -32,7 +35,10 @@ import picocli.CommandLine.Spec;
 final class Overload implements Callable<Integer> {
   private static final double LEAST_SHARE_OF_PEAK = 0.8;
 
-  /** From the middle of the flood to its end. A queue without a limit would double in that time. */
+  /**
+   * How much memory may grow from the middle of the overload to its end. An unbounded queue would
+   * double in that time.
+   */
   private static final double MOST_GROWTH = 1.25;
 
   /** Jobs in flight for each core, in the search for the peak. */
@@ -112,7 +118,7 @@ final class Overload implements Callable<Integer> {
     return job.confirmed() ? Optional.of(job.span().to()) : Optional.empty();
   }
 
-  /** The rate of those instants, one or none for each job, that lie within the span. */
+  /** How many jobs an hour have their {@code instant}, if they have one, within the span. */
   private static double perHour(
       Trial trial, Span span, Function<Submission, Optional<Long>> instant) throws IOException {
     long count =

@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import picocli.CommandLine.Option;
 
-/** The options that all recorded runs share. */
+/** The command-line options that all fault tests share. */
 final class Setting {
   @Option(names = "--scale", paramLabel = "X", description = "Size of the freight tables.")
   double scale = 0.005;

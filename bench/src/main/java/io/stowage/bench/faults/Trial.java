@@ -11,20 +11,26 @@ import io.stowage.bench.reference.Scratch;
 import java.io.IOException;
 import java.nio.file.Path;
 
-/** A local cluster that holds the freight tables, and the clients that record what it does. */
+/**
+ * One run of a fault test: a local cluster that holds the freight tables, and the clients that
+ * record its behaviour.
+ */
 record Trial(Rig rig, Clients clients, Traffic traffic, Audit audit) {
   /** What happens between loading the tables and reading them all back. */
   interface Plot {
     void play(Trial trial) throws IOException, InterruptedException;
   }
 
-  /** Returns the record. If the run broke off, the record says why and has no end. */
+  /**
+   * Runs the scenario and returns the recorded history. If the run broke off, the history says why
+   * and has no end event.
+   */
   static History run(Setting setting, Shape shape, String mode, Event.Leeway leeway, Plot plot)
       throws IOException, InterruptedException {
     return run(setting, shape, shape.launcher, mode, leeway, plot);
   }
 
-  /** Likewise, on a cluster that this {@code launcher} founds. */
+  /** As above, on a cluster that is first started by this {@code launcher}. */
   static History run(
       Setting setting, Shape shape, Path launcher, String mode, Event.Leeway leeway, Plot plot)
       throws IOException, InterruptedException {

@@ -18,11 +18,14 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench faults record}. */
+/**
+ * {@code ./stowage bench faults record}: records what clients see on a cluster whose faults are
+ * injected by other means.
+ */
 @Command(
     name = "record",
     description =
-        "Runs the clients against an empty cluster whose faults are someone else's doing, for `check` to judge later.",
+        "Runs the clients against an empty cluster whose faults are injected by other means, and records a history for `check`.",
     showDefaultValues = true)
 final class Watch implements Callable<Integer> {
   @Spec CommandSpec command;

@@ -1,4 +1,7 @@
-/** {@code ./stowage bench faults}: clients record, nodes fail, and a checker judges the record. */
+/**
+ * {@code ./stowage bench faults}: clients record a history of requests and replies while faults are
+ * injected, and a checker then compares that history with the promises.
+ */
 @NullMarked
 package io.stowage.bench.faults;
 

@@ -10,14 +10,17 @@ import java.util.Random;
 import java.util.Set;
 
 /**
- * The freight workload. A night is dealt in rounds, each of which holds every template once, so the
- * mix of jobs does not depend on the seed. Parameters, sizes and order do.
+ * The freight workload. A night consists of rounds, each of which has one job of every template, so
+ * the mix of jobs does not depend on the seed. Parameters, sizes and order do.
  *
  * @param scale 1 makes about 20 million rows
  * @param dataSeed decides the tables' rows
  */
 public record Freight(double scale, long dataSeed) implements Workload {
-  /** Stepping by this spreads a template's sizes evenly, so that nights are of like weight. */
+  /**
+   * Adding this to a template's quantile in each round spreads its job sizes evenly, so that all
+   * nights are about equally heavy.
+   */
   private static final double GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
 
   @Override

@@ -7,7 +7,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 
 /**
- * A job with its parameters left open.
+ * A freight job whose parameters are not chosen yet.
  *
  * @param reuse how many of its large moves the stored layouts can save: all, some or none
  */

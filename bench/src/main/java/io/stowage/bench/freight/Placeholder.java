@@ -8,11 +8,16 @@ import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** A gap in a SQL template, written <code>${name}</code> or <code>${name(arguments)}</code>. */
+/**
+ * A placeholder in a SQL template, written <code>${name}</code> or <code>${name(arguments)}</code>.
+ */
 record Placeholder(String name, String arguments) {
   private static final Pattern INNERMOST = Pattern.compile("\\$\\{(\\w+)(?:\\(([^${}]*)\\))?}");
 
-  /** Fills every gap from the inside out. What is filled in may have gaps of its own. */
+  /**
+   * Fills every placeholder, innermost first. The text that is filled in may contain further
+   * placeholders.
+   */
   static String fill(String template, Function<Placeholder, String> filling) {
     Matcher gaps = INNERMOST.matcher(template);
     if (!gaps.find()) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * One named piece of a .sql resource. It starts at a line such as {@code -- job journeys}, takes
+ * One named section of a .sql resource. It starts at a line such as {@code -- job journeys}, takes
  * settings from comments such as {@code -- ordered: yes}, and ends with a semicolon.
  */
 record Section(String name, Map<String, String> settings, String sql) {

@@ -7,10 +7,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * One random episode of hostile statements, and what it is made with.
+ * The client, random source and limits of one episode of hostile statements.
  *
- * @param table a name for a table of its own
- * @param bytes about the most data that it may make
+ * @param table the name of a table that only this episode writes
+ * @param bytes roughly the most data that the episode may create
  */
 record Attack(HostileClient client, Random random, String table, int bytes) {
   <T> T oneOf(List<T> choices) {
@@ -18,8 +18,8 @@ record Attack(HostileClient client, Random random, String table, int bytes) {
   }
 
   /**
-   * A size in a range, with each order of magnitude as likely as the next, but the largest most
-   * often.
+   * A random size in a range. A third of the draws give the maximum, and the rest are uniform in
+   * the logarithm.
    */
   int size(int least, int most) {
     double share = random.nextInt(3) == 0 ? 1 : random.nextDouble();

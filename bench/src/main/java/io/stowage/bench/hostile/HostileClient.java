@@ -19,7 +19,7 @@ import java.util.StringJoiner;
 import java.util.function.Consumer;
 import org.postgresql.PGConnection;
 
-/** Sends hostile statements, one at a time, and judges how each ends. */
+/** Sends hostile statements, one at a time, and checks that each ends in an allowed way. */
 final class HostileClient implements AutoCloseable {
   /** A limit was met: the statement is too large or too complex. */
   private static final Set<String> LIMITS = Set.of("54000", "54001", "54011");
@@ -27,7 +27,7 @@ final class HostileClient implements AutoCloseable {
   private static final String CANCELLED = "57014";
   private static final Duration PATIENCE = Duration.ofSeconds(40);
 
-  /** What a statement may do, other than succeed. Running out of time is always allowed. */
+  /** The errors that a statement may end with. A timeout is always allowed. */
   enum Leeway {
     NONE,
     /** Fail because it exceeds a documented limit. */

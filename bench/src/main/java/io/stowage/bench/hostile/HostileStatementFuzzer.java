@@ -37,14 +37,17 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-/** {@code ./stowage bench hostile}. */
+/**
+ * {@code ./stowage bench hostile}: sends statements that try to exhaust a node's memory, stack or
+ * time, while a freight night runs.
+ */
 @Command(
     name = "hostile",
     description =
         "Sends hostile statements and data to small workers, beside a freight night. No node may die or run out of memory, and the night must be right.",
     showDefaultValues = true)
 public final class HostileStatementFuzzer implements Callable<Integer> {
-  /** The episodes take these in turn. */
+  /** The kinds of episode, which are used in turn. */
   private static final List<Consumer<Attack>> KINDS =
       List.of(
           WideValues::run,
@@ -284,7 +287,8 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   }
 
   /**
-   * A worker survives running out of memory, but that is a last defence which must not be needed.
+   * Checks that a node is alive and logged no fatal error. A worker survives running out of memory,
+   * but that is a last defence which must never be needed.
    */
   private void inspect(LocalCluster.Node node) throws IOException {
     if (!isAlive(node)) {

@@ -81,7 +81,10 @@ final class WideValues {
             leeway);
   }
 
-  /** All wide; or wide after, before or among many narrow ones. */
+  /**
+   * The query for a table's rows. They are all wide, or the wide ones come after, before or among
+   * many narrow ones.
+   */
   private static String rows(Attack attack, int width) {
     int wide = Math.clamp(attack.bytes() / width, 1, 500_000);
     int narrow = attack.oneOf(List.of(0, 20_000, 70_000));

@@ -1,6 +1,6 @@
 /**
- * A fuzzer of statements and data that try to exhaust a node, run beside a night that must not
- * notice.
+ * A fuzzer of statements and data that try to exhaust a node. A freight night runs beside it, and
+ * must not be affected.
  */
 @NullMarked
 package io.stowage.bench.hostile;

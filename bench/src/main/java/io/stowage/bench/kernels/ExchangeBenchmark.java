@@ -22,7 +22,10 @@ import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.State;
 
-/** What a piece of line items costs its holder and its readers. Each step includes those before. */
+/**
+ * What a task output of line items costs to buffer, partition and receive. Each step's time
+ * includes the steps before it.
+ */
 @State(Scope.Thread)
 @OperationsPerInvocation(LineItems.ROWS * LineItems.BATCHES)
 public class ExchangeBenchmark {

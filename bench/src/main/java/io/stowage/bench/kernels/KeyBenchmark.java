@@ -20,7 +20,9 @@ import org.openjdk.jmh.annotations.OperationsPerInvocation;
 import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.State;
 
-/** What exchanges, writers and streaming operators do to every key. */
+/**
+ * Hashing, routing and order checks of keys, as exchanges, writers and streaming operators do them.
+ */
 @State(Scope.Thread)
 @OperationsPerInvocation(LineItems.ROWS)
 public class KeyBenchmark {

@@ -16,7 +16,9 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** TPC-H's line items, in more batches than a branch predictor can learn by heart. */
+/**
+ * TPC-H's line items, in enough batches that the processor's branch predictor cannot memorize them.
+ */
 final class LineItems {
   static final int ROWS = Batch.TARGET_ROWS;
 

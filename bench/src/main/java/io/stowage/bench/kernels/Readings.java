@@ -73,7 +73,7 @@ final class Readings {
     return new Readings(sorted);
   }
 
-  /** So many stretches of equal length. */
+  /** Splits the rows into {@code count} parts of equal length. */
   List<Readings> cut(int count) {
     int size = batches.size();
     return IntStream.range(0, count)

@@ -21,7 +21,7 @@ public interface Links {
   /** The bytes a second that all the links can carry together, if that is known. */
   OptionalDouble capacity(int workers);
 
-  /** Empty if they cannot be read. */
+  /** The counters so far, or empty if they cannot be read. */
   Optional<Counters> counters() throws IOException;
 
   /** Limits the links to their capacity, if that is for the benchmark to do. */

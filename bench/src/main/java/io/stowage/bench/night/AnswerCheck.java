@@ -10,13 +10,16 @@ import java.util.Map;
 
 /** A way to check the tables that jobs published. It is never timed. */
 public interface AnswerCheck {
-  /** What is wrong, by job name. An answer that could not be checked counts as wrong. */
+  /**
+   * Returns what is wrong with each wrong answer, by job name. An answer that could not be checked
+   * counts as wrong.
+   */
   Map<String, String> check(SystemUnderTest system, Slate slate, List<Job> published)
       throws SQLException, IOException, InterruptedException;
 
   /** What the answers are compared with. */
   String reference();
 
-  /** What may be said of all the answers so far, if none was wrong. */
+  /** A sentence that says how the answers so far were checked, to be printed if none was wrong. */
   String conclusion();
 }

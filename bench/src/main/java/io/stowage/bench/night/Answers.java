@@ -18,9 +18,10 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Checks what jobs published. The reference makes its own tables and runs its own chain of jobs, so
- * nothing that a system under test produced can find its way into the right answers. It makes its
- * tables once, when first asked, and a slate's answers once for all the systems that run it.
+ * Checks the tables that jobs published against DuckDB. DuckDB creates its own input tables and
+ * runs its own chain of jobs, so nothing that a system under test produced can affect the expected
+ * answers. It creates the tables at the first check, and computes a job list's answers once for all
+ * the systems that run it.
  */
 public final class Answers implements AnswerCheck, AutoCloseable {
   private static final int CHECKS_AT_ONCE = 8;

@@ -48,7 +48,7 @@ public record ClusterMeter(
     }
   }
 
-  /** Whether every table had all its copies in time. */
+  /** Waits until every table has all its replicas. Returns false if that took too long. */
   public boolean awaitCopies() throws SQLException, InterruptedException {
     Instant start = Instant.now();
     Duration nextReport = REPORT_INTERVAL;

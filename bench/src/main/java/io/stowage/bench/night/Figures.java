@@ -12,7 +12,7 @@ import java.util.stream.DoubleStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The sum of some jobs' outcomes. Times are those of the jobs that published.
+ * Statistics over the outcomes of some jobs. Times count only the jobs that published.
  *
  * @param planningMs absent if the system does not report it
  */
@@ -36,7 +36,7 @@ public record Figures(
         outcomes.stream().map(Outcome::costs).reduce(Costs.NONE, Costs::plus));
   }
 
-  /** By the name of the heading that each outcome falls under. */
+  /** Groups the outcomes by {@code heading}, and returns the statistics of each group. */
   public static Map<String, Figures> by(Function<Outcome, String> heading, List<Outcome> outcomes) {
     return outcomes.stream()
         .collect(

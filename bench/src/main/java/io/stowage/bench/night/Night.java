@@ -18,7 +18,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Runs slates of jobs on one system.
+ * Runs lists of jobs on one system: it times them, checks their answers and drops their outputs.
  *
  * @param concurrency how many jobs are submitted at a time
  * @param progress is told of each step, a line at a time
@@ -114,7 +114,8 @@ public record Night(
   private void prepare(Slate slate) throws SQLException, IOException, InterruptedException {
     runUntimed(slate.preparation());
     drop(slate.preparation().stream().filter(slate::times).toList());
-    // Some systems tell each cost once, and these must not be added to the timed run's.
+    // Some systems report each cost only once. Read these now, so that they are not added to the
+    // timed run's.
     system.costs();
   }
 

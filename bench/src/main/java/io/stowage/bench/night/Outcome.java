@@ -4,7 +4,7 @@ import io.stowage.bench.systems.Costs;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What became of one job.
+ * The time, the costs and the correctness of one benchmark job.
  *
  * @param startMs when it was submitted, from the start of the night
  * @param problem why it is not right

@@ -17,14 +17,15 @@ import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes jobs in order, a fixed number at a time, passing over those whose inputs are unfinished.
+ * Runs jobs in list order, a fixed number at a time. It skips a job until the jobs that it reads
+ * have finished.
  */
 final class Schedule {
   interface Work {
     void run(Job job) throws SQLException, IOException;
   }
 
-  /** One job's turn. Times are from the start of the schedule. */
+  /** When one job ran, in milliseconds from the start of the first, and why it failed if it did. */
   record Turn(Job job, double startMs, double endMs, @Nullable String failure) {}
 
   private final long startNanos = System.nanoTime();
@@ -35,7 +36,10 @@ final class Schedule {
     this.work = work;
   }
 
-  /** Every job's turn, in the order given. A job whose input failed fails without being run. */
+  /**
+   * Runs the jobs, and returns their runs in the order given. A job whose input failed fails
+   * without being run.
+   */
   static List<Turn> run(List<Job> jobs, int concurrency, Work work) throws InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(concurrency)) {
       Map<String, Turn> turns =

@@ -13,8 +13,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * What a table holds, in few enough numbers to be computed beforehand for thousands of jobs. One
- * text of SQL computes it on the reference and on the cluster. The order of rows does not count.
+ * A checksum of a table's rows, small enough to be computed beforehand for thousands of jobs. The
+ * same SQL computes it on DuckDB and on the cluster. The order of rows does not count.
  *
  * @param columns with DuckDB's names for their types, in which a quotient is a DOUBLE
  * @param hashes the sum, over rows, of a hash of all their exact values
@@ -84,7 +84,7 @@ public record Checksum(
         .formatted(PRIME, sums, hash, table);
   }
 
-  /** A whole number that stands for a value. */
+  /** SQL for an integer that represents the column's value in the hash. */
   private static String whole(Table.Column column) {
     String name = column.name();
     Matcher decimal = DECIMAL.matcher(column.type());

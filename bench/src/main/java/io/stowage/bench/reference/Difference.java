@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** How an answer departs from the reference, in words for whoever has to find out why. */
+/** Describes how an answer differs from the reference, for whoever has to find the cause. */
 public record Difference(String description) {
   private static final int ROWS_SHOWN = 5;
 

@@ -86,7 +86,10 @@ public final class DuckDb implements AutoCloseable {
     }
   }
 
-  /** DuckDB gives a {@code generate_series} one thread, so the threads have to be ours. */
+  /**
+   * Runs the INSERTs concurrently, because DuckDB runs a {@code generate_series} on a single
+   * thread.
+   */
   private void insertSideBySide(String table, List<String> queries) throws SQLException {
     Optional<SQLException> failure =
         queries.parallelStream()
@@ -109,7 +112,10 @@ public final class DuckDb implements AutoCloseable {
     return "'" + file.toString().replace("'", "''") + "'";
   }
 
-  /** A table function over files as PostgreSQL's COPY writes them: only a bare gap is NULL. */
+  /**
+   * SQL that reads files as PostgreSQL's COPY writes them: only an empty field without quotes is
+   * NULL.
+   */
   static String readCsv(List<Path> files, List<Table.Column> columns) {
     return """
         read_csv([%s], columns = {%s}, auto_detect = false, header = false,

@@ -7,7 +7,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
-/** A temporary folder that goes, with all it holds, when it is closed. */
+/** A temporary folder that is deleted, with its contents, when it is closed. */
 public record Scratch(Path folder) implements AutoCloseable {
   public static Scratch in(Path parent) {
     try {

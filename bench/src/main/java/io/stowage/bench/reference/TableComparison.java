@@ -52,7 +52,10 @@ public final class TableComparison {
     }
   }
 
-  /** The quick way to a yes, where no column has a tolerance. It cannot say which row is wrong. */
+  /**
+   * A fast check that can only confirm equality, and only if no column has a tolerance. It cannot
+   * say which row is wrong.
+   */
   private boolean checksumsAgree(Path csv, boolean ordered) throws SQLException {
     if (approximate().findAny().isPresent()) {
       return false;

@@ -4,13 +4,17 @@ import java.math.BigDecimal;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When two values are the same. Those that the reference gives as DOUBLE, which include its
- * quotients, may differ by one part in 10^9 or by the last place kept. All others must be equal.
+ * Decides whether two values count as equal. Those that the reference gives as DOUBLE, which
+ * include its quotients, may differ by one part in 10^9 or in the last decimal place kept. All
+ * others must be exactly equal.
  */
 final class Tolerance {
   private static final double RELATIVE = 1e-9;
 
-  /** A decimal with fewer places earns no slack: 0 is not a rounded 0.9. */
+  /**
+   * A decimal with fewer places than this gets no tolerance in its last place: 0 must not pass as a
+   * rounded 0.9.
+   */
   private static final int FEWEST_PLACES = 6;
 
   private Tolerance() {}

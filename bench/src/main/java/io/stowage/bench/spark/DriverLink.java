@@ -28,12 +28,12 @@ final class DriverLink {
     Thread.ofPlatform().daemon().name("spark-replies").start(() -> deliverReplies(driver));
   }
 
-  /** Its costs are put down to {@code table}. */
+  /** Runs a statement, whose costs are attributed to {@code table}. */
   void execute(String table, String sql) throws SQLException {
     call(JSON.createObjectNode().put("table", table).put("sql", sql));
   }
 
-  /** Since the last call: by table, then by the column of {@code system.jobs}. */
+  /** The costs since the last call: by table, and then by column of {@code system.jobs}. */
   JsonNode takeCosts() throws SQLException {
     return call(JSON.createObjectNode()).path("costs");
   }

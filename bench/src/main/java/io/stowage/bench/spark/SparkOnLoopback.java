@@ -18,7 +18,8 @@ import java.util.stream.Collectors;
 
 /**
  * A standalone Spark cluster on this machine, over bucketed, sorted and analysed Parquet tables. It
- * keeps one unsynced copy of each output. A DuckDB carries rows in and out, off the clock.
+ * keeps one unsynced copy of each output. An embedded DuckDB converts the input tables and the
+ * exported answers, which is not timed.
  */
 public final class SparkOnLoopback implements SystemUnderTest {
   private final int buckets;

@@ -2,7 +2,9 @@ package io.stowage.bench.spark;
 
 import io.stowage.bench.workload.Clauses;
 
-/** Says Stowage's layouts in Spark's SQL, as far as Spark can keep them. */
+/**
+ * Translates Stowage's layouts into Spark's CREATE TABLE statements, as far as Spark can keep them.
+ */
 final class SparkTables {
   private SparkTables() {}
 

@@ -72,7 +72,7 @@ final class StandaloneCluster implements AutoCloseable {
     return launch("driver", HOST, arguments);
   }
 
-  /** The executors too. */
+  /** All of Spark's processes, including the executors. */
   List<ProcessHandle> processes() {
     return started.stream()
         .flatMap(process -> Stream.concat(Stream.of(process.toHandle()), process.descendants()))
@@ -177,7 +177,7 @@ final class StandaloneCluster implements AutoCloseable {
     }
   }
 
-  /** Workers die before their executors, or they would start new ones. */
+  /** Kills the workers before their executors, or they would start new ones. */
   private void stop() {
     List<ProcessHandle> processes = processes();
     processes.forEach(ProcessHandle::destroyForcibly);

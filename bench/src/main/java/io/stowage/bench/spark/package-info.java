@@ -1,4 +1,4 @@
-/** Spark as a contestant. It runs in processes of its own, and none of its jars is needed here. */
+/** Runs benchmarks on Spark. It has its own processes, so this module needs none of its jars. */
 @NullMarked
 package io.stowage.bench.spark;
 

@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** Runs other programs to their end. */
+/** Runs external programs and waits for them to end. */
 public final class Commands {
   /** Long enough for a command to download and build something first. */
   private static final int PATIENCE_MINUTES = 15;

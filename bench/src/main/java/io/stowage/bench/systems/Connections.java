@@ -13,11 +13,14 @@ import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** As many connections as there were ever callers at once, spread over the coordinators. */
+/**
+ * A pool of JDBC connections, spread over the coordinators. It grows to the largest number of
+ * concurrent callers.
+ */
 public final class Connections implements AutoCloseable {
   /**
-   * A frozen coordinator closes no socket. Giving up on a long job by mistake is harmless: sent
-   * again under its key, it waits for its first run.
+   * A frozen coordinator closes no socket, so a timeout is needed. Timing out on a long job is
+   * harmless: resent under its key, it waits for its first run.
    */
   private static final String SILENCE_SECONDS = "60";
 
@@ -39,7 +42,10 @@ public final class Connections implements AutoCloseable {
     idle.add(openAny());
   }
 
-  /** A connection on which something failed is not used again: its coordinator may be gone. */
+  /**
+   * Runs an operation on a pooled connection. If it fails, the connection is discarded, since its
+   * coordinator may be gone.
+   */
   public <T, E extends Exception> T borrow(Use<T, E> use) throws SQLException, E {
     Connection connection = idle.poll();
     if (connection == null) {
@@ -55,7 +61,10 @@ public final class Connections implements AutoCloseable {
     }
   }
 
-  /** For what may be done twice. It is tried again, anywhere, while its outcome is unknown. */
+  /**
+   * Runs an operation that is safe to repeat. It is retried, through any coordinator, while its
+   * outcome is unknown.
+   */
   <T, E extends Exception> T repeatable(Use<T, E> use) throws SQLException, E {
     return Resending.IN_REAL_TIME.untilKnown(() -> borrow(use));
   }

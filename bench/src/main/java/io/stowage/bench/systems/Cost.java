@@ -2,7 +2,10 @@ package io.stowage.bench.systems;
 
 import java.util.Locale;
 
-/** What a system may say that a job cost, with the meanings of {@code system.jobs}. */
+/**
+ * The metrics that a system may report for a job. They mean the same as the columns of {@code
+ * system.jobs}.
+ */
 public enum Cost {
   PLANNING_MS,
   SHUFFLED_BYTES,

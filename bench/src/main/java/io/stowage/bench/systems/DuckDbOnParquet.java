@@ -10,8 +10,9 @@ import java.sql.SQLException;
 import java.util.Map;
 
 /**
- * One process that reads and writes Parquet: what the jobs cost with no network, and one unsynced
- * copy of each output. Its tables are sorted as their layouts say, so that scans can skip.
+ * DuckDB in this process, reading and writing Parquet files. It shows what the jobs cost with no
+ * network and one unsynced copy of each output. Its tables are sorted as their layouts say, so that
+ * scans can skip row groups.
  */
 public final class DuckDbOnParquet implements SystemUnderTest {
   private final DuckDb database;

@@ -25,7 +25,10 @@ public record Job(
     inputs = List.copyOf(inputs);
   }
 
-  /** This job, if all its inputs but {@code unfinished} are there already. */
+  /**
+   * This job with only those inputs that are in {@code unfinished}, for when the others exist
+   * already.
+   */
   Job waitingOnlyFor(Set<String> unfinished) {
     List<String> awaited = inputs.stream().filter(unfinished::contains).toList();
     return new Job(name, template, group, layout, query, ordered, awaited);

@@ -7,14 +7,15 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * The jobs of one night. Where only some of a workload's jobs are wanted, the others that they read
- * must still be run, but beforehand and off the clock.
+ * The jobs of one benchmark run. If only some of a workload's jobs are timed, the other jobs whose
+ * outputs they read must still run, beforehand and untimed.
  *
- * @param preparation untimed. It also has the timed jobs that it needs itself, which so run twice.
- * @param timed whose inputs name only other timed jobs
+ * @param preparation the untimed jobs. They include any timed job that they read, which therefore
+ *     runs twice.
+ * @param timed the timed jobs, whose inputs name only other timed jobs
  */
 public record Slate(List<Job> preparation, List<Job> timed) {
-  /** Every workload has shown all its kinds of job by then. */
+  /** Every workload's first so many jobs include all its templates. */
   private static final int SAMPLE = 100;
 
   /** The first {@code count} jobs that are {@code wanted}; none if the workload has no such job. */

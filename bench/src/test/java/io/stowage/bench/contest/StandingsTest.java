@@ -27,7 +27,7 @@ final class StandingsTest {
               round(3, right("c", 50, 80), right("c", 100, 40))));
 
   @Test
-  void ratiosPairFiguresByRoundAndTheWorstIsTheFirstContestants() {
+  void ratiosAreComputedPerRoundAndTheWorstIsFromTheFirstSystemsView() {
     assertThat(standings.ratios())
         .containsExactly(
             new Ratio("jobs_per_hour", BLIND, List.of(4.0, 0.5, 2.0), 2, 0.5),

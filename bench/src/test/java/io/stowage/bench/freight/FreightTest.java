@@ -41,7 +41,7 @@ final class FreightTest {
   }
 
   @Test
-  void theMixIsAsPromised() {
+  void theMixOfJobsIsAsDocumented() {
     List<Job> jobs = FREIGHT.jobs("j", 200, 5);
     assertThat(jobs.stream().collect(groupingBy(Job::group, counting())))
         .isEqualTo(Map.of("reuses all", 85L, "reuses some", 65L, "reuses none", 50L));

@@ -25,7 +25,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 final class NightTest {
   @Test
-  void wrongAnswersAndFailuresAreToldApartAndPassedOn(@TempDir Path folder) throws Exception {
+  void wrongAnswersAndFailuresAreDistinguishedAndPropagateToReaders(@TempDir Path folder)
+      throws Exception {
     List<Table> tables =
         List.of(
             new Table.Computed("good", "", "SELECT 1 AS a"),
@@ -50,14 +51,14 @@ final class NightTest {
 
       Slate another = new Slate(List.of(), List.of(job("a", "SELECT a + 1 AS a FROM good")));
       assertThat(night.run(another, Night.Timekeeper.NONE))
-          .as("an earlier slate's answer is not used again")
+          .as("an earlier job list's answer is not used again")
           .extracting(Outcome::verdict)
           .containsExactly(RIGHT);
     }
   }
 
   @Test
-  void jobsFillEverySlotAndNoMore() throws InterruptedException {
+  void jobsRunAtExactlyTheGivenConcurrencyAndAfterTheirInputs() throws InterruptedException {
     CountDownLatch threeStarted = new CountDownLatch(3);
     AtomicInteger running = new AtomicInteger();
     List<Job> jobs =

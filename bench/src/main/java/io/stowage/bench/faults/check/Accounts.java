@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 
-/** Checks what the run cost in bytes, planning time and disk, and that it was what it claims. */
+/**
+ * Checks the limits on shuffled bytes, planning time and disk use. It also checks that the test
+ * itself was valid: every fault took effect, and the run reached its end.
+ */
 record Accounts(History history, Verdict verdict) {
   private static final long PLANNING_LIMIT_MS = 3_000;
 
@@ -52,9 +55,9 @@ record Accounts(History history, Verdict verdict) {
   }
 
   /**
-   * The longest pause of the job's own coordinator that can have fallen into its planning. The wall
-   * clock counts all of a pause or none of it. Ids rise, so a job without a key is placed in time
-   * by its neighbours.
+   * How much of a job's planning time a pause of its coordinator can explain: the longest pause
+   * that may have fallen into its planning. The wall clock counts all of a pause or none of it. Job
+   * ids rise, so a job without a key is placed in time by the jobs next to it.
    */
   private long pausedMs(Event.JobRow row, NavigableMap<Long, Span> sentAround) {
     Map.Entry<Long, Span> before = sentAround.floorEntry(row.id());
@@ -94,7 +97,10 @@ record Accounts(History history, Verdict verdict) {
         row.naiveBytes());
   }
 
-  /** The bound that a job reports for itself must be a true one, too. */
+  /**
+   * Compares a job with its run under the naive planner, which also verifies the bound that the job
+   * reported for itself.
+   */
   private void checkTwins(Event.JobRow aware, Event.JobRow naive) {
     verdict.require(
         Rule.BYTE_BOUND,
@@ -124,7 +130,10 @@ record Accounts(History history, Verdict verdict) {
         Rule.SOUND_RUN, !history.all(Event.End.class).isEmpty(), "the record has no end");
   }
 
-  /** One client rearranges a table at a time, so each of its changes must show a new version. */
+  /**
+   * Only one client at a time changes a table's layout, so each change must show a new layout
+   * version.
+   */
   private void checkRearrangements() {
     Map<String, Long> versions = new HashMap<>();
     for (Event.Copies sample : history.all(Event.Copies.class)) {

@@ -16,11 +16,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
- * Replays the record's queries on DuckDB, each over the reference's own earlier results, and
- * compares every table that was read whole.
+ * Checks every table that a client read in full. It replays the recorded queries on DuckDB, where
+ * each reads DuckDB's own earlier results, and compares the rows.
  */
 final class Answers {
-  /** Comparisons run side by side, and tables are dropped between such groups of them. */
+  /**
+   * This many comparisons run concurrently. Reference tables are dropped only between such groups.
+   */
   private static final int COMPARISONS_AT_ONCE = 200;
 
   private record Comparison(String file, CompletableFuture<Optional<Difference>> difference) {}
@@ -63,7 +65,10 @@ final class Answers {
     }
   }
 
-  /** A table that should not be there at all is for {@link Visibility} to report. */
+  /**
+   * Starts a comparison. A table that should not exist at all is left for {@link Visibility} to
+   * report.
+   */
   private void compare(Event.Export export) {
     Effect.Create create = made.get(export.table());
     if (create != null) {

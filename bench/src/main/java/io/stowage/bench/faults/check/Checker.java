@@ -7,7 +7,7 @@ import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Judges a record. */
+/** Checks a recorded history against every guarantee. */
 public final class Checker {
 
   private Checker() {}
@@ -15,7 +15,8 @@ public final class Checker {
   /** The reference keeps its files under {@code scratch}. */
   public static Verdict check(History history, Path scratch) throws SQLException {
     Verdict verdict = new Verdict();
-    // The tables are small: it is quicker to run many queries than to share each one out.
+    // The tables are small, so running many single-threaded queries is faster than parallelizing
+    // each.
     try (DuckDb reference = new DuckDb(scratch, 1);
         ExecutorService threads =
             Executors.newFixedThreadPool(Runtime.getRuntime().availableProcessors())) {

@@ -14,7 +14,11 @@ import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Checks what jobs were told: once, truly, and only after two machines held their output. */
+/**
+ * Checks the replies to jobs: each job key has one outcome, the outcome agrees with {@code
+ * system.jobs}, a failure has a cause, and success is reported only after two machines hold the
+ * output.
+ */
 final class Outcomes {
   private static final int PROMISED_MACHINES = 2;
 
@@ -121,8 +125,9 @@ final class Outcomes {
   }
 
   /**
-   * The system counts live machines only. So a copy may be lacking for each worker that was down at
-   * the sample, or was struck between the job's start and then.
+   * Checks the number of replicas. The system counts only live machines, so one replica may be
+   * missing for each worker that was down at the sample, or had a fault between the job's start and
+   * the sample.
    */
   private void checkCopies(Event.Copies sample) {
     Span sinceStart = new Span(history.job(sample.key()).span().from(), sample.span().to());

@@ -1,6 +1,9 @@
 package io.stowage.bench.faults.check;
 
-/** What a record must show. The numbers are those of the promises. */
+/**
+ * The guarantees that a history is checked against. The numbers are those of the promises in
+ * docs/guarantees.md.
+ */
 public enum Rule {
   RIGHT_ANSWERS("1, 3: every answer equals the reference's, whatever the layouts did"),
   NOTHING_LOST("2: what was confirmed, or once seen, stays"),

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** What a record holds, in a few lines. */
+/** Summarizes a history in a few lines: its jobs, their outcomes and its faults. */
 public final class Summary {
   private Summary() {}
 

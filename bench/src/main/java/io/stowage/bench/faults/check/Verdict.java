@@ -7,7 +7,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** For each rule, how many cases it was held against, and those that broke it. */
+/**
+ * The result of checking a history: for each guarantee, how many cases were checked and which
+ * violated it.
+ */
 public final class Verdict {
   private static final int BREACHES_SHOWN = 5;
 

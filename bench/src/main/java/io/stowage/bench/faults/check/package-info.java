@@ -1,4 +1,7 @@
-/** Holds a record against the promises. It sees nothing of the harness but the record. */
+/**
+ * Checks a recorded history against the promises. It uses only the history, and nothing else of the
+ * test harness.
+ */
 @NullMarked
 package io.stowage.bench.faults.check;
 

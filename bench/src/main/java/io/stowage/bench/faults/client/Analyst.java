@@ -12,7 +12,10 @@ import java.util.Optional;
 import java.util.Random;
 import org.jspecify.annotations.Nullable;
 
-/** A client that distrusts what it is told, and so looks. For one thread. */
+/**
+ * A client that verifies its writes: it reads each table back, counts its replicas, and sometimes
+ * resends a finished job. Not thread-safe.
+ */
 final class Analyst implements AutoCloseable {
   private static final int JOBS_PER_REPEAT = 8;
   private static final int TRIES_PER_TABLE = 3;
@@ -34,7 +37,10 @@ final class Analyst implements AutoCloseable {
     return random;
   }
 
-  /** Runs a job, sees who holds its table, and now and then sends it once more. */
+  /**
+   * Runs a job, records how many machines hold its table, and sometimes resends it under the same
+   * key.
+   */
   Event.Write write(String table, Effect effect, String sql)
       throws IOException, InterruptedException {
     Event.Write job = client.submit(table, effect, sql);

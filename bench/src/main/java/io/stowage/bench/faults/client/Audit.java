@@ -15,7 +15,10 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.PGConnection;
 
-/** What the system tables say of the cluster as a whole. */
+/**
+ * Queries the system tables about the state of the whole cluster, for the fault injector and the
+ * history.
+ */
 public final class Audit implements AutoCloseable {
   private static final int COPIES = 3;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
@@ -27,7 +30,7 @@ public final class Audit implements AutoCloseable {
     client = clients.open();
   }
 
-  /** The fewest live machines that hold any piece of any table. */
+  /** The fewest live machines that hold any one file of any table. */
   public long fewestCopies() throws IOException, InterruptedException {
     return single("SELECT min(min_copies) FROM system.tables");
   }
@@ -36,7 +39,10 @@ public final class Audit implements AutoCloseable {
     return single("SELECT count(*) FROM system.nodes WHERE role = 'worker' AND state = 'up'");
   }
 
-  /** By name, of the workers that are up. One that is declared dead returns with a higher one. */
+  /**
+   * The incarnation of each worker that is up, by name. A worker that was declared dead rejoins
+   * with a higher one.
+   */
   public Map<String, Long> workerIncarnations() throws IOException, InterruptedException {
     Map<String, Long> incarnations = new TreeMap<>();
     String up = "SELECT name, incarnation FROM system.nodes WHERE role = 'worker' AND state = 'up'";
@@ -46,7 +52,10 @@ public final class Audit implements AutoCloseable {
     return incarnations;
   }
 
-  /** Records a mishap for each of these workers that has been declared dead since. */
+  /**
+   * Records a problem for each of these workers that has been declared dead since its incarnation
+   * was read.
+   */
   public void requireStillAlive(Map<String, Long> incarnations)
       throws IOException, InterruptedException {
     Map<String, Long> now = workerIncarnations();
@@ -63,7 +72,7 @@ public final class Audit implements AutoCloseable {
     return single("SELECT sum(retries) FROM system.jobs WHERE job_key = '%s'".formatted(key));
   }
 
-  /** The size of all the copies that the live tables are due. */
+  /** The bytes that the live tables should take on disk, with all their replicas. */
   public long liveBytes(int workers) throws IOException, InterruptedException {
     return single(
         """
@@ -111,12 +120,12 @@ public final class Audit implements AutoCloseable {
     return String.valueOf(client.lookUp(sql).values().getFirst());
   }
 
-  /** Sends a statement once, through one coordinator and off the record. Safe from any thread. */
+  /** Sends a statement once, through one coordinator, without recording it. Thread-safe. */
   public Reply attempt(int coordinator, String sql) throws IOException {
     return attempt(coordinator, (_, statement) -> statement.execute(sql));
   }
 
-  /** Likewise, copies a row into a table of that coordinator's own. */
+  /** As above, for a COPY of one row into a table that only this coordinator writes. */
   public Reply attemptCopy(int coordinator) throws IOException {
     String table = "copied_" + coordinator;
     return attempt(

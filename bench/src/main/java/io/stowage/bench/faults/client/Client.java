@@ -22,21 +22,28 @@ import java.util.zip.GZIPOutputStream;
 import org.postgresql.PGConnection;
 
 /**
- * A client that does as the interface says: it sends each job under a key, and sends it again
- * through another coordinator until it knows the outcome. For one thread.
+ * A client that follows the public interface and records every request and reply. It sends each job
+ * under a job key, and resends it through another coordinator until it knows the outcome. Not
+ * thread-safe.
  */
 public final class Client implements AutoCloseable {
-  /** Longer than any fault and the recovery from it. Running out of it ends the run. */
+  /**
+   * How long a request is retried. It is longer than any fault and its recovery, so reaching it
+   * ends the test.
+   */
   private static final Duration PATIENCE = Duration.ofMinutes(3);
 
-  /** Shorter than the longest pauses, so that a key is at times with two coordinators at once. */
+  /**
+   * The first socket timeout. It is shorter than the longest pauses, so that two coordinators
+   * sometimes have the same job key at once.
+   */
   private static final Duration FIRST_SILENCE = Duration.ofSeconds(6);
 
   private static final Duration LONGEST_SILENCE = Duration.ofSeconds(60);
   private static final Duration BETWEEN_TRIES = Duration.ofMillis(250);
 
   private interface Try {
-    /** Whether that settled it. */
+    /** Returns whether the request got a final answer. */
     boolean make(Duration silence) throws IOException;
   }
 
@@ -48,7 +55,7 @@ public final class Client implements AutoCloseable {
     this.line = line;
   }
 
-  /** Returns the sending that told the job's outcome. */
+  /** Runs a job, and returns the attempt whose reply gave its outcome. */
   public Event.Write submit(String table, Effect effect, String sql)
       throws IOException, InterruptedException {
     if (effect instanceof Effect.Create) {
@@ -61,7 +68,7 @@ public final class Client implements AutoCloseable {
     return settled;
   }
 
-  /** Sends a job that is over through another coordinator, which must not run it again. */
+  /** Resends a finished job through another coordinator, which must not run it again. */
   void repeat(Event.Write job) throws IOException, InterruptedException {
     if (job.reply().outcome() != Outcome.REFUSED) {
       line.moveOn();

@@ -10,7 +10,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * What the clients of one run share: the cluster, the record, and the tables that they have made.
+ * Opens clients, and holds what they share: the coordinators' addresses, the history, the job keys
+ * and the names of the tables created.
  */
 public final class Clients {
   private final List<URI> coordinators;
@@ -42,7 +43,10 @@ public final class Clients {
     return recorder;
   }
 
-  /** Keys of earlier runs on the same cluster are still in force, so each run has its own. */
+  /**
+   * Job keys of earlier runs on the same cluster are still remembered, so each run's keys have
+   * their own prefix.
+   */
   String keyPrefix() {
     return run + "-";
   }
@@ -51,7 +55,7 @@ public final class Clients {
     return keyPrefix() + keys.incrementAndGet();
   }
 
-  /** Those that a job has tried to create, and none has dropped. */
+  /** The tables that a job has tried to create, and that none has dropped. */
   Set<String> tables() {
     return tables;
   }

@@ -15,9 +15,15 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Freight jobs that read no other job's output, sent as fast as asked, whatever the replies. */
+/**
+ * Submits freight jobs at a given rate or concurrency, whatever the replies. It uses only jobs that
+ * read no other job's output.
+ */
 public final class Flood implements AutoCloseable {
-  /** More than two coordinators queue. An arrival beyond it waits, which the report shows. */
+  /**
+   * More than two coordinators can queue. Further arrivals wait, and the report then shows a lower
+   * arrival rate.
+   */
   private static final int MOST_IN_FLIGHT = 3_000;
 
   private static final int JOBS_DEALT = 400;

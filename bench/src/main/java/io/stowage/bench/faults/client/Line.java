@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Properties;
 import org.jspecify.annotations.Nullable;
 
-/** One connection at a time, to one coordinator after another. For one thread. */
+/** A JDBC connection that can switch to the next coordinator. Not thread-safe. */
 final class Line implements AutoCloseable {
   interface Use<T> {
     T apply(Connection connection, Statement statement) throws SQLException, IOException;

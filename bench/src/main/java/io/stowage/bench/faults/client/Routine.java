@@ -2,7 +2,7 @@ package io.stowage.bench.faults.client;
 
 import java.io.IOException;
 
-/** What one client does, over and over. */
+/** The step that one client repeats until the test ends. */
 interface Routine {
   void step(Analyst analyst) throws IOException, InterruptedException;
 }

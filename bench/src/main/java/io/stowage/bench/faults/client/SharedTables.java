@@ -11,10 +11,12 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
 
 /**
- * Small tables that clients fight over. Batches are appended to {@code ledger} and replace {@code
- * bulletin}; {@code berths} and {@code cargo} keep their rows, and all but the bulletin keep
- * changing their layouts. Each is read through a join on {@code k}, where every row has a partner:
- * so a row in the wrong partition or the wrong order goes missing.
+ * Small tables that several clients write, read and re-partition concurrently. Batches of rows are
+ * appended to {@code ledger} and replace {@code bulletin}. {@code berths} and {@code cargo} keep
+ * their rows. All but {@code bulletin} keep changing their layouts.
+ *
+ * <p>Each table is read through a join on {@code k} in which every row has a match. So a row that
+ * is in the wrong partition or out of order is missing from the result.
  */
 final class SharedTables {
   private static final int KEYS = 2_000;
@@ -31,7 +33,7 @@ final class SharedTables {
   private final AtomicLong tags = new AtomicLong();
   private final AtomicLong joins = new AtomicLong();
 
-  /** The two that keep their rows. */
+  /** The two tables whose rows never change. */
   static List<Table> fixed() {
     return List.of(
         new Table.Computed(
@@ -44,7 +46,7 @@ final class SharedTables {
             "SELECT i %% %d AS k, i AS v FROM %s".formatted(KEYS, series(KEYS * CARGO_PER_BERTH))));
   }
 
-  /** Makes the other two. Returns whether it could. */
+  /** Creates the two tables that are written to. Returns whether that succeeded. */
   boolean open(Analyst analyst) throws IOException, InterruptedException {
     Batch first = nextBatch(analyst.random());
     return analyst

@@ -12,9 +12,15 @@ import java.util.TreeSet;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Clients at work, each on a thread of its own, from their start until this is closed. */
+/**
+ * The load of a fault test: clients that each run on their own thread, from when they are started
+ * until this is closed.
+ */
 public final class Traffic implements AutoCloseable {
-  /** Between the steps of a client of the shared tables, whose jobs are too small to pace it. */
+  /**
+   * The pause between the steps of a client of the contended tables. Its jobs are so small that it
+   * would otherwise flood the cluster.
+   */
   private static final Duration BREATHER = Duration.ofMillis(300);
 
   private final Clients clients;
@@ -31,7 +37,10 @@ public final class Traffic implements AutoCloseable {
     seeds = new Random(seed);
   }
 
-  /** Makes the freight tables. Others would be in the way, and are not ours to drop. */
+  /**
+   * Creates the freight tables. It refuses a cluster that has tables already, since those would
+   * disturb the checks and must not be dropped.
+   */
   public void load() throws IOException, InterruptedException {
     try (Analyst analyst = analyst()) {
       if (!analyst.client().lookUp("SELECT name FROM system.tables").values().isEmpty()) {

@@ -1,4 +1,7 @@
 package io.stowage.bench.faults.history;
 
-/** The rows of one write, which all carry its tag: how many they are, and what they add up to. */
+/**
+ * The number and the sum of the rows of one write. All those rows carry the write's tag, so a read
+ * can tell which writes it sees.
+ */
 public record Batch(long tag, long rows, long sum) {}

@@ -11,7 +11,7 @@ public sealed interface Effect {
   /** Does the work of the job with this key again, under the naive planner. */
   record NaiveTwin(String ofKey) implements Effect {}
 
-  /** Makes a table that is there only for the work of making it. */
+  /** Creates a table that only serves as load, and is never read. */
   record Unread() implements Effect {}
 
   record Append(Batch batch) implements Effect {}

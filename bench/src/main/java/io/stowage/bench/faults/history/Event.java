@@ -3,7 +3,10 @@ package io.stowage.bench.faults.history;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import java.util.List;
 
-/** One line of a record. */
+/**
+ * One event of a recorded history, stored as a line of JSON. The names of the nested records are
+ * part of that format.
+ */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "event")
 public sealed interface Event {
   /** When a job may end without publishing. */
@@ -18,7 +21,7 @@ public sealed interface Event {
   /** The first line. */
   record Start(String description, Leeway leeway) implements Event {}
 
-  /** One sending of a job, and its reply. */
+  /** One attempt at sending a job, and its reply. */
   record Write(
       Span span,
       String coordinator,
@@ -66,7 +69,7 @@ public sealed interface Event {
     }
   }
 
-  /** A node's process stood still for all of this span, and hardly longer. */
+  /** A node's process was stopped for all of this span, and for hardly any longer. */
   record Pause(Span span, String node) implements Event {}
 
   /** Something went wrong that a client could not have seen, or that ended the run. */
@@ -88,7 +91,10 @@ public sealed interface Event {
   /** A job that an internal error made run with another planner than was asked for. */
   record Fallback(long job, String reason) implements Event {}
 
-  /** The bytes in the workers' folders at the end, and those of the live tables' due copies. */
+  /**
+   * The bytes in the workers' folders at the end, and the bytes that the live tables' replicas
+   * account for.
+   */
   record DiskUse(long usedBytes, long liveBytes) implements Event {}
 
   /** The last line: the faults are over, and every table that was kept has been read. */

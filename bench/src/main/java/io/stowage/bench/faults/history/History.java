@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 
-/** A record, read back. Events are in the order in which they ended. */
+/** The recorded history of a fault test. Events are in the order in which they ended. */
 public final class History {
   private final Path folder;
   private final List<Event> events;

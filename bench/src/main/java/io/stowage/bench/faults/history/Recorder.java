@@ -8,7 +8,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Writes a record into a folder: the events as JSON lines, and the tables that were read. */
+/**
+ * Writes a history into a folder: the events as lines of JSON, and the tables that were read as
+ * compressed CSV.
+ */
 public final class Recorder implements AutoCloseable {
   static final String EVENTS = "events.jsonl";
 
@@ -35,7 +38,10 @@ public final class Recorder implements AutoCloseable {
     lines.flush();
   }
 
-  /** For those who have no caller left to tell. */
+  /**
+   * Records a problem that the clients' replies do not show. It throws no checked exception, so
+   * that background threads can call it.
+   */
   public void mishap(String what) {
     try {
       add(new Event.Mishap(Span.now(), what));
@@ -44,7 +50,7 @@ public final class Recorder implements AutoCloseable {
     }
   }
 
-  /** An unused name, relative to the folder. */
+  /** A new file name for an exported table, relative to the folder. */
   public String newExport(String table) {
     return "tables/%d-%s.csv.gz".formatted(exports.incrementAndGet(), table);
   }

@@ -3,7 +3,7 @@ package io.stowage.bench.faults.history;
 import io.stowage.bench.faults.history.Reply.Outcome;
 import java.util.List;
 
-/** A job as its client saw it: every sending under one key, in order. */
+/** A job as its client saw it: every attempt to send it under one job key, in order. */
 public record Submission(List<Event.Write> sendings) {
   public String key() {
     return sendings.getFirst().key();
@@ -31,7 +31,7 @@ public record Submission(List<Event.Write> sendings) {
     return reply().outcome() == Outcome.FAILED || reply().outcome() == Outcome.REFUSED;
   }
 
-  /** From the first sending to {@link #reply}. */
+  /** From the first attempt until {@link #reply}. */
   public Span span() {
     return new Span(sendings.getFirst().span().from(), decisive().span().to());
   }

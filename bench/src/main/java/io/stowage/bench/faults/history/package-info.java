@@ -1,4 +1,7 @@
-/** The record of a run: all that the harness writes down, and all that the checker knows. */
+/**
+ * The recorded history of a fault test. It is all that the harness writes, and all that the checker
+ * reads.
+ */
 @NullMarked
 package io.stowage.bench.faults.history;
 

@@ -3,11 +3,11 @@ package io.stowage.bench.faults.inject;
 import java.time.Duration;
 
 /**
- * A fault to come.
+ * A fault that the schedule has planned.
  *
- * @param index the victim's place among the nodes of its role
+ * @param index the target's position among the nodes of its role
  * @param delay from the start of its episode
- * @param seed for whatever it chooses as it strikes
+ * @param seed for the random choices made while it is injected
  */
 public record Blow(Kind kind, Role role, int index, Duration delay, Duration length, long seed) {
   /**

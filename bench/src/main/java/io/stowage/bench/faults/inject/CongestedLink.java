@@ -19,7 +19,7 @@ public final class CongestedLink implements AutoCloseable {
     traffic = new CompetingTraffic(COMPETING_STREAMS);
   }
 
-  /** What shows that the link has been congested so far; empty if nothing does. */
+  /** Evidence that the link has been congested so far, or the empty string if there is none. */
   public String observed() throws IOException {
     Long dropped = link.counters().orElseThrow().droppedPackets();
     return dropped != null && dropped > 0 ? dropped + " packets overflowed the link's queue" : "";

@@ -21,7 +21,10 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** A node's folder, and what can go wrong with it. Its files may come and go meanwhile. */
+/**
+ * A node's data folder, which can be emptied, rolled back to a copy or filled up. The node may
+ * create and delete files meanwhile.
+ */
 public record Disk(Path folder) {
   private static final String ROOMY = "size=4g";
   private static final int BALLAST_BLOCK = 4096;
@@ -53,7 +56,8 @@ public record Disk(Path folder) {
   }
 
   /**
-   * All but the one small file in which a node remembers its catalog, whatever tables there are.
+   * The size of all files but {@code origin}, the small file in which a node remembers its catalog
+   * whatever tables exist.
    */
   long bytesBesideOrigin() throws IOException {
     SortedMap<Path, Long> sizes = files();
@@ -80,7 +84,7 @@ public record Disk(Path folder) {
     MoreFiles.deleteDirectoryContents(folder, RecursiveDeleteOption.ALLOW_INSECURE);
   }
 
-  /** Makes the other disk like this one, whose node must be still. */
+  /** Makes the other folder a copy of this one. This folder's node must be paused or stopped. */
   void copyTo(Disk other) throws IOException {
     Files.createDirectories(other.folder);
     other.empty();
@@ -91,7 +95,10 @@ public record Disk(Path folder) {
     }
   }
 
-  /** A disk of its own, which can be filled. Only in a sandbox, and while the node is down. */
+  /**
+   * Moves the folder onto a small file system of its own, so that it can be filled. Only inside a
+   * sandbox, and while the node is down.
+   */
   void mount(Disk spare) throws IOException {
     copyTo(spare);
     Commands.run("mount", "-t", "tmpfs", "-o", ROOMY, "none", folder.toString());
@@ -103,7 +110,8 @@ public record Disk(Path folder) {
   }
 
   /**
-   * Takes all free space, and whatever is freed, for a while. Returns the error that writes got.
+   * Keeps the file system full for a while, also taking any space that is freed. Returns the error
+   * that writes got.
    */
   String keepFull(Duration length) throws IOException, InterruptedException {
     long used =

@@ -12,8 +12,9 @@ import java.util.Random;
 import java.util.Set;
 
 /**
- * An endless, seeded schedule: episodes of one or more faults that overlap. Kinds are dealt like
- * cards, and so are the roles of each, so that even a short run meets every kind.
+ * An endless, seeded schedule of episodes, each of one or more overlapping faults. Kinds of fault
+ * are drawn without replacement, and so are the roles that each kind hits. So even a short run
+ * meets every kind.
  */
 public final class Episodes {
 
@@ -32,7 +33,7 @@ public final class Episodes {
   private final Map<Kind, Deque<Role>> roles = new EnumMap<>(Kind.class);
   private final List<Blow> putOff = new ArrayList<>();
 
-  /** Strikes only the roles that {@code nodes} counts. */
+  /** Plans faults only for the roles that are keys of {@code nodes}. */
   public Episodes(Set<Kind> kinds, Map<Role, Integer> nodes, int mostAtOnce, long seed) {
     this.mostAtOnce = mostAtOnce;
     this.nodes = Map.copyOf(nodes);
@@ -43,7 +44,10 @@ public final class Episodes {
     random = new Random(seed);
   }
 
-  /** A fault that does not fit in is put off, and starts the next episode. */
+  /**
+   * The next episode. A fault that may not overlap with the others is postponed, and starts the
+   * following episode.
+   */
   public List<Blow> next() {
     List<Blow> episode = new ArrayList<>(putOff);
     putOff.clear();

@@ -16,7 +16,7 @@ record Flip(Path file, long position, byte wrong) {
   static Optional<Flip> somewhereIn(Path file, Random random) throws IOException {
     try {
       byte[] content = Files.readAllBytes(file);
-      // A log has room set aside at its end, which no one will ever read.
+      // A log file ends with preallocated zeros, which are never read.
       int length = content.length;
       while (length > 0 && content[length - 1] == 0) {
         length--;
@@ -33,7 +33,7 @@ record Flip(Path file, long position, byte wrong) {
     }
   }
 
-  /** False once the file has been removed or replaced. */
+  /** Whether the byte is still wrong. It is not once the file has been removed or replaced. */
   boolean remains() throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
       ByteBuffer found = ByteBuffer.allocate(1);

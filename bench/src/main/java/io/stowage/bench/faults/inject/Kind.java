@@ -7,7 +7,10 @@ import static io.stowage.bench.faults.inject.Role.WORKER;
 import java.util.EnumSet;
 import java.util.List;
 
-/** What can be done to a node. Coordinators keep no tables or log, so no disk of theirs is lost. */
+/**
+ * The kinds of fault that can be injected. Coordinators keep no tables or log, so they get no
+ * faults that destroy a disk.
+ */
 public enum Kind {
   KILL,
   /** Asked to stop, and started again at once. */
@@ -66,7 +69,8 @@ public enum Kind {
   }
 
   /**
-   * These have no victim. They may delay jobs, but never fail one or get a worker declared dead.
+   * Whether this fault hits the network and no single node. Such a fault may delay jobs, but must
+   * never fail one or get a worker declared dead.
    */
   public boolean onlySlowsTheNetwork() {
     return this == SLOW_LINK || this == PACKET_LOSS;

@@ -16,7 +16,9 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 
-/** Plays episodes of faults on a cluster, and after each waits until it has recovered. */
+/**
+ * Injects episodes of faults into a cluster, and waits after each until the cluster has recovered.
+ */
 public final class Nemesis {
   private record Struck(long at, Blow blow, Node victim, String observed) {}
 
@@ -33,7 +35,10 @@ public final class Nemesis {
     strikes = new Strikes(rig, audit, recorder);
   }
 
-  /** Records the faults, even if the cluster does not recover from them, and returns them. */
+  /**
+   * Injects an episode's faults and returns them. They are recorded even if the cluster does not
+   * recover.
+   */
   public List<Event.Fault> play(List<Blow> episode) throws IOException, InterruptedException {
     List<Struck> struck = new ArrayList<>();
     List<Event.Fault> faults = new ArrayList<>();

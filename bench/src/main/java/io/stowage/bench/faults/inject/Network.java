@@ -10,16 +10,16 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Drops packets between nodes, in a sandbox. All have one address, so a sender is known by its
- * group id and a receiver by its ports. Clients are never cut off: they go on talking to a
- * coordinator that has lost the rest.
+ * Drops packets between nodes, inside a sandbox. All nodes have the same address, so the filter
+ * recognizes a sender by its Unix group id and a receiver by its ports. Clients are never cut off,
+ * so they go on talking to a coordinator that cannot reach the other nodes.
  */
 public final class Network {
   private static final Pattern LISTENER = Pattern.compile(":(\\d+)\\s.*pid=(\\d+),");
   private static final Pattern DROPPED = Pattern.compile("packets (\\d+)");
   private static final Duration FOR_A_FIRST_PACKET = Duration.ofSeconds(15);
 
-  /** Packets that can be lost. */
+  /** Which packets to drop. */
   public sealed interface Loss {}
 
   /** The calls that one of {@code callers} makes to one of {@code called}. */
@@ -47,7 +47,7 @@ public final class Network {
       Commands.run("nft", rules.toString());
     }
 
-    /** Empty if no packet has been dropped. */
+    /** How many packets have been dropped, in words, or the empty string if none has. */
     public String observed() throws IOException {
       long dropped =
           DROPPED
@@ -90,8 +90,8 @@ public final class Network {
   }
 
   /**
-   * Loses those packets for a while, and a little longer if none was sent. Returns what the filter
-   * counted.
+   * Drops those packets for {@code length}, and a little longer if none has been sent yet. Returns
+   * what the filter counted.
    */
   String cut(Node victim, List<Loss> lost, Duration length)
       throws IOException, InterruptedException {

@@ -13,8 +13,8 @@ import java.util.Locale;
 import java.util.stream.Stream;
 
 /**
- * One node, supervised: it is started again just as {@code stowage up} started it, but alone and
- * without waiting for the others. For one thread at a time.
+ * Kills, pauses and restarts one node's process. A restart uses the command line that {@code
+ * stowage up} used, but does not wait for the other nodes. Not thread-safe.
  */
 public final class Node {
   private static final Duration TO_EXIT = Duration.ofSeconds(30);
@@ -65,7 +65,7 @@ public final class Node {
     return 1024 * Long.parseLong(status("VmRSS").replace(" kB", ""));
   }
 
-  /** Returns what was seen of it; nothing if the process had ended before. */
+  /** Kills the process. Returns evidence of that, or the empty string if it had ended before. */
   public String kill() throws IOException, InterruptedException {
     return end(true);
   }
@@ -78,7 +78,7 @@ public final class Node {
     process = launch.start().toHandle();
   }
 
-  /** Takes effect at its next start. */
+  /** Gives the node this clock from its next start on. */
   void use(FakeClock clock) {
     launch.environment().putAll(clock.environment());
   }
@@ -155,7 +155,10 @@ public final class Node {
     return signalled ? "process " + process.pid() + " ended" : "";
   }
 
-  /** Its sockets and locks are free only when its last thread is gone. */
+  /**
+   * The number of the process's threads. Its sockets and locks are free only when the last one is
+   * gone.
+   */
   private int threads() {
     try {
       return Integer.parseInt(status("Threads"));

@@ -13,7 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A cluster on this machine, with every node in the harness's hands. */
+/** A cluster on this machine whose node processes the fault test controls one by one. */
 public final class Rig implements AutoCloseable {
   private static final int FIRST_GROUP = 61_000;
   private static final Duration TO_RECOVER = Duration.ofMinutes(3);
@@ -62,7 +62,10 @@ public final class Rig implements AutoCloseable {
     return nodes.stream().filter(node -> node.role() == role).toList();
   }
 
-  /** Records any node that has died unasked, and starts it again. */
+  /**
+   * Waits until all nodes are up. A node that died without an injected fault is recorded as a
+   * problem, and restarted.
+   */
   public void awaitAllUp() throws IOException, InterruptedException {
     if (!Waiting.until(TO_RECOVER, () -> notUp().isEmpty())) {
       throw new IOException(notUp() + " did not come up in " + TO_RECOVER.toMinutes() + " minutes");
@@ -76,7 +79,7 @@ public final class Rig implements AutoCloseable {
     recorder.add(new Event.DiskUse(workersBytes(), live));
   }
 
-  /** Until it is safe to destroy another disk. */
+  /** Waits until every file has two replicas again, so that it is safe to destroy another disk. */
   void awaitRepair(Audit audit) throws IOException, InterruptedException {
     int workers = nodes(Role.WORKER).size();
     if (!Waiting.until(
@@ -110,7 +113,7 @@ public final class Rig implements AutoCloseable {
     return command;
   }
 
-  /** What the node says of itself. */
+  /** Whether the node itself reports that it is up. */
   boolean isUp(Node node) throws IOException {
     return listed(node).state().equals("up");
   }
@@ -122,7 +125,7 @@ public final class Rig implements AutoCloseable {
         .orElseThrow();
   }
 
-  /** Room for a copy of the node's disk. */
+  /** A folder for a copy of the node's disk. */
   Disk spare(Node node) {
     return new Disk(spareFolder.resolve(node.name()));
   }

@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.inject;
 
-/** What a node does. */
+/** The role of a node that a fault can hit. */
 public enum Role {
   CATALOG,
   COORDINATOR,

@@ -33,7 +33,7 @@ public final class RollingUpgrade {
   private static final Duration TO_BE_REFUSED = Duration.ofSeconds(90);
 
   private interface Action {
-    /** Returns what showed that it took effect, or nothing. */
+    /** Returns evidence that the step took effect, or the empty string. */
     String run() throws IOException, InterruptedException;
   }
 
@@ -125,7 +125,10 @@ public final class RollingUpgrade {
     return before.equals(after) ? "" : before + " became " + after;
   }
 
-  /** If the statement got into the log, every member of the previous release would stop. */
+  /**
+   * Checks that features of the new version are refused until the upgrade is finalized. If the
+   * statement got into the log, every member of the previous release would stop.
+   */
   private void requireGateClosed() throws IOException, InterruptedException {
     for (int coordinator = 0; coordinator < rig.nodes(Role.COORDINATOR).size(); coordinator++) {
       if (audit.attempt(coordinator, NEWEST_STATEMENT).ok()) {

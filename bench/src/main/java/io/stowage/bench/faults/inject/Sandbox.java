@@ -10,8 +10,9 @@ import java.util.stream.Stream;
 import picocli.CommandLine.Model.CommandSpec;
 
 /**
- * Network, mount and process namespaces of the harness's own. Packet filters and small disks made
- * in there touch nothing else on the machine, and they and every node end when the harness does.
+ * Runs a test in its own Linux network, mount and process namespaces. Packet filters and small
+ * disks that are made inside affect nothing else on the machine. They and all nodes disappear when
+ * the test ends.
  */
 public final class Sandbox {
   private static final String INSIDE = "stowage.sandboxed";

@@ -21,8 +21,8 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /**
- * Does each kind of fault, and lifts it again. Each returns what it saw of its own effect, or
- * nothing if it saw none.
+ * Injects each kind of fault, and removes it again. Each method returns evidence that its fault
+ * took effect, or the empty string if it found none.
  */
 final class Strikes {
   private static final Duration TO_START = Duration.ofSeconds(3);
@@ -137,8 +137,9 @@ final class Strikes {
   }
 
   /**
-   * A leader must go on answering, which is when it could serve a stale read. A follower makes no
-   * calls, so it has only answers to lose.
+   * Drops the calls that a node makes. A catalog leader must still be able to answer, because that
+   * is when it could serve a stale read. A follower makes no calls, so its replies are dropped
+   * instead.
    */
   private String silence(Node victim, Calls calls, Duration length)
       throws IOException, InterruptedException {
@@ -148,7 +149,10 @@ final class Strikes {
         : observed;
   }
 
-  /** A follower talks to its leader alone, who may be in the other half. */
+  /**
+   * Cuts the node off from half of the others. A follower talks only to its leader, so the other
+   * half is tried if no packet was dropped.
+   */
   private String cutFromHalf(Node victim, List<Node> others, Duration length)
       throws IOException, InterruptedException {
     List<Node> it = List.of(victim);
@@ -161,7 +165,10 @@ final class Strikes {
     return "";
   }
 
-  /** A member must admit that it is not up. A coordinator writes only the input of a COPY. */
+  /**
+   * Makes all of a node's file writes fail. A catalog member must then report that it is not up. A
+   * coordinator writes only the input of a COPY, so a COPY must fail.
+   */
   private String failWrites(Node victim, Duration length) throws IOException, InterruptedException {
     int index = rig.nodes(victim.role()).indexOf(victim);
     victim.failWrites(true);
@@ -215,8 +222,9 @@ final class Strikes {
   }
 
   /**
-   * Flips a byte of each input file under the running worker. Those that it has not found by the
-   * end are mended, since the cluster cannot tell the next fault that they do not count as copies.
+   * Corrupts one byte of each input file while the worker runs. Files that it has not found damaged
+   * by the end are restored. The cluster still counts them as replicas, so the next fault could
+   * otherwise destroy the last good one.
    */
   private String flipInputs(Node victim, Duration length, Random random)
       throws IOException, InterruptedException {
@@ -230,7 +238,7 @@ final class Strikes {
     return found > 0 ? "%d of %d damaged files discarded".formatted(found, flips.size()) : "";
   }
 
-  /** A member reads its files only as it starts. */
+  /** Corrupts a catalog member's files. It reads them only when it starts, so it is restarted. */
   private String flipLog(Node victim, Random random) throws IOException, InterruptedException {
     String killed = victim.kill();
     List<Flip> flips = flip(victim, file -> file.getNameCount() > 1, random);
@@ -260,7 +268,10 @@ final class Strikes {
     return false;
   }
 
-  /** One signal for all, so that none outlives another long enough to react. */
+  /**
+   * Kills all nodes with one command, so that none survives long enough to react to another's
+   * death.
+   */
   private String killAll() throws IOException, InterruptedException {
     List<Node> running = rig.nodes().stream().filter(Node::runs).toList();
     Commands.run(

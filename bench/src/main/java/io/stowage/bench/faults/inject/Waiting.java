@@ -4,7 +4,7 @@ import io.stowage.bench.faults.history.Span;
 import java.io.IOException;
 import java.time.Duration;
 
-/** Polls for something that gives no notice. */
+/** Waits for a condition by polling it. */
 public final class Waiting {
   private static final Duration SHORTEST_NAP = Duration.ofMillis(50);
 
@@ -15,7 +15,8 @@ public final class Waiting {
   private Waiting() {}
 
   /**
-   * Whether it came to hold in time. Sleeps as long as each test took, to leave the machine room.
+   * Returns whether the condition became true within the limit. It sleeps as long as each poll
+   * took, so that polling does not load the machine.
    */
   public static boolean until(Duration limit, Condition condition)
       throws IOException, InterruptedException {

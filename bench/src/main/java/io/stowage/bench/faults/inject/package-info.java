@@ -1,4 +1,4 @@
-/** Faults, done to the processes, folders and sockets of a cluster on this machine. */
+/** Injects faults into the processes, folders and sockets of a cluster on this machine. */
 @NullMarked
 package io.stowage.bench.faults.inject;
 

@@ -26,7 +26,10 @@ import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Each way to break a promise is found, and named, and the lawful history next to it passes. */
+/**
+ * Checks that each violation of a promise is found and named, and that a similar valid history
+ * passes.
+ */
 final class CheckerTest {
   private static final Effect PAIR =
       new Effect.Create("SELECT * FROM (VALUES (1), (2)) t(n) ORDER BY n", true);
@@ -40,7 +43,7 @@ final class CheckerTest {
   private int stories;
 
   @Test
-  void answersAreComparedWithTheReferencesOwnChain() throws Exception {
+  void answersAreComparedWithTheReferencesOwnResults() throws Exception {
     assertThat(pair().exported("pair", "1\n2\n").broken()).isEmpty();
     assertThat(pair().exported("pair", "2\n1\n").broken()).containsExactly(RIGHT_ANSWERS);
     assertThat(pair().exported("pair", "1\n").broken()).containsExactly(RIGHT_ANSWERS);
@@ -68,7 +71,7 @@ final class CheckerTest {
   }
 
   @Test
-  void aBatchIsThereWholeAndOnce() throws Exception {
+  void anAppendedBatchIsVisibleCompletelyAndOnce() throws Exception {
     assertThat(appended().tallied("t", ONE).broken()).isEmpty();
     assertThat(appended().tallied("t").broken()).containsExactly(NOTHING_LOST);
     assertThat(appended().tallied("t", new Batch(1, 9, 45)).broken())
@@ -145,7 +148,7 @@ final class CheckerTest {
   }
 
   @Test
-  void bytesAreHeldAgainstARealNaiveRun() throws Exception {
+  void shuffledBytesAreComparedWithARealNaiveRun() throws Exception {
     assertThat(twins(100, 100, 100).broken()).isEmpty();
     assertThat(twins(101, 101, 100).broken()).containsExactly(BYTE_BOUND);
     assertThat(twins(50, 101, 100).broken()).containsExactly(BYTE_BOUND);
@@ -202,7 +205,7 @@ final class CheckerTest {
   }
 
   @Test
-  void aRunThatProvesNothingDoesNotPass() throws Exception {
+  void aRunWithoutAnEndOrWithAnIneffectiveFaultDoesNotPass() throws Exception {
     assertThat(story().brokenWithoutAnEnd()).containsExactly(SOUND_RUN);
     assertThat(story().add(new Event.Fault(THROUGHOUT, "kill", "w1", List.of(), "")).broken())
         .containsExactly(SOUND_RUN);

@@ -18,7 +18,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.zip.GZIPOutputStream;
 
-/** Writes a record by hand. Each event takes its turn on the clock, unless it is given a span. */
+/**
+ * Builds a history by hand. Each event follows the previous one in time, unless it is given a span.
+ */
 final class Story {
   private final Recorder recorder;
   private long clock;
@@ -38,7 +40,7 @@ final class Story {
     return this;
   }
 
-  /** One sending, and nothing in {@code system.jobs}. */
+  /** One attempt to send a job, with no row in {@code system.jobs}. */
   Story send(Span span, String key, String table, Effect effect, String sqlState)
       throws IOException {
     return add(new Event.Write(span, "c0", key, "", table, effect, new Reply(sqlState, "")));

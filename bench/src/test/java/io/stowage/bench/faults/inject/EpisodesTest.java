@@ -18,7 +18,7 @@ final class EpisodesTest {
   }
 
   @Test
-  void everyKindComesBeforeAnyComesAgainAndMeetsEachOfItsRoles() {
+  void everyKindOccursBeforeAnyRepeatsAndHitsEachOfItsRoles() {
     List<Blow> blows = episodes(3).stream().flatMap(List::stream).toList();
     assertThat(blows.stream().limit(Kind.values().length).map(Blow::kind))
         .containsExactlyInAnyOrder(Kind.values());

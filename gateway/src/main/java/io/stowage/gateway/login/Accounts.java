@@ -14,7 +14,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Function;
 
-/** The users who may log in. The admin is known here, and so gets in while the catalog is down. */
+/**
+ * Looks up the users who may log in. The admin's password is kept here, so the admin can log in
+ * while the catalog is down.
+ */
 public final class Accounts {
   private final Account admin;
   private final Verifier nobody = Passwords.verifier(UUID.randomUUID().toString());
@@ -36,8 +39,9 @@ public final class Accounts {
   }
 
   /**
-   * An unknown user goes through the same steps, against a password that nobody has. Like a real
-   * salt, this one differs from name to name and is the same at every coordinator.
+   * A verifier for an unknown user, whose login then takes the same steps as any other and fails on
+   * the password. Like a real salt, its salt differs from name to name and is the same at every
+   * coordinator, so a client cannot find out which users exist.
    */
   private Verifier decoy(String user) {
     byte[] digest =

@@ -47,7 +47,10 @@ public final class ClientTls {
     }
   }
 
-  /** Drivers take TLS whenever it is offered, and a local cluster need not pay for it. */
+  /**
+   * Whether TLS is offered. Drivers use it whenever it is, so a cluster on the loopback interface
+   * does not offer it by default.
+   */
   boolean isOffered() {
     return !onlyOnLoopback || options.certificate().isPresent() || keyring.get().encryptLoopback();
   }
@@ -56,7 +59,10 @@ public final class ClientTls {
     return !options.optional() && (!client.isLoopbackAddress() || keyring.get().encryptLoopback());
   }
 
-  /** Follows a rotation of the authority, or a change of the operator's file. */
+  /**
+   * The current certificate. It is replaced when the cluster's authority is rotated or the
+   * operator's file changes.
+   */
   synchronized ServerCertificate certificate() {
     try {
       if (options.certificate().isPresent()) {

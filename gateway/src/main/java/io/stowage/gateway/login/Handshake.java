@@ -14,7 +14,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** The start of a connection, up to the proof of a password. */
+/**
+ * Handles the start of a connection: the negotiation of TLS, the startup message, and
+ * authentication.
+ */
 public final class Handshake {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int SSL_REQUEST = 80877103;
@@ -86,7 +89,10 @@ public final class Handshake {
     return parameters;
   }
 
-  /** A cluster has one database, which answers to any name. */
+  /**
+   * The session settings in a startup message. The database's name is ignored, since a cluster has
+   * only one.
+   */
   private static Map<String, String> settings(Map<String, String> parameters) {
     Map<String, String> settings = new HashMap<>();
     OPTION

@@ -20,9 +20,9 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The server's half of SCRAM-SHA-256 (RFC 5802 and 7677). Over TLS a client may bind its proof to
- * the server's certificate. That defeats a relay even if the client has no authority to verify the
- * certificate with.
+ * The server's side of SCRAM-SHA-256 authentication (RFC 5802 and 7677). Over TLS a client may bind
+ * its proof to the server's certificate. That defeats a man in the middle even if the client cannot
+ * verify the certificate.
  */
 final class Scram {
   static final ScramMechanism MECHANISM = ScramMechanism.SCRAM_SHA_256;

@@ -17,7 +17,7 @@ import java.security.cert.X509Certificate;
 import java.util.Optional;
 
 /**
- * What a gateway shows to clients.
+ * The TLS certificate that the gateway presents to clients.
  *
  * @param channelBinding the certificate's hash (RFC 5929), unless its kind of signature defines
  *     none

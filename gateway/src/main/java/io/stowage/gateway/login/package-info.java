@@ -1,4 +1,4 @@
-/** From a new socket to a known user. */
+/** The start of a client's connection: TLS, the startup message and SCRAM authentication. */
 @NullMarked
 package io.stowage.gateway.login;
 

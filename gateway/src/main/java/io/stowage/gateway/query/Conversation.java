@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Answers a client's messages, one after another, until it leaves. */
+/** Handles an authenticated client's messages, one after another, until it disconnects. */
 public final class Conversation {
   private static final System.Logger LOGGER = System.getLogger(Conversation.class.getName());
 
@@ -22,7 +22,7 @@ public final class Conversation {
   private final ExtendedQuery extended;
   private final Map<String, String> toldSettings = new HashMap<>();
 
-  /** After an error in an extended query, what the client has sent ahead must not run. */
+  /** After an error in an extended query, the client's messages are ignored until its next Sync. */
   private boolean awaitingSync;
 
   private interface Answer {
@@ -97,7 +97,10 @@ public final class Conversation {
     awaitingSync = awaitingSync || !attempt(answer, message);
   }
 
-  /** False if the client was sent an error. */
+  /**
+   * Handles a message. Returns false if that failed, in which case the client has been sent the
+   * error.
+   */
   private boolean attempt(Answer answer, Message message) throws IOException {
     try {
       answer.give(message);
@@ -115,7 +118,7 @@ public final class Conversation {
       out.error(
           new StowageException(
               SqlState.INTERNAL_ERROR,
-              "Stowage has a bug, of which the coordinator's log has more: " + e,
+              "internal error; please report it, with the details from the coordinator's log: " + e,
               e));
     }
     return false;

@@ -12,11 +12,14 @@ import io.stowage.protocol.engine.TextRows;
 import java.io.IOException;
 import java.util.Optional;
 
-/** The two directions of COPY. */
+/** The message flows of COPY FROM STDIN and COPY TO STDOUT. */
 final class Copy {
   private Copy() {}
 
-  /** After an error, whatever more the client sends of its input is passed over as it arrives. */
+  /**
+   * Receives the data of a COPY. After an error, the message loop ignores whatever data the client
+   * still sends.
+   */
   static Tag in(int columns, CopySink sink, Inbox in, Outbox out) throws IOException {
     out.beginCopyIn(columns);
     while (true) {

@@ -3,7 +3,10 @@ package io.stowage.gateway.query;
 import io.stowage.gateway.wire.Message;
 import io.stowage.sql.statement.Statement;
 
-/** Estimates how much heap is taken by what a client's messages are turned into. */
+/**
+ * Estimates the heap that a client's message takes once it has been parsed into statements or
+ * parameters.
+ */
 final class MemoryEstimator {
   /** A string with one character outside Latin-1 takes two bytes for each. */
   private static final int PER_BYTE = 2;

@@ -9,8 +9,8 @@ import java.util.Map;
 import java.util.function.Consumer;
 
 /**
- * What a client has made and named. The empty name may be given anew; any other must be closed
- * first.
+ * A session's prepared statements, or its portals, by name. As in PostgreSQL, the unnamed one can
+ * be replaced at any time, while a named one must be closed before its name is used again.
  */
 final class Named<T> {
   private static final int MAX_ENTRIES = 4096;
@@ -33,7 +33,8 @@ final class Named<T> {
   }
 
   /**
-   * Frees the empty name at once, so that if its successor fails, nothing stale is found under it.
+   * Checks that a name can be used. The unnamed object is closed at once, so that if creating its
+   * successor fails, the old one is not run by mistake.
    */
   void vacate(String name) {
     if (name.isEmpty()) {
@@ -44,7 +45,10 @@ final class Named<T> {
     }
   }
 
-  /** Keeps a value under a vacated name, if the session has room for its bytes. */
+  /**
+   * Stores a value under a name that {@link #vacate} has accepted, if the session has memory for
+   * it.
+   */
   void put(String name, T value, long bytes) {
     if (entries.size() >= MAX_ENTRIES) {
       throw new StowageException(

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** A statement with its parameters. It runs once, and its rows may be fetched in several turns. */
+/**
+ * A portal of PostgreSQL's protocol: a statement together with its parameters' values. It runs
+ * once, and its rows may be fetched in several steps.
+ */
 final class Portal implements AutoCloseable {
   static final long ALL_ROWS = Long.MAX_VALUE;
 
@@ -37,8 +40,8 @@ final class Portal implements AutoCloseable {
   }
 
   /**
-   * A query is started here, which spares binding it twice. Anything that may write must wait for
-   * Execute.
+   * Answers a Describe message. A SELECT is started here, so that it is not bound twice. A
+   * statement that may write must wait for Execute.
    */
   void describe() throws IOException {
     Optional<List<Field>> result =
@@ -61,7 +64,7 @@ final class Portal implements AutoCloseable {
           SqlState.INVALID_CURSOR_NAME, "the portal has run already; bind the statement again");
     }
     Reply started = start();
-    // Only a result can be taken up again, and not once its delivery has failed.
+    // Only a SELECT can be executed again, for more rows, and only if this fetch succeeds.
     spent = true;
     switch (started) {
       case Reply.Done(Tag tag) -> complete(tag);

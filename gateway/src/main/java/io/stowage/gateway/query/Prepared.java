@@ -30,7 +30,7 @@ final class Prepared {
   private final Statement statement;
   private final List<Optional<PgType>> declared;
 
-  /** The types of the result as the client last heard of them. */
+  /** The result's types as they were last described to the client. */
   private Optional<List<PgType>> announced = Optional.empty();
 
   Prepared(Statement statement, List<Optional<PgType>> declared) {
@@ -94,7 +94,7 @@ final class Prepared {
               .formatted(values.size(), declared.size()));
     }
     formats.requireFor(values.size());
-    // Bytes mean nothing without a type, and a client that declared none goes by the inferred one.
+    // A binary value needs a type. If the client declared none, it used the inferred one.
     boolean inferred =
         IntStream.range(0, values.size())
             .anyMatch(

@@ -1,4 +1,4 @@
-/** What a client that has logged in can ask: simple and extended queries, and COPY. */
+/** The requests of an authenticated client: simple queries, extended queries and COPY. */
 @NullMarked
 package io.stowage.gateway.query;
 

@@ -30,8 +30,8 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Function;
 
 /**
- * Serves PostgreSQL's protocol, each connection on a virtual thread. Whatever goes wrong with one
- * ends only that one.
+ * Serves PostgreSQL's protocol, with a virtual thread for each connection. A failure in one
+ * connection ends only that connection.
  */
 public final class Gateway implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Gateway.class.getName());
@@ -90,7 +90,8 @@ public final class Gateway implements AutoCloseable {
   }
 
   /**
-   * Hangs up on every client, which for each means that the outcome of its statement is unknown.
+   * Closes every client's connection. For a client with a running statement, that means that its
+   * outcome is unknown.
    */
   @Override
   public void close() {

@@ -3,12 +3,13 @@ package io.stowage.gateway.server;
 import java.time.Duration;
 
 /**
- * What clients may take of a gateway.
+ * The limits on what clients can use of a gateway.
  *
- * @param sessions connections that have logged in; as many sessions again may outlive their clients
- * @param handshakes those that have not; when there is one more, an old one is closed, so that idle
- *     strangers cannot keep a user or a cancellation out
- * @param memoryBytes for what all sessions together hold, beside a small allowance for each
+ * @param sessions the most authenticated connections. The same number of sessions may keep running
+ *     a job after their clients have disconnected.
+ * @param handshakes the most connections that have not authenticated yet. One more closes an old
+ *     one, so that idle connections cannot block a login or a cancellation.
+ * @param memoryBytes the memory that all sessions share, beyond a small allowance for each
  */
 public record Limits(int sessions, int handshakes, Duration handshakeTime, long memoryBytes) {
   public static final Limits DEFAULT =

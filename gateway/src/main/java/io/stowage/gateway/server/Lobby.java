@@ -10,9 +10,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * The connections that have not logged in yet. When there are too many, the oldest of the host that
- * has the most is closed, so strangers on one machine cannot keep out a client on another however
- * fast they connect.
+ * The connections that have not logged in yet. When there are too many, the oldest connection of
+ * the host that has the most is closed. So an attacker on one machine cannot lock out a client on
+ * another, however fast it connects.
  */
 final class Lobby {
   private final Limits limits;
@@ -23,7 +23,9 @@ final class Lobby {
     this.limits = limits;
   }
 
-  /** Has the socket closed unless it leaves in time. */
+  /**
+   * Adds a socket, which is closed unless {@link #leave} is called for it within the time limit.
+   */
   synchronized void enter(Socket socket, Runnable close) {
     if (waiting.size() >= limits.handshakes()) {
       InetAddress busiest =

@@ -10,12 +10,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * The open sessions, under the secret keys by which their clients may cancel from another
- * connection.
+ * The open sessions, by the secret keys with which their clients can cancel a statement from
+ * another connection.
  *
- * <p>A job with a key keeps its session after its client has gone. Those sessions have a limit of
- * their own, or a queue full of them would keep out the very clients that come to send them again.
- * Both limits hold for each user too, and the last hundredth of the places is kept for superusers.
+ * <p>A job with a job key keeps its session alive after the client has disconnected. Those sessions
+ * have a separate limit, or a queue full of them would lock out the very clients that reconnect to
+ * ask for their outcome. Both limits also apply to each user, and the last 1% of the sessions is
+ * reserved for superusers.
  */
 final class Sessions {
   private final SecureRandom random = new SecureRandom();
@@ -41,7 +42,10 @@ final class Sessions {
       return user;
     }
 
-    /** Not PostgreSQL's 53300, which would tell a client that resends a job that it had failed. */
+    /**
+     * Refuses a session beyond the limits. The error is not PostgreSQL's 53300, which would tell a
+     * client that resends a job that the job had failed.
+     */
     void requireRoom(Account account, int limit) {
       String user = account.user().name();
       int most = account.superuser() ? limit : limit - limit / 100;
@@ -64,7 +68,10 @@ final class Sessions {
     this.limit = limit;
   }
 
-  /** Clients take the key's upper half for a process id, so it is positive. */
+  /**
+   * Registers a session and returns its key. Clients treat the key's upper half as a process id, so
+   * that half is positive.
+   */
   synchronized long add(Session session, Account account) {
     connected.requireRoom(account, limit);
     deserted.requireRoom(account, limit);

@@ -1,4 +1,4 @@
-/** The port that clients connect to, and the life of each connection. */
+/** Accepts clients' connections, and limits their number. */
 @NullMarked
 package io.stowage.gateway.server;
 

@@ -14,8 +14,8 @@ import java.util.Arrays;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Values in PostgreSQL's binary form, to and from the text form in which the rest of the system has
- * them.
+ * Converts values between PostgreSQL's binary format and the text format that the rest of the
+ * system uses for results and parameters.
  */
 public final class BinaryForm {
   private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();

@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 
-/** The fields of a message to a client. */
+/** Builds the body of a message to a client, field by field. */
 final class Body {
   private final ByteArrayOutputStream bytes = new ByteArrayOutputStream();
 

@@ -6,12 +6,13 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * The bytes that clients make a coordinator hold: messages, prepared statements, portals with their
- * parameters, and the pages of open results.
+ * Limits the memory that clients make a coordinator hold: messages, prepared statements, portals
+ * with their parameters, and the pages of open results.
  *
- * <p>A user may hold no more of the pool than then remains free. So one user gets at most a half,
- * the next at least a quarter, and nobody takes the last byte. Besides, each session has a small
- * allowance outside the pool, so that a short statement such as CANCEL JOB always gets in.
+ * <p>A user's reservation is granted only if at least as much of the pool stays free as that user
+ * then holds. With a pool of 64 MB, the first user can get 32 MB, the next at least 16 MB, and so
+ * on, so the pool is never exhausted. Each session also has a small allowance outside the pool, so
+ * that a short statement such as CANCEL JOB can always run.
  */
 public final class ClientMemory {
   private static final long ALLOWANCE_BYTES = 16 << 10;

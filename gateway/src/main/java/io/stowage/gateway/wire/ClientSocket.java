@@ -48,8 +48,8 @@ public final class ClientSocket implements Closeable {
   }
 
   /**
-   * Grants a request for TLS. Clear text that was read ahead is dropped with the old reader, so
-   * nobody on the way can slip a message in before the handshake.
+   * Accepts a request for TLS. Any clear text that was read ahead is dropped with the old reader,
+   * so that a man in the middle cannot inject a message before the handshake.
    */
   public void startTls(SslContext context) throws IOException {
     socket.getOutputStream().write('S');
@@ -99,7 +99,9 @@ public final class ClientSocket implements Closeable {
     }
   }
 
-  /** Sends no TLS goodbye, which would block on a client that does not read. */
+  /**
+   * Closes the socket without sending close_notify, which would block if the client does not read.
+   */
   @Override
   public void close() throws IOException {
     try (socket) {

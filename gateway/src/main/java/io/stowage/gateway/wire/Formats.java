@@ -2,7 +2,10 @@ package io.stowage.gateway.wire;
 
 import java.util.List;
 
-/** Which values go in binary. No code means none, and a single code is for all. */
+/**
+ * The format codes of a message, which say for each value whether it is text or binary. An empty
+ * list means that all are text, and a single code applies to all values.
+ */
 public record Formats(List<Integer> codes) {
   public static final Formats TEXT = new Formats(List.of());
 

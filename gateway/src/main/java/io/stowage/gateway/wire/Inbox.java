@@ -13,9 +13,9 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A client's messages, read ahead by a thread of their own. So a client that goes away is noticed
- * at once, while the connection's thread is still waiting for its job. A message's memory is
- * reserved before its body is read, and stays so until the next message is asked for.
+ * A queue of a client's messages, which a separate thread reads ahead. That way a disconnect is
+ * noticed at once, even while the connection's own thread is waiting for a job. A message's memory
+ * is reserved before its body is read, and is released when the next message is taken.
  */
 public final class Inbox implements AutoCloseable {
   private static final int MAX_MESSAGES = 256;
@@ -91,13 +91,16 @@ public final class Inbox implements AutoCloseable {
         violation = e;
       }
     } catch (IOException _) {
-      // Leaving without a goodbye is no different from leaving with one.
+      // A disconnect without a Terminate message is treated like one with it.
     } finally {
       close();
     }
   }
 
-  /** Reading ahead must not cause a refusal, so this first waits for earlier messages to go. */
+  /**
+   * Reserves memory for a message. If there is none, it waits until the earlier messages are
+   * released and tries again, since reading ahead must not cause a refusal.
+   */
   private synchronized boolean reserve(int length) throws IOException {
     if (length == 0 || memory.tryReserve(length)) {
       return true;

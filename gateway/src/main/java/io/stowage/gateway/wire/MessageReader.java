@@ -5,7 +5,7 @@ import java.io.DataInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** Cuts what a client sends into messages. */
+/** Splits the bytes from a client into the messages of PostgreSQL's protocol. */
 public final class MessageReader {
   private static final int MAX_LOGIN_BYTES = 10_000;
   private static final int MAX_BYTES = 16 << 20;
@@ -23,7 +23,9 @@ public final class MessageReader {
     return read(Message.UNTYPED, length(MAX_LOGIN_BYTES));
   }
 
-  /** A step of a login, whose sender is not yet trusted with much memory. */
+  /**
+   * Reads an authentication message. Its size limit is small, since the sender is not yet known.
+   */
   public Message credentials() throws IOException {
     if (in.readUnsignedByte() != Message.PASSWORD) {
       throw Message.violation("it did not answer the request for a password");

@@ -11,8 +11,8 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Messages to a client. They leave when the buffer is full or the client needs them, and a client
- * that does not read blocks the writer.
+ * Writes the messages of PostgreSQL's protocol to a client. They are buffered until the buffer is
+ * full or the client needs them. A client that does not read blocks the writer.
  */
 public final class Outbox {
   private static final int BUFFER_BYTES = 32 << 10;

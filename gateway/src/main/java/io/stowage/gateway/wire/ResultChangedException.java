@@ -8,7 +8,10 @@ import io.stowage.model.error.StowageException;
  * misread.
  */
 public final class ResultChangedException extends StowageException {
-  /** The name by which pgJDBC knows this error, and prepares the statement again unasked. */
+  /**
+   * The routine name by which pgJDBC recognizes this error, and then prepares the statement again
+   * by itself.
+   */
   static final String ROUTINE = "RevalidateCachedQuery";
 
   public ResultChangedException() {

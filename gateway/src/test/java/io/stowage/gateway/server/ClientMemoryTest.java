@@ -73,7 +73,7 @@ final class ClientMemoryTest {
   }
 
   @Test
-  void everyUserLeavesAsMuchAsItTakes() {
+  void aUserGetsAtMostHalfOfWhatIsFree() {
     ClientMemory memory = new ClientMemory(64 * MB);
     int share = 32;
     for (String user : new String[] {"ann", "bob", "cy"}) {

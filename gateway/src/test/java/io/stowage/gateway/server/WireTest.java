@@ -114,7 +114,7 @@ final class WireTest {
   }
 
   @Test
-  void aClientThatDoesNotReadHoldsItsResultBack() throws Exception {
+  void aClientThatDoesNotReadStopsFurtherPagesFromBeingFetched() throws Exception {
     client.send(message('Q', "SELECT n FROM endless"));
     assertThat(client.next()).isEqualTo("T");
     long before;
@@ -171,7 +171,7 @@ final class WireTest {
   }
 
   @Test
-  void idleStrangersMakeWayAndTimeOut() throws IOException {
+  void idleUnauthenticatedConnectionsAreEvictedAndTimeOut() throws IOException {
     try (Stagehand crowded = new Stagehand(new Limits(1, 2, Duration.ofSeconds(3), 0));
         RawClient oldest = new RawClient(crowded.port());
         RawClient newer = new RawClient(crowded.port());

@@ -52,7 +52,7 @@ final class ClientSocketTest {
   }
 
   @Test
-  void aWriteAfterTheClientsGoodbyeFailsAsOnAnyClosedSocket() throws IOException {
+  void aWriteAfterCloseNotifyFailsAsOnAnyClosedSocket() throws IOException {
     client.shutdownOutput();
     assertThatThrownBy(server.in()::nextHeader).isInstanceOf(IOException.class);
     assertThatThrownBy(() -> server.out().ready(false)).isInstanceOf(IOException.class);

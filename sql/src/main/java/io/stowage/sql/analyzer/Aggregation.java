@@ -59,8 +59,9 @@ final class Aggregation {
   }
 
   /**
-   * {@code written} has each key of the clause. Equal ones are one key. {@code values} differs from
-   * it where a key is a copy, made to keep two equal outputs apart.
+   * Declares the keys of GROUP BY. Equal expressions in {@code written} count as one key. {@code
+   * values} is the same list, except that a key which was copied to keep two equal outputs apart
+   * appears there as the original expression.
    */
   void groupBy(List<Expr> written, List<Expr> values, GroupBy clause) {
     Map<Expr, Integer> positions = new LinkedHashMap<>();
@@ -106,7 +107,7 @@ final class Aggregation {
         });
   }
 
-  /** The function GROUPING. */
+  /** Binds a call of the function GROUPING. */
   Term missingKeys(List<Term> arguments) {
     List<Integer> positions = new ArrayList<>();
     for (Term argument : arguments) {
@@ -125,7 +126,10 @@ final class Aggregation {
     ungrouped = from.planColumns().collect(Collectors.toSet());
   }
 
-  /** A term as it is after grouping. A constant stays one, even if a key happens to equal it. */
+  /**
+   * Restates an expression in terms of the grouping's output columns. A constant stays a constant,
+   * even if a key happens to equal it.
+   */
   Term regrouped(Term term) {
     return term.map(this::regrouped);
   }

@@ -10,7 +10,10 @@ import io.stowage.sql.syntax.QueryExpression;
 import io.stowage.sql.typing.Term;
 import java.util.List;
 
-/** A statement's query, bound and without subqueries, that lacks only its root. */
+/**
+ * A statement's query after name resolution and decorrelation. Its plan still lacks the root
+ * operator, which sends the rows to the client or writes them to a table.
+ */
 public final class AnalyzedQuery {
   private final StatementContext context;
   private final BoundQuery query;

@@ -17,10 +17,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A query's plan and its columns.
+ * A query whose names and types are resolved: its plan and its output columns.
  *
- * @param fields each a constant, or made of columns of the plan
- * @param order its ORDER BY, which below the top matters only to its own LIMIT
+ * @param fields the outputs, each either a constant or an expression over the plan's columns
+ * @param order the query's ORDER BY. In a subquery it matters only to that subquery's own LIMIT.
  */
 record BoundQuery(LogicalPlan plan, List<String> names, List<Term> fields, List<SortKey> order) {
   static BoundQuery of(Relation relation, List<String> names) {
@@ -39,7 +39,7 @@ record BoundQuery(LogicalPlan plan, List<String> names, List<Term> fields, List<
     return new Relation(plan, fields);
   }
 
-  /** With new names for the first columns. */
+  /** The same query with its first columns renamed. */
   BoundQuery renamed(List<Token> aliases) {
     return new BoundQuery(plan, renamed(names, aliases), fields, order);
   }

@@ -99,8 +99,9 @@ record CallBinder(ExpressionBinder expressions, Expression.FunctionCall call) {
   }
 
   /**
-   * An aggregate belongs to the innermost query whose columns it reads, and to its own if it reads
-   * none. So {@code SELECT (SELECT max(a.v)) FROM a} has one row.
+   * Finds the query that an aggregate belongs to: the innermost one whose columns it reads, or the
+   * query in which it stands if it reads none. So {@code SELECT (SELECT max(a.v)) FROM a}
+   * aggregates the outer query, and returns one row.
    */
   private Aggregation aggregation(Stream<Column> read) {
     Set<Column> columns =

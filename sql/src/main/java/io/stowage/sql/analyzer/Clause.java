@@ -6,13 +6,13 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * The part of a query in which an expression stands, and what that part allows.
+ * The clause in which an expression stands, and what is allowed there.
  *
- * @param name how an error calls it
- * @param aggregation where aggregates go, if they are allowed
- * @param windows where window functions go, if they are allowed
- * @param series where a call of generate_series goes, if it is allowed
- * @param outputs the select list by name, for names that no FROM has
+ * @param name what error messages call the clause
+ * @param aggregation collects the aggregates, if they are allowed
+ * @param windows collects the window functions, if they are allowed
+ * @param series collects a call of generate_series, if that is allowed
+ * @param outputs looks up a name in the select list, which is tried if no FROM clause has it
  */
 record Clause(
     String name,
@@ -31,7 +31,7 @@ record Clause(
     return new Clause(name, aggregation, windows, series, selectList);
   }
 
-  /** For what stands in the arguments or the definition of a window function. */
+  /** The context of the arguments and the window definition of a window function. */
   Clause withinWindow() {
     return new Clause(
         "a window function", aggregation, Optional.empty(), Optional.empty(), outputs);

@@ -12,8 +12,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * The columns of FROM that hold one constant, for the functions that take nothing else. This allows
- * {@code WITH p AS (SELECT 'day' AS unit) SELECT date_trunc(unit, t) FROM p, ...}.
+ * Tracks the columns of FROM that always hold one constant, and substitutes that constant in calls
+ * of functions that require constant arguments. This allows {@code WITH p AS (SELECT 'day' AS unit)
+ * SELECT date_trunc(unit, t) FROM p, ...}.
  */
 final class ConstantColumns {
   private static final Set<String> FUNCTIONS =
@@ -29,7 +30,7 @@ final class ConstantColumns {
     }
   }
 
-  /** For columns that an outer join or a grouping set may make NULL from now on. */
+  /** Forgets columns that an outer join or a grouping set may make NULL from now on. */
   void remove(List<Column> columns) {
     columns.forEach(values::remove);
   }

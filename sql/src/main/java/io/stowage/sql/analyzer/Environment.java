@@ -14,9 +14,9 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a query's names and parameters stand for.
+ * What a query is bound against: the tables, the parameters' values, the time and the user.
  *
- * @param parameters the value of {@code $1} first
+ * @param parameters the values of the parameters, starting with {@code $1}
  */
 public record Environment(Tables tables, List<Term> parameters, Instant now, String user) {
   Term parameter(Token token) {
@@ -27,7 +27,10 @@ public record Environment(Tables tables, List<Term> parameters, Instant now, Str
     return parameters.get(number - 1);
   }
 
-  /** The value of a function that tells of the session. One instant serves the whole statement. */
+  /**
+   * The value of a function that describes the session, such as {@code now} or {@code
+   * current_user}. The time is the same throughout a statement.
+   */
   Optional<Term> sessionValue(String function) {
     return switch (function) {
       case "now", "current_timestamp", "localtimestamp" -> Optional.of(Term.of(timestamp()));

@@ -17,7 +17,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Binds expressions in one scope. An error that does not say where points at the innermost node.
+ * Resolves the names and types of expressions in one scope. An error that has no position of its
+ * own gets that of the innermost syntax node.
  */
 record ExpressionBinder(StatementContext context, Scope scope) {
   Term bind(Expression expression) {
@@ -37,7 +38,7 @@ record ExpressionBinder(StatementContext context, Scope scope) {
     return expression.token().blame(() -> Casts.condition(meaning(expression)));
   }
 
-  /** A value that is stored in a field, or DEFAULT. */
+  /** Binds a value that INSERT stores in a column. It may be the word DEFAULT. */
   Term assigned(Expression expression, Field target) {
     return expression instanceof Expression.Default
         ? Term.defaultOf(target)

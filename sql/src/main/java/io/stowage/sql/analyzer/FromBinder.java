@@ -29,8 +29,8 @@ import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
- * Binds a FROM clause. A lateral join is planned as any other: its right side simply reads columns
- * of its left, and the decorrelator sees to that.
+ * Binds a FROM clause. A lateral join is planned like any other join. Its right side simply reads
+ * columns of its left side, and the decorrelator removes that dependency later.
  *
  * @param outer the scope around the query that has this clause
  */
@@ -44,8 +44,9 @@ record FromBinder(StatementContext context, Scope outer) {
   }
 
   /**
-   * A query as a source. Each field gets a column of its own, even a constant or a repetition: an
-   * outer join must be able to pad it, and a grouping set to leave out one of two that are equal.
+   * Makes a query usable as an item of FROM. Each output gets a column of its own, even a constant
+   * or a repeated one, because an outer join must be able to make it NULL, and a grouping set must
+   * be able to leave out just one of two equal columns.
    */
   BoundFrom source(BoundQuery query, Optional<Token> name) {
     Set<Column> taken = new HashSet<>();
@@ -192,9 +193,9 @@ record FromBinder(StatementContext context, Scope outer) {
   }
 
   /**
-   * A merged column is one side's own wherever that is right, so that it keeps that side's layout.
-   * Where PostgreSQL would widen it, it is a copy: that has the layout too, and is not the side's
-   * column to GROUP BY.
+   * The column that USING merges from both sides. Where possible it is one side's own column, so
+   * that the optimizer sees that side's layout. Where PostgreSQL would widen its type it is a copy,
+   * which still has the layout but which GROUP BY can tell from the original.
    */
   private Attribute merged(JoinKind kind, List<Attribute> pair, PlanBuilder plan) {
     String name = pair.getFirst().name();

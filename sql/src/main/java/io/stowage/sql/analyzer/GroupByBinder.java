@@ -127,7 +127,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
     }
   }
 
-  /** A column of its own with a value, which then is that of an output. */
+  /** Copies a value into a new column, and makes an item of the select list refer to the copy. */
   private Term ownColumn(int output, Term value) {
     Expr expr = Spans.groupable(value);
     Column copy = plan.ids().fresh(list.names().get(output), expr.type());

@@ -12,7 +12,10 @@ import java.util.stream.Stream;
 
 /** The names that a FROM clause, or a part of one, makes visible. */
 final class Namespace {
-  /** A column of a source. One that USING merged, or of a source without a name, has no source. */
+  /**
+   * A column that can be referred to by name. It has no source if USING merged it, or if its
+   * subquery has no alias.
+   */
   record Attribute(Optional<String> source, String name, Term value) {
     @Override
     public String toString() {
@@ -48,7 +51,7 @@ final class Namespace {
     return columns;
   }
 
-  /** The sources and columns of both. */
+  /** Combines the names of a join's two sides, and rejects duplicate table names. */
   Namespace beside(Namespace right) {
     for (Source source : right.sources) {
       if (source(source.name().value()).isPresent()) {
@@ -64,7 +67,8 @@ final class Namespace {
   }
 
   /**
-   * As {@link #beside}, for a lateral source to look at. Names are checked where they are joined.
+   * Combines the names that a lateral subquery can see. Unlike {@link #beside} it does not check
+   * for duplicates, since the join itself will.
    */
   Namespace followedBy(Namespace right) {
     return new Namespace(

@@ -9,7 +9,7 @@ import io.stowage.sql.text.Token;
 import java.util.Locale;
 import java.util.Optional;
 
-/** What PostgreSQL calls the items of a select list. */
+/** Names the columns of a select list as PostgreSQL does. */
 final class OutputNames {
   static final String UNNAMED = "?column?";
 
@@ -23,7 +23,7 @@ final class OutputNames {
         .orElse(UNNAMED);
   }
 
-  /** The name of a column or a function, which shows through casts. */
+  /** The name of the column or function that an expression consists of, ignoring casts. */
   private static Optional<String> given(Expression value) {
     return switch (value) {
       case Expression.ColumnName column -> Optional.of(column.parts().getLast().value());

@@ -76,7 +76,10 @@ record PredicateBinder(ExpressionBinder expressions) {
         });
   }
 
-  /** Binds a subquery, unless the same text has been put to the same use in this scope before. */
+  /**
+   * Binds a subquery, or returns the earlier result if the same text has been used in the same way
+   * in this scope.
+   */
   private List<Term> once(
       NestedQuery written, Object use, Function<BoundQuery, List<Term>> values) {
     Scope scope = expressions.scope();

@@ -43,7 +43,7 @@ record QueryBinder(StatementContext context) {
     return SelectBinder.sorted(context, body(query.body(), scope), query, scope);
   }
 
-  /** One more reading of a WITH query. */
+  /** Copies a WITH query's plan for one more reference to it. */
   BoundQuery read(BoundQuery withQuery) {
     PlanCopier.Copy copy = PlanCopier.copy(context.subqueries, withQuery.plan());
     List<Term> fields = withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
@@ -110,7 +110,10 @@ record QueryBinder(StatementContext context) {
     return BoundQuery.of(written.get(1).token().blame(combined), inputs.getFirst().names());
   }
 
-  /** Under a UNION that removes repeats, those below need not. */
+  /**
+   * Flattens nested UNIONs into their inputs. Below a UNION that removes duplicates, a nested UNION
+   * need not remove its own.
+   */
   private static Stream<QueryBody> branches(QueryBody body, boolean all) {
     return body instanceof SetOperation union
             && union.kind() == SetOperation.Kind.UNION

@@ -13,12 +13,12 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What the names in an expression can mean. A name is looked up in the FROM of its own query, and
- * then in those of the enclosing queries, from the inside out.
+ * The names that an expression can refer to. A name is looked up in the FROM clause of its own
+ * query, and then in those of the enclosing queries, from the inside out.
  *
- * @param withQueries those that are visible, also from enclosing queries
- * @param subqueries the values of those that were bound against these names, by their text. So one
- *     in GROUP BY equals its repetition in the select list.
+ * @param withQueries the visible WITH queries, including those of enclosing queries
+ * @param subqueries the subqueries already bound in this scope, by their text, so that a subquery
+ *     in GROUP BY is recognized when the select list repeats it
  */
 record Scope(
     Optional<Scope> outer,
@@ -81,7 +81,10 @@ record Scope(
     return owner(table).orElseThrow(() -> noSuchTable(star.token(), table)).columnsOf(table);
   }
 
-  /** A column's value. If the query turns out to be grouped, an error may have to point here. */
+  /**
+   * Returns a column's value, and records where it was read. If the query turns out to be grouped,
+   * an error may have to point there.
+   */
   Term read(Namespace.Attribute column, Token at) {
     clause.aggregation().ifPresent(aggregation -> aggregation.noteReference(column, at));
     return column.value();

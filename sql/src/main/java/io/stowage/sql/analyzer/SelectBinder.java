@@ -47,7 +47,10 @@ final class SelectBinder {
   private final WindowCalls windows;
   private final SelectedSeries series;
 
-  /** So that a sort key is the very column of the output that it equals. */
+  /**
+   * The column computed for each expression, so that a sort key that equals an output uses the same
+   * column.
+   */
   private final Map<Expr, Column> computed = new HashMap<>();
 
   SelectBinder(StatementContext context, QueryBody.Select select, Scope outer) {
@@ -67,7 +70,7 @@ final class SelectBinder {
     this.series = new SelectedSeries(plan);
   }
 
-  /** A query that is no SELECT under an ORDER BY or a LIMIT, as if by {@code SELECT * FROM}. */
+  /** Applies ORDER BY or LIMIT to a set operation or to VALUES, as if by {@code SELECT * FROM}. */
   static BoundQuery sorted(
       StatementContext context, BoundQuery body, QueryExpression clauses, Scope outer) {
     FromBinder.BoundFrom from = new FromBinder(context, outer).source(body, Optional.empty());
@@ -123,7 +126,10 @@ final class SelectBinder {
     return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order);
   }
 
-  /** Adds the grouping and HAVING if there are any, and says how terms are read from then on. */
+  /**
+   * Adds the grouping and HAVING if there are any. Returns the function that restates an expression
+   * in terms of the resulting columns.
+   */
   private UnaryOperator<Term> group(Optional<Term> having) {
     boolean grouped = having.isPresent() || aggregation.isUsed();
     if (grouped || windows.isUsed()) {

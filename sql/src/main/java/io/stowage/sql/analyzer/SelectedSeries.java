@@ -12,8 +12,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A generate_series in a select list, which becomes one more source in FROM. That means the same
- * only for a single series, and only where nothing is computed over several rows.
+ * Plans a call of generate_series in a select list as one more item of FROM. The two are equivalent
+ * only if there is a single series, and the query has no aggregates or window functions.
  */
 final class SelectedSeries {
   static final String FUNCTION = "generate_series";
@@ -45,7 +45,7 @@ final class SelectedSeries {
     return selected.value();
   }
 
-  /** Fails if there is a series, which the query has no room for. */
+  /** Fails if the select list has a series. Called for queries that aggregate or use windows. */
   void refuse() {
     if (selected != null) {
       throw refusal(selected.token());

@@ -31,8 +31,9 @@ import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * The window functions of one SELECT. They are computed after grouping, which is not complete until
- * every expression has been bound. So each gets its columns when it is met, and its operator later.
+ * Collects the window functions of one SELECT. They are computed after grouping, which cannot be
+ * planned until every expression has been bound. So each call gets its output columns when it is
+ * bound, and its operator later.
  */
 final class WindowCalls {
   private static final Set<String> FUNCTIONS =
@@ -73,7 +74,10 @@ final class WindowCalls {
     return !pending.isEmpty();
   }
 
-  /** The result of a call. It is planned once on trial, for its type and its errors. */
+  /**
+   * Records a call and returns its result. The call is first planned over a dummy input, to find
+   * its type and any errors.
+   */
   Term call(
       String function, List<Term> arguments, WindowSpecification written, ExpressionBinder binder) {
     WindowSpecification window = spelledOut(written, definitions);
@@ -94,7 +98,10 @@ final class WindowCalls {
                     .map(part -> ids.fresh(function, part.type())));
   }
 
-  /** Adds the operators. {@code reading} gives a term as the plan now has it. */
+  /**
+   * Adds the window operators. {@code reading} restates an expression in terms of the plan's
+   * current columns.
+   */
   void compute(PlanBuilder plan, UnaryOperator<Term> reading) {
     pending.forEach(
         (partitioning, calls) -> {
@@ -117,7 +124,10 @@ final class WindowCalls {
         });
   }
 
-  /** A window with the one that it names filled in. A definition sees only those before it. */
+  /**
+   * Merges a window with the named window that it refers to. A definition can refer only to earlier
+   * ones.
+   */
   private static WindowSpecification spelledOut(
       WindowSpecification window, List<QueryBody.NamedWindow> visible) {
     if (window.base().isEmpty()) {

@@ -1,5 +1,6 @@
 /**
- * From a syntax tree to a logical plan: names by PostgreSQL's scoping rules, grouping and windows.
+ * Turns a syntax tree into a logical plan. It resolves names by PostgreSQL's scoping rules, and
+ * plans grouping and windows.
  */
 @NullMarked
 package io.stowage.sql.analyzer;

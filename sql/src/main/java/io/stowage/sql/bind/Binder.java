@@ -77,7 +77,8 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
   }
 
   /**
-   * The types of a statement's parameters, given those that the client declared, and its result.
+   * Infers the types of a statement's parameters, given those that the client declared, and the
+   * columns of its result.
    */
   public Description describe(Statement statement, List<Optional<DataType>> declared) {
     Statement explained =
@@ -147,7 +148,7 @@ public record Binder(Tables tables, Cluster cluster, Instant now, String user) {
     };
   }
 
-  /** Whatever goes wrong here reaches the user as a plain error. */
+  /** Analyzes a query, and turns any failure into an error that a client can be sent. */
   private static Query analyze(
       QueryText text,
       Environment environment,

@@ -3,11 +3,14 @@ package io.stowage.sql.bind;
 import io.stowage.model.expr.Literal;
 import java.util.Optional;
 
-/** The value of a {@code $n}. */
+/** The value that a client gave for a parameter such as {@code $1}. */
 public sealed interface Parameter {
-  /** Read, like a quoted string, as whatever type its place asks for. NULL has no text. */
+  /**
+   * A value without a declared type. Like a quoted string, it takes the type that its context
+   * requires. NULL has no text.
+   */
   record Untyped(Optional<String> text) implements Parameter {}
 
-  /** Of the type that the client declared. */
+  /** A value of the type that the client declared. */
   record Typed(Literal literal) implements Parameter {}
 }

@@ -17,13 +17,17 @@ import java.util.List;
 
 /**
  * Refuses a plan whose expressions and constants are too large to send to workers. The length of
- * its text does not tell: a parameter of 8 MB may be named a thousand times, and each is sent.
+ * the SQL text does not show this: a parameter of 8 MB may be used a thousand times, and each use
+ * is sent.
  */
 public final class PlanSize {
   private static final int LEAST_LIMIT = 8 << 20;
   private static final int GREATEST_LIMIT = 96 << 20;
 
-  /** A worker has a plan as a message, as objects, and as vectors in each task. */
+  /**
+   * A worker holds a plan several times over: as a message, as objects, and as vectors in each
+   * task.
+   */
   private static final int COPIES = 4;
 
   private static final int BYTES_PER_TERM = 16;

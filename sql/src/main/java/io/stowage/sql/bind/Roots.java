@@ -32,9 +32,14 @@ import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Says where a query's rows go: to the client, or into a table with its layout. */
+/**
+ * Adds the root operator to a query's plan: a Result that sends the rows to the client, or a Write
+ * that stores them in a table with its layout.
+ */
 record Roots(Cluster cluster) {
-  /** No type holds an INTERVAL, so a client gets its text. */
+  /**
+   * Sends the rows to the client. There is no INTERVAL column type, so an interval is sent as text.
+   */
   Query result(AnalyzedQuery query) {
     List<Column> columns =
         columns(
@@ -54,7 +59,10 @@ record Roots(Cluster cluster) {
     return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
   }
 
-  /** A write whose table keeps a top-level ORDER BY, if what was declared allows that. */
+  /**
+   * Makes the written table keep the query's top-level ORDER BY, or fails if that conflicts with
+   * the declared layout.
+   */
   private static Write ordered(Write write, List<SortKey> orderBy) {
     List<SortKey> order = startsWith(write.order(), orderBy) ? write.order() : orderBy;
     List<Column> columns = write.columns();
@@ -96,7 +104,7 @@ record Roots(Cluster cluster) {
     return write(table, table.layout(), columns, query);
   }
 
-  /** Without a clause for the spread, the table keeps the one it has. */
+  /** Plans ALTER TABLE ... SET. Without a partitioning clause, the table keeps its partitioning. */
   Query rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
     LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
     Spread spread = clauses.spreading().map(binder::spread).orElse(table.layout().spread());
@@ -116,7 +124,10 @@ record Roots(Cluster cluster) {
             List.of()));
   }
 
-  /** Whether partitions that are each in this order are so one after the other too. */
+  /**
+   * Whether reading the partitions one after another, each sorted in this order, gives rows that
+   * are sorted as a whole.
+   */
   private static boolean keepsOrder(Spread spread, List<SortKey> order, List<Column> columns) {
     if (!(spread instanceof Spread.Partitioned(Scheme scheme, List<Integer> keys, Scheme _))) {
       return spread.partitions() == 1;

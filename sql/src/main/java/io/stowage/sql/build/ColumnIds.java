@@ -20,7 +20,7 @@ public final class ColumnIds {
     return fresh(column.name(), column.type());
   }
 
-  /** That of the query, on which all who build a part of its plan draw. */
+  /** The query's work budget, which is shared by everything that builds a part of its plan. */
   public WorkBudget budget() {
     return budget;
   }

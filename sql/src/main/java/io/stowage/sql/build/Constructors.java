@@ -23,7 +23,7 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
-/** Relations that a query writes out: VALUES and generate_series. */
+/** Plans the relations that are written out in a query's text: VALUES and generate_series. */
 public record Constructors(ColumnIds ids) {
   private static final String BOUND = "a bound of generate_series";
   private static final int MAX_MONTHS = 1_000_000;
@@ -105,7 +105,10 @@ public record Constructors(ColumnIds ids) {
     return plan.select(List.of(Term.of(plan.column(value.value(), name))));
   }
 
-  /** Months differ in length, and each step starts from the last, so these are listed here. */
+  /**
+   * Lists a series whose step has months. Months differ in length and each value is computed from
+   * the one before it, so the Series operator cannot produce these.
+   */
   private Relation calendar(String name, Term first, Term last, Term.Span step, String within) {
     List<List<Value>> rows = new ArrayList<>();
     for (Term time = first;

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Aggregates over distinct values, in two levels: the first groups by the value as well, and the
- * second aggregates its rows. Plain aggregates are begun in the first and combined in the second.
+ * Plans aggregates such as {@code count(DISTINCT x)} as two aggregations. The first also groups by
+ * x, which removes the duplicates, and the second aggregates the rows of the first. Other
+ * aggregates of the same query are computed partially by the first and combined by the second.
  */
 final class DistinctAggregates {
   private final PlanBuilder input;
@@ -66,8 +67,9 @@ final class DistinctAggregates {
   }
 
   /**
-   * Gives each distinct argument a copy of the row in which all else is NULL, and the plain
-   * aggregates one more. These then have a single group at the first level that is not all NULLs.
+   * Handles several distinct arguments. Each gets its own copy of every row, in which the other
+   * arguments are NULL, and the plain aggregates get one more copy. In the first aggregation, the
+   * plain aggregates then have values in just one group for each key.
    */
   private void expand() {
     List<Column> arguments = List.copyOf(values.keySet());

@@ -41,7 +41,10 @@ public final class Grouping {
           AggregateFunction.BOOL_AND,
           AggregateFunction.BOOL_OR);
 
-  /** Where no two rows share a group, grouping first costs as much as one more set. */
+  /**
+   * Grouping by all the keys first is worth it from this many sets on. At worst, when no two rows
+   * share a group, it costs as much as one more set.
+   */
   private static final int FEWEST_SETS_TO_DERIVE = 4;
 
   private final PlanBuilder input;
@@ -59,7 +62,7 @@ public final class Grouping {
     this(input, keys, List.of(allOf(keys.size())));
   }
 
-  /** Each of the {@code sets} has positions among the keys. */
+  /** Each of the {@code sets} holds the positions of its keys in {@code keys}. */
   public Grouping(PlanBuilder input, List<Expr> keys, List<BitSet> sets) {
     this.input = input;
     this.keys = keys.stream().map(input::column).toList();
@@ -119,7 +122,7 @@ public final class Grouping {
     return input;
   }
 
-  /** The input's columns by which every row has exactly one group. */
+  /** The keys of the only grouping set. Fails if there are several sets. */
   List<Column> onlySet() {
     if (sets.size() > 1) {
       throw new StowageException(
@@ -143,7 +146,8 @@ public final class Grouping {
   }
 
   /**
-   * Whether the groups of all the keys, which are wanted anyway, are copied in place of the rows.
+   * Whether to group by all the keys first, and compute the other grouping sets from those groups
+   * instead of from the input's rows.
    */
   private boolean derivesFromFinest() {
     return sets.size() >= FEWEST_SETS_TO_DERIVE
@@ -164,7 +168,10 @@ public final class Grouping {
         : new DistinctAggregates(input, groupKeys, plain, distinct).finish();
   }
 
-  /** A key of every set keeps its column, and so whatever layout that has. */
+  /**
+   * The output column of a key. One that is in every grouping set keeps its input column, so that
+   * the optimizer still sees its layout.
+   */
   private Column outputKey(int position) {
     Column key = keys.get(position);
     if (sets.stream().allMatch(set -> set.get(position))) {
@@ -194,7 +201,10 @@ public final class Grouping {
     }
   }
 
-  /** The empty set has its row even without input, so a row of NULLs joins that set. */
+  /**
+   * The empty grouping set returns a row even for an empty input. To ensure that, a row of NULLs,
+   * which no aggregate counts, is added to that set.
+   */
   private void expandAndSeed(List<Column> kept, List<List<Operand>> variants) {
     ColumnIds ids = input.ids();
     LogicalPlan expanded =

@@ -24,8 +24,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * Percentiles and the mode. A window numbers each group's values, and a filtered aggregate then
- * picks those with the right numbers, so no group has to fit in memory.
+ * Plans percentiles and the mode. A window function numbers each group's values in order, and a
+ * filtered aggregate then picks the values with the right numbers. So no group has to fit in
+ * memory.
  */
 public final class OrderedAggregate {
   private static final Term DESCENDING = Term.Untyped.of(Optional.of("desc"));

@@ -55,7 +55,10 @@ public final class PlanBuilder {
         expr instanceof Call call ? call.function().name().toLowerCase(Locale.ROOT) : "constant");
   }
 
-  /** A column that holds an expression. One of an enclosing query is copied like any value. */
+  /**
+   * Returns a column that holds an expression, and computes it if necessary. A column of an
+   * enclosing query is copied like any other value.
+   */
   public Column column(Expr expr, String name) {
     if (expr instanceof Column column
         && (columns.contains(column) || pendingColumns.contains(column))) {
@@ -69,7 +72,9 @@ public final class PlanBuilder {
     return column;
   }
 
-  /** The terms with even their constants in columns, which an outer join can then pad. */
+  /**
+   * Puts each expression into a column, constants included, so that an outer join can make it NULL.
+   */
   public List<Term> columns(List<Term> terms) {
     return terms.stream()
         .map(
@@ -113,7 +118,7 @@ public final class PlanBuilder {
     return become(LogicalPlan.of(operator, build()));
   }
 
-  /** Goes on from another plan. No column may be waiting to be computed. */
+  /** Replaces the plan under construction. No column may be waiting to be computed. */
   public PlanBuilder become(LogicalPlan next) {
     plan = next;
     columns = new LinkedHashSet<>(next.columns());

@@ -23,14 +23,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** UNION, INTERSECT and EXCEPT. Each brings equal rows together once, so it costs one exchange. */
+/**
+ * Plans UNION, INTERSECT and EXCEPT as a UNION ALL followed by one aggregation or window, so that
+ * each costs a single exchange.
+ */
 public record SetOperations(ColumnIds ids) {
   public Relation union(List<Relation> inputs, boolean all) {
     LogicalPlan plan = unionAll(inputs);
     return Relation.of(all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan));
   }
 
-  /** The left rows that the right side has too, or with {@code wanted} false, that it lacks. */
+  /** Plans INTERSECT if {@code wanted} is true, and otherwise EXCEPT. */
   public Relation compare(Relation left, Relation right, boolean wanted, boolean all) {
     LogicalPlan tagged =
         unionAll(List.of(tagged(left, Literal.FALSE), tagged(right, Literal.TRUE)));
@@ -54,7 +57,10 @@ public record SetOperations(ColumnIds ids) {
     return conditions;
   }
 
-  /** The n-th of some equal left rows has a partner if the right side has n of them or more. */
+  /**
+   * For INTERSECT ALL and EXCEPT ALL. The n-th copy of a left row has a match if the right side has
+   * at least n copies.
+   */
   private List<Expr> pairOff(PlanBuilder plan, List<Column> keys, Column isRight, boolean wanted) {
     Column number = ids.fresh("row_number", DataType.BIGINT);
     Column partners = ids.fresh("partners", DataType.BIGINT);

@@ -13,12 +13,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Aggregates that are begun on finer groups, and then combined. */
+/**
+ * Splits aggregates into two levels: the first aggregates finer groups, and the second combines
+ * their results. For example, {@code count(x)} becomes the sum of the first level's counts.
+ */
 final class TwoLevels {
   final List<AggregateCall> first = new ArrayList<>();
   final List<AggregateCall> second = new ArrayList<>();
 
-  /** What makes the calls' outputs of the second level's. */
+  /** The expressions that compute the original outputs from those of the second level. */
   final List<Assignment> last = new ArrayList<>();
 
   private final ColumnIds ids;
@@ -27,7 +30,10 @@ final class TwoLevels {
     this.ids = ids;
   }
 
-  /** A sum of sums of DOUBLEs would be rounded twice, and variances do not add up at all. */
+  /**
+   * Whether combining partial results gives exactly the same value. It does not for sums of
+   * DOUBLEs, which would be rounded twice, or for variances.
+   */
   static boolean combinesExactly(AggregateCall call) {
     return !call.stateType().equals(DataType.BYTES);
   }

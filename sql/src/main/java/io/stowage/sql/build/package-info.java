@@ -1,4 +1,7 @@
-/** SQL's richer operations, built from the few logical operators. */
+/**
+ * Builds grouping sets, DISTINCT aggregates, percentiles, set operations and windows from the few
+ * logical operators.
+ */
 @NullMarked
 package io.stowage.sql.build;
 

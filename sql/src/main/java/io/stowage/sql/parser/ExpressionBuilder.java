@@ -254,7 +254,10 @@ record ExpressionBuilder(
     return new Operation(operator, function, operands.stream().map(this::of).toList());
   }
 
-  /** The sign belongs to a number, or the lowest INTEGER and BIGINT could not be written. */
+  /**
+   * A minus sign before a number becomes part of it. Otherwise the lowest INTEGER and BIGINT could
+   * not be written.
+   */
   private static Expression prefix(Token operator, Expression operand) {
     if (operator.is("-")
         && operand instanceof Expression.Constant(Token number)
@@ -360,7 +363,10 @@ record ExpressionBuilder(
         concat(list(call.text), list(call.first)));
   }
 
-  /** A unit after the string drops its fraction, unless that is of a second. */
+  /**
+   * The text of {@code INTERVAL '1.5' DAY}. As in PostgreSQL, a unit after the string drops the
+   * fraction, unless the unit is SECOND.
+   */
   private String intervalText(IntervalContext interval) {
     String amount = tokens.at(interval.amount).value();
     if (interval.timeUnit().isEmpty()) {
@@ -411,7 +417,10 @@ record ExpressionBuilder(
             Optional.ofNullable(bound.operand()).map(this::of));
   }
 
-  /** Further parentheses are no part of a subquery's text, by which it is compared with others. */
+  /**
+   * Extra parentheses are left out of a subquery's text, which is used to recognize repeated
+   * subqueries.
+   */
   private Expression.NestedQuery nested(SubqueryContext subquery) {
     if (subquery.query().getChildCount() == 1
         && subquery.query().queryBody() instanceof NestedQueryContext inner) {

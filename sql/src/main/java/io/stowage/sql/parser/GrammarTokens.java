@@ -18,7 +18,7 @@ import org.antlr.v4.runtime.ListTokenSource;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.TokenStream;
 
-/** Gives our lexer's tokens the types of the grammar, and leads back from the parser's to ours. */
+/** Presents our lexer's tokens to the ANTLR parser, and maps the parser's tokens back to ours. */
 final class GrammarTokens {
   private static final int MAX_NESTING = 100;
   private static final Map<String, Integer> LITERALS = literals();
@@ -73,9 +73,9 @@ final class GrammarTokens {
   }
 
   /**
-   * The opening parentheses that hold a query. The outer one of {@code ((SELECT 1) UNION ...)} does
-   * and that of {@code ((SELECT 1) + 1)} does not, which a parser could tell only by looking ahead
-   * over the whole inner query, once for each level.
+   * Finds the opening parentheses that enclose a query. The outer one of {@code ((SELECT 1) UNION
+   * ...)} does, and that of {@code ((SELECT 1) + 1)} does not. A parser could tell them apart only
+   * by looking ahead over the whole inner query, once for each level of nesting.
    */
   private BitSet queryParentheses() {
     BitSet found = new BitSet();

@@ -73,7 +73,10 @@ final class GroupByBuilder {
     };
   }
 
-  /** A row, as in {@code ROLLUP ((a, b), c)}, is several keys that come and go together. */
+  /**
+   * The positions of the keys in one element. A row, as in {@code ROLLUP ((a, b), c)}, stands for
+   * several keys that a grouping set has either all or none of.
+   */
   private List<Integer> positions(ExpressionContext key) {
     return positions(expressions.of(key), Optional.ofNullable(aliases.get(text(key))));
   }

@@ -14,10 +14,13 @@ import org.antlr.v4.runtime.misc.ParseCancellationException;
 /**
  * A query's syntax tree.
  *
- * @param tables those that it names, WITH queries aside
+ * @param tables the tables that it names, not counting WITH queries
  */
 public record ParsedQuery(QueryExpression tree, Set<String> tables) {
-  /** For a chain of operators, joins or WITH queries that nests without any brackets. */
+  /**
+   * The error for a chain of operators, joins or WITH queries that is too long to process
+   * recursively.
+   */
   public static final String TOO_DEEP = "the query nests too deeply; split it into several jobs";
 
   /** Parses a query. The last token only marks its end. */

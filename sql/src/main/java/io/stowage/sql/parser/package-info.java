@@ -1,4 +1,4 @@
-/** From the tokens of a query to its syntax tree, by the grammar in {@code QueryGrammar.g4}. */
+/** Parses the tokens of a query into a syntax tree, by the grammar in {@code QueryGrammar.g4}. */
 @NullMarked
 package io.stowage.sql.parser;
 

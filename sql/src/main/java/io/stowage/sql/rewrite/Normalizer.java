@@ -25,9 +25,10 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 
 /**
- * Applies the rewrites that are good whatever the tables hold. The optimizer and the naive plan's
- * byte bound both start from the result, so no rule looks at statistics or layouts. Each rule is
- * one pass over the plan, and the list is run once.
+ * Applies the rewrites that always pay, whatever the tables hold, such as pushing down filters and
+ * dropping unused columns. The optimizer and the naive plan's byte bound both start from the
+ * result, so no rule here looks at statistics or layouts. Each rule is one pass over the plan, and
+ * the list of rules is run once.
  */
 public final class Normalizer {
   private Normalizer() {}

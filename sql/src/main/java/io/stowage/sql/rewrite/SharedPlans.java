@@ -83,7 +83,7 @@ final class SharedPlans {
     drafts.put(id, rules.apply(Node.of(result, List.of(drafting.draft(plan).filtered(filter)))));
   }
 
-  /** Spares a reader the conjuncts that the shared subplan now tests. */
+  /** Removes from a reader's filter the conjuncts that the shared subplan now tests itself. */
   private static Node without(List<Expr> tested, int id, List<Column> outputs, Node node) {
     if (node.operator() instanceof Filter filter
         && node.input().operator() instanceof HeldScan scan

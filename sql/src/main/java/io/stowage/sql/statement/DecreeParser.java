@@ -20,7 +20,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Reads the statements about users, rights and other jobs. */
+/** Parses the access commands: CREATE, ALTER and DROP USER, GRANT, REVOKE and CANCEL JOB. */
 final class DecreeParser {
   private static final int MAX_NAME_CHARS = 63;
   private static final int MAX_PASSWORD_CHARS = 1024;
@@ -33,7 +33,10 @@ final class DecreeParser {
   private String text;
   private Optional<MaskedPassword> masked = Optional.empty();
 
-  /** The verb has been taken, and is where {@code text} starts. */
+  /**
+   * The first word of the statement, {@code verb}, has been consumed already. {@code text} starts
+   * with it.
+   */
   DecreeParser(Tokens tokens, Token verb, String text) {
     this.tokens = tokens;
     this.verb = verb;

@@ -16,17 +16,17 @@ public final class QueryText {
     this.tokens = List.copyOf(tokens);
   }
 
-  /** The last only marks the end. */
+  /** The query's tokens. The last one only marks the end. */
   public List<Token> tokens() {
     return tokens;
   }
 
-  /** Those that it names, WITH queries aside. Throws if its syntax is unsound. */
+  /** The tables that the query names, not counting WITH queries. Throws on a syntax error. */
   public Set<String> tables() {
     return parsed().tables();
   }
 
-  /** Throws if its syntax is unsound. */
+  /** The syntax tree. Throws on a syntax error. */
   public QueryExpression syntax() {
     return parsed().tree();
   }

@@ -79,7 +79,10 @@ public sealed interface Statement {
   /** EXPLAIN [ANALYZE]. */
   record Explain(String text, boolean analyze, Planned statement) implements Statement {}
 
-  /** A statement about users, rights or another job. Any password in its text is masked. */
+  /**
+   * An access command, which concerns users, privileges or another job. Any password in its text is
+   * masked.
+   */
   record Administer(String text, Decree decree, Optional<MaskedPassword> password)
       implements Statement {}
 

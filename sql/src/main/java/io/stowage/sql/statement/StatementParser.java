@@ -14,7 +14,10 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 
-/** Turns text into statements, without a catalog. A query in one has a grammar of its own. */
+/**
+ * Parses SQL text into statements, without a catalog. Queries within statements have a grammar of
+ * their own; see {@code QueryGrammar.g4}.
+ */
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
@@ -38,7 +41,7 @@ public final class StatementParser {
     return statements;
   }
 
-  /** Throws if the syntax of a skimmed statement's query is unsound. */
+  /** Parses the query of a statement from {@link #skim}, and throws if it has a syntax error. */
   public static void check(Statement statement) {
     var _ = statement.reads();
   }

@@ -8,8 +8,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The rows of a plan that an outer row matches: those for which all the conditions are true. The
- * conditions that can fail come last, so that every other one guards them.
+ * The rows of a subquery that match an outer row: those rows of {@code plan} for which all the
+ * conditions are true. Conditions that can raise an error come last, so that all the others guard
+ * them.
  */
 record Candidates(LogicalPlan plan, List<Expr> conditions) {
   Candidates {

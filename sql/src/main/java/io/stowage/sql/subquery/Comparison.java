@@ -9,7 +9,10 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** A condition that compares something of a subquery's row with something of the outer row. */
+/**
+ * A comparison between an expression over a subquery's row and one over the outer row, such as
+ * {@code i.a > o.k}.
+ */
 record Comparison(ScalarFunction function, Expr inner, Expr outer) {
   private static final Map<ScalarFunction, ScalarFunction> MIRRORED =
       Map.of(

@@ -33,14 +33,14 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Turns subqueries and lateral joins into ordinary joins, after Neumann and Kemper's "Unnesting
- * Arbitrary Queries". It has one rule for each operator, which says how that operator is computed
- * for all outer rows at once; see {@link UnnestedPlan}.
+ * Turns subqueries and lateral joins into ordinary joins, following Neumann and Kemper's "Unnesting
+ * Arbitrary Queries". There is one rule for each operator, which says how that operator is computed
+ * for all outer rows at once; {@link UnnestedPlan} has an example.
  *
- * <p>It works from the outermost query inwards. By the time it reaches a subquery, the plan around
- * it reads no outer column any more, and has a stand-in for each that the subquery wants. So a
- * subquery depends on one plan only, that plan can be shared, and nesting does not multiply the
- * work.
+ * <p>It works from the outermost query inwards. By the time it reaches a subquery, the surrounding
+ * plan no longer reads any outer column, and has a column of its own for each outer value that the
+ * subquery needs. So a subquery depends on one plan only, that plan can be shared, and nesting does
+ * not multiply the work.
  */
 public final class Decorrelator {
   private final SubqueryCalls calls;
@@ -57,7 +57,10 @@ public final class Decorrelator {
     this.joins = new DependentJoins(this, calls, shared);
   }
 
-  /** A plan without subqueries that has at least the columns of one that has no free columns. */
+  /**
+   * Removes all subqueries from a plan that reads no outer column. The result has at least the
+   * original's columns.
+   */
   public LogicalPlan decorrelate(LogicalPlan plan) {
     return byOperator(plan, noOuterRows).plan().build();
   }
@@ -80,8 +83,9 @@ public final class Decorrelator {
   }
 
   /**
-   * Plain conjuncts come first: in {@code FROM a, b WHERE a.k = b.k AND EXISTS (...)} a domain
-   * should come from the join, and not from the cross product. One that can fail keeps its place.
+   * Applies a filter, testing the conjuncts without subqueries first. In {@code FROM a, b WHERE a.k
+   * = b.k AND EXISTS (...)} the subquery's outer values should come from the join, and not from the
+   * cross product. A conjunct that can raise an error keeps its place.
    */
   void filter(UnnestedPlan rows, Expr condition) {
     List<Expr> first = new ArrayList<>();
@@ -113,7 +117,8 @@ public final class Decorrelator {
   }
 
   /**
-   * What concerns only the left side of a lateral join is tested there, before it gives a domain.
+   * Conjuncts that read only the left side of a lateral join are tested below that join, so that
+   * the right side is computed for fewer outer values.
    */
   private UnnestedPlan filter(Expr condition, LogicalPlan input, OuterRows outer) {
     List<Expr> conjuncts = new ArrayList<>(condition.conjuncts());
@@ -152,7 +157,10 @@ public final class Decorrelator {
     return rows;
   }
 
-  /** Without keys there is a row for every outer row, also for one that has no group. */
+  /**
+   * An aggregate without keys returns a row for every outer row, even for one that matches no input
+   * row.
+   */
   private UnnestedPlan aggregate(Aggregate aggregate, UnnestedPlan rows) {
     if (!aggregate.keys().isEmpty()) {
       rows.plan()

@@ -100,8 +100,9 @@ final class DependentJoins {
   }
 
   /**
-   * Gives each row the result of an aggregate without keys over its own part of some input. A row
-   * that has no group gets NULLs from the left join, which is right for all functions but COUNT.
+   * Joins each row to the result of an aggregate without keys over the input rows that match it. A
+   * row that matches none gets NULLs from the left join, which is right for every function but
+   * COUNT.
    */
   void joinTotals(
       PlanBuilder rows, Aggregate aggregate, UnnestedPlan input, Consumer<Candidates> leftJoin) {
@@ -137,8 +138,9 @@ final class DependentJoins {
   }
 
   /**
-   * The condition is one more filter of the right side, and the right side a subquery of the left.
-   * So a subquery in the condition may read either side, or both.
+   * Decorrelates a left, semi or anti join. The condition is treated as one more filter of the
+   * right side, and the right side as a subquery of the left. So a subquery in the condition may
+   * read either side, or both.
    */
   private UnnestedPlan keepingLeft(
       JoinKind kind, UnnestedPlan rows, LogicalPlan right, Expr condition) {
@@ -151,13 +153,19 @@ final class DependentJoins {
     return rows;
   }
 
-  /** A plan that reads columns of these rows in place of those of their own outer rows. */
+  /**
+   * Rewrites a plan to read columns of {@code rows} in place of the outer columns that they stand
+   * for.
+   */
   private LogicalPlan localized(UnnestedPlan rows, LogicalPlan plan) {
     return PlanCopier.redirect(
         calls, plan, rows.localize(calls.freeColumns(plan).stream(), calls.risk(plan)));
   }
 
-  /** Both sides are given the same outer columns as keys, and a row has them from either side. */
+  /**
+   * Decorrelates a full join. Both sides get the outer values as extra join keys, and an output row
+   * takes them from whichever side is present.
+   */
   private UnnestedPlan full(Join join, UnnestedPlan left, UnnestedPlan right) {
     OuterRows outer = left.outer();
     List<Column> outerColumns =

@@ -16,7 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Asks, for each outer row, whether a subquery has a candidate for it. */
+/**
+ * Plans the test of whether a subquery has a matching row for each outer row: as a semi or anti
+ * join in a filter, and as a left join where the answer is needed as a value.
+ */
 final class Existence {
   private final ColumnIds ids;
   private final OuterRows outer;
@@ -40,7 +43,10 @@ final class Existence {
     join(hasKey ? candidates : summary(candidates).orElse(candidates), wanted);
   }
 
-  /** Drops the outer rows that have a candidate, where many may share a key. */
+  /**
+   * Drops the outer rows that have a candidate. The candidates are aggregated first if possible,
+   * since many may share a key.
+   */
   void dropBySummary(Candidates candidates) {
     join(summary(candidates).orElse(candidates), false);
   }
@@ -59,8 +65,9 @@ final class Existence {
   }
 
   /**
-   * One row for each key, if that can answer the question: besides equalities there may be one
-   * inequality, which holds for some value exactly if it holds for the least or the greatest.
+   * Aggregates the candidates to one row for each key, if that is enough to answer the question.
+   * Besides equalities there may be one inequality, which holds for some value exactly if it holds
+   * for the least or the greatest.
    */
   private Optional<Candidates> summary(Candidates candidates) {
     Set<Column> inner = Set.copyOf(candidates.plan().columns());

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The conditions under which a part of an expression is evaluated. In {@code CASE WHEN a THEN x
- * WHEN b THEN y END}, those of y are that a is not true, and then that b is. None is ever NULL.
+ * WHEN b THEN y END}, the conditions for y are that a is not true, and then that b is. The
+ * conditions are built so that they are never NULL.
  */
 final class Guard {
   static final Guard NONE = new Guard(null, Literal.TRUE);

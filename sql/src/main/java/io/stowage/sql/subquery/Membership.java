@@ -17,11 +17,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * EXISTS, IN and ANY. The answer is true if the tests hold for some candidate; otherwise it is NULL
- * if a NULL kept them from failing for some candidate; otherwise it is false. Both questions are
- * asked by joins with keys or with a few rows, so NOT IN is not a loop over both inputs.
+ * Plans EXISTS, IN and ANY with SQL's rules for NULL. The result is true if the comparisons hold
+ * for some row of the subquery. Otherwise it is NULL if they are NULL for some row, and otherwise
+ * false. For example, {@code 3 IN (1, NULL)} is NULL. Both questions are answered by joins that
+ * have keys or only a few rows, so NOT IN never becomes a nested loop over both inputs.
  *
- * @param subquery gives new columns each time, since each question reads the subquery anew
+ * @param subquery returns a copy with new columns each time, since each question reads the subquery
+ *     again
  */
 record Membership(Existence existence, Supplier<Tested> subquery) {
   /** A row of n values can have NULLs in 2^n - 1 ways, and each costs a copy of the subquery. */
@@ -84,7 +86,11 @@ record Membership(Existence existence, Supplier<Tested> subquery) {
         tested.candidates().and(List.of(innerHasNull, unknown)), blankedLikeOuter(subquery.get()));
   }
 
-  /** An outer row (1, NULL) is in doubt of any candidate (1, x): it equals that with x blanked. */
+  /**
+   * Finds the candidates whose comparison is NULL because of NULLs in the outer row. The outer row
+   * (1, NULL) compares as NULL with any candidate (1, x). So each candidate is copied with every
+   * combination of its values replaced by NULL, and the copies are joined with null-safe keys.
+   */
   private Candidates blankedLikeOuter(Tested tested) {
     List<Comparison> comparisons = comparisons(tested);
     PlanBuilder plan = new PlanBuilder(existence.ids(), tested.candidates().plan());

@@ -22,7 +22,10 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The rows for which a subquery is evaluated: those of a plan that pass a guard. */
+/**
+ * The rows of the enclosing query for which a subquery is evaluated: those rows of a plan that pass
+ * a guard.
+ */
 final class OuterRows {
   private final SharedSubplans shared;
   private final PlanBuilder plan;
@@ -30,7 +33,10 @@ final class OuterRows {
   private final Guard guard;
   private final boolean conditional;
 
-  /** The distinct values of some outer columns, in {@code copies} of those columns. */
+  /**
+   * A domain: the distinct values of some outer columns. The plan returns them in {@code copies} of
+   * those columns.
+   */
   record Domain(LogicalPlan plan, Map<Column, Column> copies) {
     List<Expr> inTermsOfCopies(List<Expr> conditions) {
       return new Renaming(copies).exprs(conditions);
@@ -60,7 +66,10 @@ final class OuterRows {
     return new OuterRows(shared, rows, within, conditional || !within.isEmpty());
   }
 
-  /** Whether a guard stands before the subquery, which must then not fail unless a row passes. */
+  /**
+   * Whether the subquery is evaluated only under a condition. If so, it must not raise an error
+   * unless some row meets that condition.
+   */
   boolean isConditional() {
     return conditional;
   }

@@ -33,8 +33,9 @@ public final class SharedSubplans {
   }
 
   /**
-   * A plan with the same columns and rows, of which a copy is cheap and gives the same rows again,
-   * even where a LIMIT was free to choose them. The given one has no subqueries or free columns.
+   * Returns an equivalent plan that can be copied cheaply, and whose copies all return the same
+   * rows, even if a LIMIT was free to choose them. Unless the plan is a simple scan, it is
+   * registered as a shared subplan. It must have no subqueries and read no outer columns.
    */
   public LogicalPlan rereadable(LogicalPlan plan) {
     if (isRereadable(plan)) {
@@ -45,7 +46,10 @@ public final class SharedSubplans {
     return LogicalPlan.of(HeldScan.whole(id, plan.columns()));
   }
 
-  /** Scanning and filtering again costs no more than reading a held copy, and keeps the layout. */
+  /**
+   * Whether a plan is only a scan with filters and projections. Running that again costs no more
+   * than reading a materialized copy, and keeps the table's layout.
+   */
   static boolean isRereadable(LogicalPlan plan) {
     return switch (plan.operator()) {
       case Scan _, HeldScan _, Values _, Series _ -> true;

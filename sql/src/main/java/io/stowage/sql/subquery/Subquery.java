@@ -18,7 +18,7 @@ final class Subquery {
   /** How computing the plan's rows can fail. */
   final Risk risk;
 
-  /** What is made of the plan's rows. */
+  /** How the subquery's value is derived from the plan's rows. */
   sealed interface Answer {
     /** An expression over the only row, or over NULLs if there is none. */
     record Scalar(Expr value) implements Answer {}

@@ -83,7 +83,9 @@ public final class SubqueryCalls {
         : call(plan, new Answer.Any(List.of()), Map.of(), DataType.BOOLEAN);
   }
 
-  /** Whether some values compare so with any row of a query. */
+  /**
+   * Plans IN or ANY: whether {@code test} holds between the given values and some row of a query.
+   */
   public Expr any(
       List<Term> values, Relation query, BiFunction<List<Term>, List<Term>, Expr> test) {
     PlanBuilder rows = new PlanBuilder(ids, query.plan());
@@ -134,7 +136,10 @@ public final class SubqueryCalls {
         .reduce(Risk.of(expr), Risk::or);
   }
 
-  /** The column itself, unless it is a placeholder: then one for a call with other arguments. */
+  /**
+   * If the column is a placeholder, returns one for the same subquery with changed arguments. Any
+   * other column is returned as it is.
+   */
   public Column mapArguments(Column column, UnaryOperator<Expr> change) {
     return find(column)
         .map(
@@ -169,7 +174,10 @@ public final class SubqueryCalls {
     return summary(plan).risk();
   }
 
-  /** That of the arguments and the plan, which are computed ahead of the expression around them. */
+  /**
+   * The risk of an error in the arguments and the plan, which are computed before the surrounding
+   * expression.
+   */
   Risk riskBeforeAnswer(SubqueryCall call) {
     return call.arguments().stream().map(this::risk).reduce(call.subquery().risk, Risk::or);
   }

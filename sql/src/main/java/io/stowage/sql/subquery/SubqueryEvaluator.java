@@ -18,9 +18,10 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Takes the subqueries out of one operator's expressions, by joining them to its input. A join
- * works on all rows, while CASE, COALESCE, AND and OR skip an operand for some. So a subquery that
- * can fail is told its {@link Guard}, and works only for the rows that pass.
+ * Removes the subqueries from one operator's expressions, by joining them to the operator's input.
+ * A join processes all rows, while CASE, COALESCE, AND and OR skip an operand for some. So a
+ * subquery that can raise an error is given its {@link Guard}, and is computed only for the rows
+ * that pass it.
  */
 final class SubqueryEvaluator {
   private final Decorrelator decorrelator;
@@ -163,7 +164,10 @@ final class SubqueryEvaluator {
     return instance.renaming().expr(field);
   }
 
-  /** To tell NULL from FALSE, a subquery with tests is read once more for each kind of doubt. */
+  /**
+   * Where NULL must be told from FALSE, the subquery of an IN or ANY is read again for each way in
+   * which the comparison can be NULL, so it is made a shared subplan.
+   */
   private Membership membership(
       SubqueryCall call, List<Expr> tests, Guard guard, boolean tellsNull) {
     PlanCopier.Copy instance = instantiate(call, guard);

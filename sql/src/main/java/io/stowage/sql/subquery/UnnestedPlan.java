@@ -101,9 +101,10 @@ final class UnnestedPlan {
   }
 
   /**
-   * Prepares the plan for expressions that read these columns. If they can fail, they are shown no
-   * row that belongs to no outer row. Only a mere overflow in an unguarded subquery's own columns
-   * is risked, or any {@code sum(price * quantity)} would need a domain.
+   * Prepares the plan for expressions that read these columns. If they can raise an error, rows
+   * that belong to no outer row are removed first. The exception is an overflow in an unguarded
+   * subquery's own columns, or every {@code sum(price * quantity)} would need a join with the
+   * domain.
    *
    * @return for each outer column among those read, a column of the plan that can stand for it
    */
@@ -137,11 +138,11 @@ final class UnnestedPlan {
   }
 
   /**
-   * Tests all the conditions, so that the plan can be combined with others.
+   * Applies all the pending conditions, so that the plan can be combined with others.
    *
-   * @param outerColumns at least those that the conditions read
-   * @param ahead that of the operator that will combine them
-   * @return the columns that then hold their values
+   * @param outerColumns the outer columns to provide, including all that the conditions read
+   * @param ahead the risk of an error in the operator that will combine the plans
+   * @return the plan's columns that then hold the values of the outer columns
    */
   List<Column> keyBy(List<Column> outerColumns, Risk ahead) {
     Risk risk = conditions.stream().map(Risk::of).reduce(ahead, Risk::or);
@@ -182,7 +183,10 @@ final class UnnestedPlan {
     exact = true;
   }
 
-  /** For outer columns, the plan's that a condition makes the same. -0.0 equals 0.0, but is not. */
+  /**
+   * Maps outer columns to the plan's columns that a condition makes identical to them. An equality
+   * of DOUBLEs does not, since -0.0 equals 0.0.
+   */
   private Map<Column, Column> equivalents() {
     Map<Column, Column> equivalents = new HashMap<>();
     for (Expr condition : conditions) {

@@ -1,6 +1,8 @@
 package io.stowage.sql.text;
 
-/** What a statement's text had in place of its mask. It gives out only slow, salted hashes. */
+/**
+ * A password that was masked in a statement's text. Only slow, salted hashes of it can be obtained.
+ */
 public final class MaskedPassword {
   private final String password;
 
@@ -8,7 +10,10 @@ public final class MaskedPassword {
     this.password = password;
   }
 
-  /** The same for the same password and salt, and as costly to guess from as a verifier. */
+  /**
+   * A hash that depends only on the password and the salt. Guessing the password from it is as
+   * costly as from a SCRAM verifier.
+   */
   public String slowHash(byte[] salt) {
     // The prefix lets an empty password be hashed, and a verifier be hashed like any other text.
     return Passwords.derive("password:" + password, salt).storedKey();

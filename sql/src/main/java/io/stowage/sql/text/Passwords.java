@@ -9,7 +9,10 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Keeps passwords within the parser: only slow hashes leave it, and texts that have none. */
+/**
+ * Hashes passwords and removes them from SQL text, so that no password in the clear ever leaves the
+ * parser.
+ */
 public final class Passwords {
   public static final String MASK = "'********'";
 
@@ -30,7 +33,10 @@ public final class Passwords {
 
   private Passwords() {}
 
-  /** With a new salt, unless the password is a verifier already. */
+  /**
+   * The SCRAM verifier of a password, with a new salt. A password that is already a verifier is
+   * taken as it is.
+   */
   public static Verifier verifier(String password) {
     Matcher hashed = HASHED.matcher(password);
     if (hashed.matches()) {
@@ -61,7 +67,7 @@ public final class Passwords {
     return OMEN.matcher(text).find();
   }
 
-  /** As much of an unsound text as is safe to keep. */
+  /** Cuts a text that does not parse at the first place where a password might follow. */
   public static String cutFrom(String text) {
     Matcher omen = OMEN.matcher(text);
     return omen.find() ? text.substring(0, omen.end()) + " ..." : text;

@@ -3,7 +3,7 @@ package io.stowage.sql.text;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** A fault in SQL text. Its message ends with the line and column. */
+/** An error at a known position in SQL text. Its message ends with the line and column. */
 public final class PositionedException extends StowageException {
   private static final long serialVersionUID = 1;
 

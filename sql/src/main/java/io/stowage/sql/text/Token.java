@@ -6,9 +6,10 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * A stretch of SQL text.
+ * A token of SQL text, with its position.
  *
- * @param value what it means: a name folded or unquoted, a string with its escapes resolved
+ * @param value its meaning: a name folded to lower case or without its quotes, or a string with its
+ *     escapes resolved
  * @param source the whole text that the user sent
  */
 public record Token(Kind kind, String value, String source, int start, int end) {
@@ -26,7 +27,7 @@ public record Token(Kind kind, String value, String source, int start, int end) 
     END
   }
 
-  /** The words or symbols of a text in which spaces divide them. */
+  /** Splits a text at its spaces, to make a set of keywords or symbols. */
   public static Set<String> words(String spaced) {
     return Set.of(spaced.split(" "));
   }
@@ -69,7 +70,7 @@ public record Token(Kind kind, String value, String source, int start, int end) 
     return error(SqlState.SYNTAX_ERROR, "syntax error " + place() + ", expected " + expected);
   }
 
-  /** Does some work, and points at this token if it fails without saying where. */
+  /** Runs {@code work}. If that raises an error without a position, the error gets this token's. */
   public <T> T blame(Supplier<T> work) {
     try {
       return work.get();

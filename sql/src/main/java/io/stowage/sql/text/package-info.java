@@ -1,4 +1,7 @@
-/** SQL text as PostgreSQL lexes it, and errors that point into it. */
+/**
+ * Splits SQL text into tokens as PostgreSQL does, and reports errors with their position in the
+ * text.
+ */
 @NullMarked
 package io.stowage.sql.text;
 

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** SQL's aggregates, in terms of the few that the engine computes. */
+/**
+ * Resolves SQL's aggregate functions, and expresses them through the few that the engine computes.
+ * For example, {@code avg} is a sum divided by a count.
+ */
 public final class Aggregates {
   private static final Set<String> NAMES =
       Token.words(

@@ -43,7 +43,9 @@ record Arguments(String function, List<Term> terms) {
     throw mismatch();
   }
 
-  /** A DECIMAL without places will do, since EXTRACT and SUM give those. */
+  /**
+   * An integer argument. A DECIMAL of scale 0 is accepted too, since EXTRACT and SUM return those.
+   */
   Expr integer(int index) {
     Expr whole = fitting(index, DataType.INTEGER, Arguments::isWhole);
     return whole.type().isInteger() ? whole : Casts.to(whole, DataType.BIGINT);

@@ -14,7 +14,10 @@ import io.stowage.sql.text.TypeName;
 import java.util.List;
 import java.util.Optional;
 
-/** Conversions: those written out, those of assignment, and those that make types agree. */
+/**
+ * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
+ * that give several expressions a common type.
+ */
 public final class Casts {
   private Casts() {}
 
@@ -70,7 +73,10 @@ public final class Casts {
     return expr instanceof Literal ? Simplifier.value(cast) : cast;
   }
 
-  /** A term, given the type of its neighbour if it has none. A number is never rounded to fit. */
+  /**
+   * Gives an untyped constant the type of the other operand. A number is never rounded to fit that
+   * type.
+   */
   static Expr beside(Term term, DataType neighbour) {
     if (term instanceof Term.Untyped untyped) {
       Optional<DataType> own = untyped.text().flatMap(Literals::decimalType);

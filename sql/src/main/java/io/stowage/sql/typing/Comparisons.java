@@ -19,8 +19,9 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Comparisons. A cast on a column hides it from its layout and its statistics, so integers of
- * different widths are compared as they are, and a literal is converted wherever that is exact.
+ * Resolves the comparison operators and IN lists. A cast around a column hides its layout and
+ * statistics from the optimizer. So integers of different widths are compared without a cast, and a
+ * literal is converted to the column's type wherever that is exact.
  */
 public final class Comparisons {
   private static final Map<String, ScalarFunction> OPERATORS =

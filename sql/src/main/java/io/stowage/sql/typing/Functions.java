@@ -14,7 +14,10 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 
-/** Every scalar function and operator that SQL can reach. Nothing else can be called. */
+/**
+ * Resolves calls of scalar functions and operators by name. SQL can call nothing that is not
+ * registered here.
+ */
 public final class Functions {
   /** NULLIF and BETWEEN repeat an argument, so nesting them doubles an expression at each level. */
   private static final int MAX_SIZE = 500_000;
@@ -61,7 +64,7 @@ public final class Functions {
     return result.map(Functions::foldIfConstant);
   }
 
-  /** For what is defined through other functions. */
+  /** A shorthand for {@link #apply}, for functions that are defined in terms of others. */
   public static Term call(String name, Term... arguments) {
     return apply(name, List.of(arguments));
   }

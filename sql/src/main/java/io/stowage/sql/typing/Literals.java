@@ -16,7 +16,7 @@ import java.math.BigInteger;
 import java.util.Optional;
 import java.util.OptionalLong;
 
-/** Constants: how numbers are typed, and the places that take nothing else. */
+/** Gives numeric literals their types, and evaluates the arguments that must be constant. */
 public final class Literals {
   private Literals() {}
 

@@ -10,7 +10,10 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
-/** Three-valued logic, and the functions that choose between values. */
+/**
+ * AND, OR, NOT and the IS tests in three-valued logic, and the functions that choose between
+ * values: CASE, COALESCE, NULLIF, GREATEST and LEAST.
+ */
 public final class Logic {
   private Logic() {}
 

@@ -10,7 +10,7 @@ import io.stowage.model.type.DataType.Kind;
 import java.math.BigDecimal;
 import java.util.EnumSet;
 
-/** Rounding, powers, logarithms and trigonometry. */
+/** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
 final class MathFunctions {
   private MathFunctions() {}
 

@@ -13,7 +13,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** INTERVALs, which no column can hold: each is taken apart into months and microseconds. */
+/**
+ * Operations on INTERVALs. There is no such column type, so an interval is represented by two
+ * expressions: its months and its microseconds.
+ */
 public final class Spans {
   static final long SECOND = 1_000_000;
   static final long MINUTE = 60 * SECOND;
@@ -80,7 +83,10 @@ public final class Spans {
     return term instanceof Span span ? micros(span) : term.value();
   }
 
-  /** Picks among terms of one type; among INTERVALs, by their microseconds. */
+  /**
+   * Converts the expressions to a common type, and combines them with {@code pick}. Intervals are
+   * passed as their microseconds.
+   */
   public static Term unified(List<Term> terms, Function<List<Expr>, Expr> pick) {
     if (terms.stream().noneMatch(Span.class::isInstance)) {
       return Term.of(pick.apply(Casts.unify(terms)));

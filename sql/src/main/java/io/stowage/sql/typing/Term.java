@@ -15,16 +15,20 @@ import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** What a SQL expression denotes. Two kinds exist only while binding, and never reach a plan. */
+/**
+ * A SQL expression whose names are resolved. Besides an ordinary typed expression, it may be an
+ * untyped constant or an interval. Those two exist only during binding, and never reach a plan.
+ */
 public sealed interface Term {
 
   /** A value of one of our types. */
   record Typed(Expr expr) implements Term {}
 
   /**
-   * A quoted string, a parameter, or without text NULL: its place decides its type.
+   * A quoted string, a parameter, or NULL if there is no text. Its context decides its type.
    *
-   * @param onTyped told of that type, which is how a prepared statement is described
+   * @param onTyped is told that type, which is how the parameters of a prepared statement are
+   *     described
    */
   record Untyped(Optional<String> text, Optional<Consumer<DataType>> onTyped) implements Term {
     public static final Untyped NULL = of(Optional.empty());

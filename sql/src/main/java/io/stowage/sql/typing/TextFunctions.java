@@ -18,7 +18,7 @@ import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Strings, LIKE and regular expressions. */
+/** Declares the SQL functions and operators on text, including LIKE and regular expressions. */
 final class TextFunctions {
   private static final Pattern HAS_GROUP = Pattern.compile("(?<!\\\\)\\((?!\\?)");
   private static final Literal EMPTY = Literal.text("");
@@ -121,7 +121,10 @@ final class TextFunctions {
         ScalarFunction.CONCAT, a.terms().stream().map(t -> Casts.to(t, TEXT)).toList(), TEXT);
   }
 
-  /** As a value is shown, which for a BOOLEAN is the first letter of what a cast gives. */
+  /**
+   * A value's text as a client would see it. For a BOOLEAN that is t or f, while a cast gives the
+   * whole word.
+   */
   private static Expr asText(Term term) {
     Expr text = Casts.to(term, TEXT);
     return term.is(DataType.Kind.BOOLEAN)

@@ -16,7 +16,7 @@ import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Putting dates, timestamps and INTERVALs together. */
+/** Declares the SQL functions that construct dates, timestamps and intervals. */
 final class TimeConstructors {
   /** The fields that a pattern may have, in the order in which a timestamp is written. */
   private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
@@ -99,7 +99,10 @@ final class TimeConstructors {
     return call("-", moment, Term.Span.ofMicros(excess.value()));
   }
 
-  /** Whole months and the rest. A month that is broken into is the earlier moment's. */
+  /**
+   * The difference as whole months and a remainder. If a month has to be borrowed, its length is
+   * that of the earlier timestamp's month.
+   */
   private static Term age(Term end, Term start) {
     Term early = call("least", start, end);
     Term late = call("greatest", start, end);

@@ -16,7 +16,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 
-/** Taking dates, timestamps and INTERVALs apart. */
+/**
+ * Declares the SQL functions that extract, truncate and format the fields of dates, timestamps and
+ * intervals.
+ */
 final class TimeFunctions {
   private static final Set<String> TRUNCATIONS =
       Token.words("millennium century decade year quarter month week day hour minute second");

@@ -21,7 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
-/** Names each column only once among an operator's keys and sort keys. */
+/** Removes repeated columns from an operator's keys and sort keys. */
 public final class DropDuplicateKeys {
   private DropDuplicateKeys() {}
 

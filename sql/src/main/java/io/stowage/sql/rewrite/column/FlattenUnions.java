@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Puts a union directly under its consumer, so that each input can be moved, or left in place, on
- * its own: a Project above it goes into its inputs, and a union below it gives up its own.
+ * Puts a union directly under the operator that consumes it, so that the optimizer can move each
+ * input, or leave it in place, on its own. A Project above a union is pushed into its inputs, and
+ * nested unions are merged.
  */
 public final class FlattenUnions {
   private final FreshColumns fresh;

@@ -11,7 +11,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Makes one Project of two, unless the upper would then repeat much of the lower's work. */
+/**
+ * Merges two adjacent Projects, unless the result would compute a large expression several times.
+ */
 public final class MergeProjects {
   private MergeProjects() {}
 

@@ -19,8 +19,9 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Where two columns are the same thing, makes everything above read the first: a column assigned to
- * another, or a value or aggregate computed twice by one operator.
+ * Where two columns always hold the same value, makes every operator above read the first. This
+ * happens when one column is assigned to another, and when an operator computes the same expression
+ * or aggregate twice.
  */
 public final class RemoveRenames {
   private final Map<Column, Column> aliases = new HashMap<>();

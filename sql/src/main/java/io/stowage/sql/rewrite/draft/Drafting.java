@@ -35,7 +35,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Turns a query's plans into drafts. A shared subplan with one reader takes that reader's place.
+ * Converts a query's logical plans to the draft form that the rewrite rules work on. A shared
+ * subplan that has only one reader is inlined.
  */
 public final class Drafting {
   private static final int MOST_OPERATORS = 10_000;

@@ -23,8 +23,9 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Turns a draft into a plan again, listing what each operator passes on. Wherever rows may be moved
- * or held, they get exactly the columns that are read later.
+ * Converts a draft back to a logical plan, in which each operator lists the columns that it passes
+ * on. Wherever rows may be exchanged or materialized, they have exactly the columns that are read
+ * later.
  */
 public final class Finishing {
   private Finishing() {}

@@ -30,10 +30,11 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * A logical plan while it is rewritten. No operator lists the columns that it passes on: a Project
- * holds only what it computes, {@code Join.output} and {@code Expand.kept} are empty, and there are
- * no RIGHT joins. Whatever is defined below can be read, up to an aggregate or a union, so rules
- * move operators without mending the lists of those in between.
+ * A logical plan in the form that the rewrite rules work on. No operator lists the columns that it
+ * passes on: a Project holds only what it computes, {@code Join.output} and {@code Expand.kept} are
+ * empty, and there are no RIGHT joins. An operator can read any column defined below it, unless an
+ * aggregate or a union lies between. So a rule can move an operator without updating the column
+ * lists of the operators that it passes.
  *
  * @param visible the columns that operators above can read
  */

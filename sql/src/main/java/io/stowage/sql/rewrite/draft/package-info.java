@@ -1,5 +1,6 @@
 /**
- * The form in which rules see a plan, with no lists of passed-on columns, and the way in and out.
+ * The draft form of a plan, which has no lists of passed-on columns and is easy to rewrite, and the
+ * conversions to and from it.
  */
 @NullMarked
 package io.stowage.sql.rewrite.draft;

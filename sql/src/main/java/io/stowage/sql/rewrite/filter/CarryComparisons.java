@@ -26,9 +26,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Where one input of a join has {@code a < 5} and {@code a = b} is a key, filters the other input
- * by {@code b < 5}. This rule carries comparisons up and across; {@link PushFilters} takes them
- * down.
+ * Infers predicates across join keys. If one input of a join satisfies {@code a < 5} and the join
+ * has the key {@code a = b}, the other input is filtered by {@code b < 5}. This rule only adds the
+ * filter to that input, and {@link PushFilters} then pushes it down.
  */
 public final class CarryComparisons {
   private CarryComparisons() {}
@@ -37,7 +37,10 @@ public final class CarryComparisons {
     return carry(root, new ArrayList<>());
   }
 
-  /** What the comparisons that hold for one input allow the other input to be filtered by. */
+  /**
+   * The filters for the other input that follow from the comparisons that hold for the input {@code
+   * from}.
+   */
   static List<Expr> across(Join join, Side from, Collection<Expr> holding) {
     List<Expr> carried = new ArrayList<>();
     if (join.kind().keepsUnmatched(from.other())) {

@@ -18,13 +18,15 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Sorts a join's own conjuncts, and those that come from above, into where they are tested. One
- * that stays still tells each input what it implies there. One that can raise an error is not shown
- * rows without a match, and is kept out of an inner join, which the optimizer may reorder.
+ * Decides where to test each conjunct of a join's condition, and of the filters above the join: in
+ * an input, in the join, or above it. If a conjunct cannot be pushed down, each input is still
+ * filtered by whatever the conjunct implies about that input. A conjunct that can raise an error is
+ * never evaluated for rows without a match, and is kept above an inner join, because the optimizer
+ * may reorder those.
  *
- * <p>One that can merely overflow does go to an input or a key, unless the join has null-safe keys.
- * Such a join may pair two copies of a subquery's outer values, and the subquery's WHERE may have
- * been tested on the other copy only.
+ * <p>A conjunct that can only overflow is pushed into an input or made a key, unless the join has
+ * null-safe keys. Such a join may pair two copies of a subquery's outer values, and the subquery's
+ * WHERE may have been tested on the other copy only.
  */
 final class JoinConditions {
   private final JoinKind kind;
@@ -63,7 +65,10 @@ final class JoinConditions {
     place(conjunct, safe, _ -> true, safe ? residual : above);
   }
 
-  /** A domain is the distinct values of some columns, and may be shared. */
+  /**
+   * Whether this may be a join with a decorrelated subquery's domain, the distinct values of its
+   * outer columns. A domain is computed by an aggregate, and may be a shared subplan.
+   */
   private boolean mayPairDomains(Join join, List<Expr> pending) {
     boolean nullSafe =
         join.keys().stream().anyMatch(Join.Key::nullSafe)

@@ -36,10 +36,10 @@ import java.util.Set;
 import java.util.function.Function;
 
 /**
- * Moves each conjunct as far down as is right, into {@code Scan.filter} if it gets there. A
- * conjunct that can fail never overtakes another, which might be its guard. Where conjuncts meet,
- * those that cannot fail go first: a guard may arrive late, carried over from the other side of a
- * join.
+ * Pushes each conjunct of a filter as far down as it can go, into {@code Scan.filter} if possible.
+ * A conjunct that can raise an error never moves past another, which might be there to prevent that
+ * error. Where conjuncts meet, those that cannot fail are tested first, because such a guard may
+ * have been inferred from the other side of a join.
  */
 public final class PushFilters {
   private PushFilters() {}
@@ -113,7 +113,10 @@ public final class PushFilters {
                             .noneMatch(column -> column.type().equals(DataType.DOUBLE)));
   }
 
-  /** Drops the variants that cannot pass. A conjunct sinks if it is the same for all the others. */
+  /**
+   * Drops the variants that cannot pass the filter. A conjunct is pushed below the Expand if it is
+   * the same for all the remaining variants.
+   */
   private static Node throughExpand(List<Expr> pending, Expand expand, Node node) {
     List<List<Operand>> variants =
         expand.variants().stream()

@@ -28,7 +28,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Stops an outer join from padding a side if a filter or join above drops the padded rows. */
+/**
+ * Turns a LEFT join into an INNER join, or a FULL join into a LEFT or INNER one, if a filter or a
+ * join above it drops the NULL-padded rows anyway.
+ */
 public final class StrengthenOuterJoins {
   private StrengthenOuterJoins() {}
 
@@ -88,9 +91,9 @@ public final class StrengthenOuterJoins {
   }
 
   /**
-   * Nothing from above holds for a side that is still padded. Leaving out one of its rows may make
-   * a padded row in its place, and that one can pass a condition such as {@code v IS NULL OR v >
-   * 6}.
+   * The conditions that rows of one input must pass to matter. Conditions from above do not apply
+   * to a side that is still padded: leaving out one of its rows may produce a padded row instead,
+   * and that row can pass a condition such as {@code v IS NULL OR v > 6}.
    */
   private static List<Expr> requiredOf(Side side, JoinKind kind, List<Expr> above, Expr residual) {
     List<Expr> inherited = kind.pads(side) ? List.of() : above;

@@ -17,8 +17,9 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * Takes a Project out from between two inner joins, where it would fix their order. A key moves
- * down to the one input that it is computed from, and what the upper join does not read moves up.
+ * Removes a Project from between two inner joins, where it would keep the optimizer from reordering
+ * them. An expression that the upper join reads moves down to the one input that it is computed
+ * from, and the other expressions move above the upper join.
  */
 public final class ClearJoinTrees {
   private ClearJoinTrees() {}

@@ -24,11 +24,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Turns equalities between a join's inputs into keys, computing expressions below the join.
+ * Turns equalities between a join's inputs into join keys. Expressions in them are computed below
+ * the join.
  *
  * <p>A key is computed for every row of its input. So an equality that can raise an error, such as
- * {@code a.id = CAST(b.ref AS BIGINT)}, becomes a key only to save a join from having none, and
- * only if no other condition of that join comes before it.
+ * {@code a.id = CAST(b.ref AS BIGINT)}, becomes a key only if the join would otherwise have none,
+ * and only if it is the join's first condition.
  */
 public final class FindJoinKeys {
   private final FreshColumns fresh;
@@ -122,7 +123,10 @@ public final class FindJoinKeys {
     return computed.getLast().column();
   }
 
-  /** DECIMALs compare across scales, but hash alike only within one. */
+  /**
+   * Equal DECIMALs have equal hashes only if they have the same scale, so both keys get the larger
+   * one.
+   */
   private static Expr rescaled(Expr value, int scale) {
     DataType type = value.type();
     int precision = Math.min(DataType.MAX_PRECISION, type.precision() + scale - type.scale());

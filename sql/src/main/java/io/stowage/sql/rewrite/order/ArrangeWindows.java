@@ -20,11 +20,11 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Rebuilds a stack of windows so that few exchanges and sorts serve it. Among windows that do not
- * read each other, those with the same keys and order become one, and the others line up like words
- * in a dictionary, spelled with the most common keys first. Fewer keys come first, since an
- * exchange on (a) serves (a, b) too; a longer order comes first, since it serves its prefixes; and
- * windows without keys come last, since they leave all rows in one task.
+ * Reorders a stack of window operators so that it needs few exchanges and sorts. Among windows that
+ * do not read each other's results, those with the same keys and order are merged. The rest are
+ * sorted lexicographically by their keys, taking the most common keys first. Fewer keys come first,
+ * since an exchange on (a) also serves (a, b). A longer order comes first, since it also serves its
+ * prefixes. Windows without keys come last, since they leave all rows in one task.
  */
 public final class ArrangeWindows {
   private ArrangeWindows() {}
@@ -47,7 +47,10 @@ public final class ArrangeWindows {
     return rebuilt;
   }
 
-  /** Takes from the stack every Project whose input is there, and then every such window. */
+  /**
+   * Moves from the stack onto the plan every Project whose inputs are available, and then every
+   * such window.
+   */
   private static Node addLayer(List<LogicalOperator> stack, Node base) {
     Node layer = base;
     List<Window> windows = new ArrayList<>();

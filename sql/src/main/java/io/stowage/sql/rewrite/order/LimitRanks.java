@@ -17,7 +17,10 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 
-/** Tells a window of rankings that the filter above it wants only each partition's first rows. */
+/**
+ * Given a filter such as {@code rank <= 3} above a window operator, tells the operator that only
+ * the first rows of each window partition are needed.
+ */
 public final class LimitRanks {
   private static final Set<WindowCall.Ranking.Kind> KNOWN_FROM_EARLIER_ROWS =
       EnumSet.of(

@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.Optional;
 
 /**
- * Makes one Limit of two if the lower one's order serves both, and drops one that limits nothing.
+ * Merges two Limits if the lower one's order serves both, and removes a Limit that has no effect.
  */
 public final class MergeLimits {
   private MergeLimits() {}

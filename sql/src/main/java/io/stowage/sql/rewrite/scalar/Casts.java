@@ -6,7 +6,7 @@ import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.type.DataType;
 
-/** Which casts keep every value, and with that the order of values. */
+/** Recognizes the casts that lose no information, and so also keep the order of values. */
 final class Casts {
   private Casts() {}
 

@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** AND, OR and NOT over simplified operands, in three-valued logic and keeping their order. */
+/**
+ * Simplifies AND, OR and NOT in three-valued logic. Operands must be simplified already, and keep
+ * their order.
+ */
 final class Connectives {
   private Connectives() {}
 

@@ -11,7 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** The columns that a projection computes, for rewriting an expression in terms of its input. */
+/**
+ * Rewrites an expression over a projection's outputs in terms of the projection's input, by
+ * inlining the definitions of the computed columns.
+ */
 public final class Definitions {
   /** A stack of {@code x2 := x1 + x1} doubles an expression at each step, so there is a cap. */
   private static final int MAX_CALLS = 100;

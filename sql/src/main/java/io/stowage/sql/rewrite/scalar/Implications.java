@@ -8,14 +8,15 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import java.util.List;
 
-/** What a condition over several inputs says about one of them alone. */
+/** Derives, from a condition over several inputs, a weaker condition over just one of them. */
 public final class Implications {
   private Implications() {}
 
   /**
-   * A condition on the given columns that holds wherever this one does; at worst TRUE. From {@code
-   * (a = 1 AND b = 2) OR (a = 3 AND b = 4)} follows {@code a IN (1, 3)}. It cannot fail, since it
-   * is taken away from whatever guarded its parts.
+   * Returns a condition on the given columns that holds wherever {@code condition} does, or TRUE if
+   * there is none. For example, {@code (a = 1 AND b = 2) OR (a = 3 AND b = 4)} implies {@code a IN
+   * (1, 3)}. The result cannot raise an error, because it will be evaluated without the conditions
+   * that guarded its parts.
    */
   public static Expr on(ColumnSet columns, Expr condition) {
     if (columns.covers(condition) && Risk.of(condition) == Risk.NONE) {

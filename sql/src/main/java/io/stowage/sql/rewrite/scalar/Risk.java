@@ -5,16 +5,21 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 
-/** How an expression can fail, which decides whether it may be shown rows that it never saw. */
+/**
+ * Whether evaluating an expression can raise an error. This decides whether a rewrite may evaluate
+ * it for rows that it would not have seen in the query as written.
+ */
 public enum Risk {
   NONE,
   /**
-   * Only with values at the edge of a type's range. It keeps its place among the conditions on one
-   * input, but crosses joins as in PostgreSQL: {@code a.week = b.week + 52} has to be a join key.
+   * It fails only for values at the edge of a type's range. It keeps its place among the conditions
+   * on one input, but may move across joins as in PostgreSQL, since {@code a.week = b.week + 52}
+   * has to be a join key.
    */
   OVERFLOW,
   /**
-   * With ordinary values: a zero divisor, text that is no number. Any earlier step may guard it.
+   * It can fail for ordinary values, such as a zero divisor or text that is not a number. Any
+   * earlier step of the query may be there to prevent that.
    */
   ERROR;
 

@@ -117,8 +117,9 @@ public final class Simplifier {
   }
 
   /**
-   * May turn FALSE into NULL. A filter stops at either, but an AND within an expression goes on
-   * after a NULL, so there a guard has to stay as it is.
+   * Simplifies a condition whose FALSE and NULL results need not be told apart, as in a filter. An
+   * AND within an expression goes on evaluating after a NULL, so a condition that guards another is
+   * left as it is.
    */
   private static Expr whenTrue(Expr expr) {
     if (!(expr instanceof Call call)) {

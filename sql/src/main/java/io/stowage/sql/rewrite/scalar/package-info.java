@@ -1,4 +1,7 @@
-/** What the rules know about expressions: simpler forms, what they read and whether they fail. */
+/**
+ * Analysis and simplification of scalar expressions: their simpler forms, the columns that they
+ * read, and whether they can fail.
+ */
 @NullMarked
 package io.stowage.sql.rewrite.scalar;
 

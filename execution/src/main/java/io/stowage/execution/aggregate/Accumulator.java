@@ -5,8 +5,9 @@ import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.type.DataType;
 
 /**
- * The states of one aggregate call for groups numbered from 0. Rows that must not count arrive as
- * NULLs: see {@link CallInput}. No result depends on the order of the calls that led to it.
+ * Holds the state of one aggregate call, such as {@code sum(x)}, for each of many groups. Groups
+ * are numbered from 0. Rows that the call must ignore arrive as NULLs: see {@link CallInput}. The
+ * result never depends on the order in which rows were added or states combined.
  */
 public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, PackedAccumulator {
   public static Accumulator of(AggregateCall call) {
@@ -29,7 +30,7 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
     };
   }
 
-  /** Makes room for at least this many groups. New ones have seen no rows. */
+  /** Makes room for at least this many groups. New groups start empty. */
   public abstract void grow(int groups);
 
   /** Adds each row to its group. */
@@ -41,10 +42,10 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
   /** Adds the rows from {@code from} up to {@code to} to one group. */
   public abstract void addRange(Vector values, int from, int to, int group);
 
-  /** Adds everything that one group has seen to another. */
+  /** Merges the state of the group {@code from} into the group {@code into}. */
   public abstract void combine(int into, int from);
 
-  /** Makes the groups from {@code from} up to {@code to} forget their rows. */
+  /** Empties the groups from {@code from} up to {@code to}. */
   public abstract void reset(int from, int to);
 
   public final void reset(int group) {
@@ -56,7 +57,7 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
 
   public abstract long bytes();
 
-  /** No result or state is longer than this, or not by much. */
+  /** An approximate upper bound on the bytes of any one result or state. */
   int widestResult() {
     return Long.BYTES;
   }
@@ -66,7 +67,10 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
   /** Brings the states of these rows' groups into the cache. */
   void prefetch(int[] groups, int rows) {}
 
-  /** These groups as values of the call's {@link AggregateCall#stateType}. */
+  /**
+   * Returns the intermediate states of these groups, as values of the call's {@link
+   * AggregateCall#stateType}.
+   */
   Vector states(int from, int to) {
     return results(from, to);
   }
@@ -76,10 +80,16 @@ public abstract sealed class Accumulator permits CellAccumulator, TextExtremum, 
     addRows(states, groups);
   }
 
-  /** What the states of the first groups, which are all that have rows, weigh at most. */
+  /**
+   * An upper bound on the measured size of all states, given that only the first {@code groups}
+   * groups have rows.
+   */
   abstract long weightBound(int groups);
 
-  /** How much adding these rows to existing groups can raise {@link #weightBound}. */
+  /**
+   * An upper bound on how much {@link #weightBound} rises if these rows are added to existing
+   * groups.
+   */
   long growthBound(Vector values) {
     return 0;
   }

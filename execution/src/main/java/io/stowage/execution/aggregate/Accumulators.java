@@ -13,7 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The accumulators of all of an aggregate's calls, fed with rows, states or a mix of both. */
+/**
+ * The accumulators of all the calls of one aggregation. Their input may be raw rows, intermediate
+ * states from a partial aggregation, or a mix of both.
+ */
 final class Accumulators {
   private static final int NO_MARKER = -1;
 
@@ -35,7 +38,10 @@ final class Accumulators {
             aggregate.states().map(Aggregate.States::columns).orElse(List.of()), columns);
   }
 
-  /** An aggregate's input, in batches whose keys and states would take about a batch's bytes. */
+  /**
+   * Cuts an aggregation's input into batches that are small enough for their keys and states to
+   * take about one batch's bytes.
+   */
   static Operator bounded(Aggregate aggregate, Operator input) {
     Stream<Column> texts =
         aggregate.calls().stream()
@@ -47,8 +53,8 @@ final class Accumulators {
   }
 
   /**
-   * Makes room for so many groups. A group cannot spill in parts, so none may outgrow a row by
-   * much.
+   * Makes room for this many groups. One group cannot be spilled in parts, so this fails if the
+   * state of a group grows far beyond the largest row allowed.
    */
   void grow(int groups) {
     WorkLimits limits = WorkLimits.current();
@@ -101,12 +107,15 @@ final class Accumulators {
     }
   }
 
-  /** Forgets the first groups. */
+  /** Empties the first {@code groups} groups. */
   void reset(int groups) {
     accumulators.forEach(accumulator -> accumulator.reset(0, groups));
   }
 
-  /** Forgets the first groups, and makes the one after them, which must exist, group 0. */
+  /**
+   * Empties the first {@code groups} groups, and moves the state of the next one, which must exist,
+   * to group 0.
+   */
   void dropFirst(int groups) {
     for (Accumulator accumulator : accumulators) {
       accumulator.reset(0, groups);

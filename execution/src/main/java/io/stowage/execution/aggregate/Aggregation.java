@@ -18,19 +18,24 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates any number of groups. When memory is refused, the groups so far go to disk as states,
- * split by key, and the table starts afresh. Each file is aggregated in the same way at the end.
+ * A hash aggregation that handles any number of groups. When the memory pool refuses to let the
+ * table grow, the states of all groups so far are hash-partitioned into spill files and the table
+ * starts again, empty. At the end each file is aggregated in the same way, and is split again if it
+ * does not fit.
  */
 final class Aggregation implements Resource {
   /**
-   * Fewer groups, in fewer bytes, are kept whatever the pool says: splitting them would free next
-   * to nothing.
+   * A table with fewer groups than this, and under {@link #SMALL_BYTES}, stays in memory even if
+   * the pool refuses: spilling it would free almost nothing.
    */
   private static final int FEWEST_TO_SPILL = 256;
 
   private static final int SMALL_BYTES = 4 * Batch.TARGET_BYTES;
 
-  /** 32^8 files would part any keys but those whose 64-bit hashes are equal. */
+  /**
+   * Eight levels make 32^8 files, which separates all keys except those whose 64-bit hashes are
+   * equal.
+   */
   private static final int DEEPEST = 8;
 
   private static final long ALWAYS_KEPT_BYTES = 1 << 20;
@@ -72,7 +77,10 @@ final class Aggregation implements Resource {
     return overflow != null;
   }
 
-  /** The next results. Once it has returned null, this is empty and takes rows again. */
+  /**
+   * Returns the next batch of results. After it has returned null, the aggregation is empty and
+   * accepts rows again.
+   */
   @Nullable Batch next() {
     while (true) {
       queueOverflow(0);
@@ -143,8 +151,9 @@ final class Aggregation implements Resource {
   }
 
   /**
-   * A table that is small, or was well filled, is cheaper to empty than to make again: the next
-   * bucket or file has about as many groups. It keeps its reservation.
+   * Empties the table for the next partition or spill file, which will have about as many groups. A
+   * table that is small or was well filled keeps its arrays and its reservation, since clearing is
+   * cheaper than allocating.
    */
   private void recycle() {
     if (groups.size() == 0) {

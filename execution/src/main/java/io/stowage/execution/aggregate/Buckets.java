@@ -21,25 +21,33 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands before a hash table whose keys hardly repeat. It holds the rows back in buckets, and
- * passes on one bucket at a time: the table then stays in the cache, and never has to grow.
+ * Partitions the input of a hash aggregation whose keys rarely repeat. It buffers the rows in 32
+ * hash buckets and then feeds the hash table one bucket at a time, so that the table stays in the
+ * processor's cache and does not have to keep growing.
  *
- * <p>Rows go straight on if they are few, or if their keys repeat. Buckets that outgrow memory go
- * to disk as they are, since their groups would be no smaller.
+ * <p>Rows go straight to the table if there are few of them, or if their keys repeat often. If the
+ * buckets outgrow memory, their rows are spilled unaggregated, because aggregating them would not
+ * make them smaller.
  */
 final class Buckets implements Resource {
-  /** A table of fewer groups is cheap enough as it is. */
+  /** With fewer input rows than this, the hash table is small enough without partitioning. */
   static final int FEWEST_ROWS = 1 << 15;
 
   private static final int SAMPLED_ROWS = 1 << 13;
 
-  /** So many sampled rows have a key of their own if there are some 15,000 keys in all. */
+  /**
+   * Partitioning starts if this share of the sampled rows have distinct keys, which indicates about
+   * 15,000 keys or more in the whole input.
+   */
   private static final double DISTINCT_SHARE = 0.75;
 
-  /** With more rows to a key, copying them costs more than their groups' cache misses. */
+  /**
+   * With more rows per key than this, copying the rows into buckets costs more than the cache
+   * misses that it saves.
+   */
   private static final int MOST_ROWS_PER_KEY = 3;
 
-  /** Not one of those that spilled rows are split by. */
+  /** Differs from every salt that the aggregation uses when it spills. */
   private static final int SALT = -1;
 
   private final TaskContext context;
@@ -50,7 +58,7 @@ final class Buckets implements Resource {
   private final Consumer<Batch> table;
   private final Reservation memory;
 
-  /** The first rows, until they show what to do; and later the buckets. */
+  /** The first rows, which are buffered until there are enough to decide whether to partition. */
   private final List<Batch> first = new ArrayList<>();
 
   private final List<List<Batch>> buckets = new ArrayList<>();
@@ -60,7 +68,7 @@ final class Buckets implements Resource {
   private boolean passing;
   private long rows;
 
-  /** How many blocks the first bucket is to have at the next review. */
+  /** The decision to partition is reviewed when the first bucket has this many blocks. */
   private int blocksAtReview = 1;
 
   Buckets(TaskContext context, List<Column> keys, List<Column> columns, Consumer<Batch> table) {
@@ -97,7 +105,7 @@ final class Buckets implements Resource {
     }
   }
 
-  /** Ends the adding. What has gone to the table by then shares no key with any bucket. */
+  /** Ends the input. Rows that have gone to the table by then share no key with any bucket. */
   void finish() {
     first.forEach(table);
     first.clear();
@@ -113,7 +121,7 @@ final class Buckets implements Resource {
     }
   }
 
-  /** Passes on a bucket, if there is one left. */
+  /** Feeds the next bucket to the table. Returns false if none is left. */
   boolean passNext() {
     if (!files.isEmpty()) {
       try (Operator rows = files.removeFirst().drain()) {
@@ -176,7 +184,10 @@ final class Buckets implements Resource {
     first.clear();
   }
 
-  /** A bucket has all the rows of its keys, so any one tells how often keys have repeated. */
+  /**
+   * Stops partitioning if keys turn out to repeat often. A bucket has all the rows of its keys, so
+   * any one bucket is a fair sample.
+   */
   private void review() {
     List<Batch> bucket = buckets.getFirst();
     if (bucket.size() >= blocksAtReview) {

@@ -11,8 +11,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads what one aggregate call counts: its argument, with NULL in the rows that its filter
- * rejects.
+ * Reads the argument of one aggregate call from a batch. Rows that the call's FILTER clause rejects
+ * become NULL.
  */
 public final class CallInput {
   private static final int NONE = -1;

@@ -5,7 +5,10 @@ import io.stowage.execution.hash.Prefetch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps each group in a few adjacent longs, which are zero while the group is empty. */
+/**
+ * An accumulator whose state is a fixed number of adjacent longs (cells) per group. All cells of an
+ * empty group are zero.
+ */
 abstract sealed class CellAccumulator extends Accumulator
     permits Count, WholeSum, Extremum, WideExtremum {
   private final int cellsPerGroup;

@@ -4,7 +4,7 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import java.util.Arrays;
 
-/** COUNT. */
+/** The accumulator of COUNT, which counts the values that are not NULL. */
 final class Count extends CellAccumulator {
   Count() {
     super(1, Long.BYTES);

@@ -7,11 +7,13 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sums of doubles, numbered from 0, without any rounding error.
+ * An array of sums of doubles that have no rounding error, so that a result does not depend on the
+ * order of the rows.
  *
- * <p>A sum is two doubles, the second collecting what adding to the first rounds away. Their 106
- * bits hold ordinary data exactly. Each addition checks that they did, and what they cannot hold
- * goes to a {@link LongSum} that only such sums have.
+ * <p>Each sum is a pair of doubles: the second collects the error that is rounded away when a value
+ * is added to the first. Their 106 bits hold ordinary data exactly. Every addition checks this, and
+ * a value that the pair cannot absorb exactly goes to a remainder, a {@link LongSum} that is
+ * allocated only for such sums.
  */
 final class ExactSums {
   /** The most bytes that {@link #write} takes for a sum without a remainder. */
@@ -29,7 +31,7 @@ final class ExactSums {
   private static final int HAS_LOW = 2;
   private static final int HAS_REMAINDER = 4;
 
-  /** The low double of a sum of nothing. No addition gives it. */
+  /** The low double of an empty sum. No addition produces this value. */
   private static final double UNTOUCHED = -0.0;
 
   private double[] pairs = new double[0];
@@ -91,7 +93,10 @@ final class ExactSums {
     }
   }
 
-  /** Knuth's TwoSum: exactly what {@code rounded}, the sum of the others, lacks. */
+  /**
+   * Knuth's TwoSum: returns the exact error of {@code rounded}, the floating-point sum of {@code a}
+   * and {@code b}.
+   */
   static double error(double a, double b, double rounded) {
     double partOfB = rounded - a;
     return (a - (rounded - partOfB)) + (b - partOfB);
@@ -111,7 +116,10 @@ final class ExactSums {
     remainderBytes += weightOf(remainder);
   }
 
-  /** A sum's remainder, taken out of {@link #remainderBytes} for the caller to put back. */
+  /**
+   * Returns a sum's remainder, creating it if needed. Its size is subtracted from {@link
+   * #remainderBytes}, and the caller adds the new size after changing it.
+   */
   private LongSum openRemainder(int sum) {
     pairs[2 * sum + 1] += 0.0;
     if (sum >= remainders.length) {

@@ -7,14 +7,14 @@ import io.stowage.model.type.DataType;
 import java.util.Arrays;
 
 /**
- * MIN or MAX of values of up to 64 bits, and so also BOOL_AND and BOOL_OR. Each value is turned
- * into a rank of which the greatest wins. -0.0 ranks below 0.0, so even that tie ends alike in any
- * order.
+ * MIN or MAX of values of up to 64 bits, which includes BOOL_AND and BOOL_OR. Each value is mapped
+ * to a long, its rank, such that the greatest rank is the result. -0.0 ranks below 0.0, so that
+ * even this tie is resolved the same way in any row order.
  */
 final class Extremum extends CellAccumulator {
   private final boolean real;
 
-  /** All ones for MIN. */
+  /** XORed with each value: all ones for MIN, which reverses the order, and zero for MAX. */
   private final long flip;
 
   Extremum(DataType type, boolean greatest) {

@@ -10,9 +10,16 @@ import io.stowage.model.plan.Aggregate;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Numbers an aggregate's groups by the keys that tell them apart, and keeps the others beside. */
+/**
+ * Maps GROUP BY keys to group numbers. Only the keys that determine a group are hashed. Keys that
+ * are functionally dependent on those, such as a customer's name beside its id, are stored once per
+ * group, from the group's first row.
+ */
 final class GroupKeys {
-  /** The start of a batch tells whether its keys come in runs, of which one row is looked up. */
+  /**
+   * This many rows of each batch are examined to see whether equal keys come in runs. If they do,
+   * only the first row of each run is looked up.
+   */
   private static final int SAMPLED_ROWS = 128;
 
   private static final int SHORTEST_MEAN_RUN = 3;
@@ -20,7 +27,9 @@ final class GroupKeys {
   private final int[] telling;
   private final int[] dependent;
 
-  /** Where each key is among the telling ones followed by the dependent ones. */
+  /**
+   * The position of each GROUP BY key in the list of determinant keys followed by dependent keys.
+   */
   private final int[] restored;
 
   private final GroupTable table;

@@ -7,7 +7,10 @@ import io.stowage.model.plan.Aggregate;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** An aggregate's groups in memory, in the order of their first rows. */
+/**
+ * The in-memory table of a hash aggregation: the keys and accumulator states of its groups,
+ * numbered in the order of their first rows.
+ */
 final class Groups {
   private static final Batch NO_KEYS = Batch.of(1);
 
@@ -38,7 +41,9 @@ final class Groups {
     }
   }
 
-  /** Adds rows of {@link #keys} beside {@link #states}. */
+  /**
+   * Merges a batch of spilled groups, whose columns are {@link #keys} followed by {@link #states}.
+   */
   void merge(Batch batch) {
     int[] groups = groupsOf(batch.project(IntStream.range(0, keys.length).toArray()));
     accumulators.merge(
@@ -72,7 +77,7 @@ final class Groups {
     return table.bytesWith(rows) + accumulators.bytes();
   }
 
-  /** Forgets every group, and keeps the arrays. */
+  /** Removes every group, but keeps the arrays for reuse. */
   void clear() {
     accumulators.reset(size());
     table.clear();

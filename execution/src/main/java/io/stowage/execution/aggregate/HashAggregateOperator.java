@@ -11,7 +11,10 @@ import io.stowage.model.plan.HashAggregate;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Aggregates all of its input, on disk if it must. */
+/**
+ * Aggregates all of its input in a hash table, and spills to disk if the groups do not fit in
+ * memory.
+ */
 public final class HashAggregateOperator extends Pipe {
   private final List<Column> columns;
   private final Aggregation aggregation;

@@ -20,12 +20,16 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts its input into {@link Trial}s, and returns of each the states or the rows, whichever weigh
- * less. A trial ends when memory is refused, so nothing is ever spilled. After one that did not
- * pay, rows pass untouched for a while, and longer after each further one.
+ * Pre-aggregates rows before an exchange, and guarantees that its output is never larger than its
+ * input.
+ *
+ * <p>The input is consumed as a series of {@link Trial}s. For each trial the operator returns
+ * either the aggregate states or the original rows, whichever are smaller. A trial ends when memory
+ * is refused, so nothing is ever spilled. After a trial that did not reduce the data, rows are
+ * passed through unaggregated for a while, and the pause doubles with each further such trial.
  */
 public final class PartialAggregateOperator extends Pipe {
-  /** By this many rows, a trial must have seen some keys twice. */
+  /** A trial is abandoned if almost all keys are still distinct after this many rows. */
   private static final int FIRST_VERDICT_ROWS = 1 << 16;
 
   private static final double HOPELESS_GROUPS_PER_ROW = 0.9;

@@ -12,11 +12,15 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates runs of adjacent rows, with no table: a row's group is the number of key changes
- * before it in its batch. A run that goes on into the next batch becomes group 0 there.
+ * Aggregates input in which the rows of each group are adjacent, without a hash table. A row's
+ * group number is the number of key changes before it in its batch. A group that continues into the
+ * next batch becomes group 0 there.
  */
 final class RunAggregate extends Pipe {
-  /** From this mean length on, a loop for each run beats one loop over all rows. */
+  /**
+   * If runs of equal keys are this long on average, one loop per run is faster than one loop over
+   * all rows.
+   */
   private static final int LONG_RUN = 32;
 
   private final List<Column> columns;

@@ -18,14 +18,19 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Aggregates input that is grouped by some of the keys. Groups leave a table in the order of their
- * first rows, so all segments that end within a batch can share one and still keep their order.
- * Only the open segment can outgrow memory, and it is alone in the table when it spills.
+ * Aggregates input that is grouped by some, but not all, of the GROUP BY keys. For {@code GROUP BY
+ * a, b} over input sorted by {@code a}, the rows with one value of {@code a} form a segment, and
+ * its groups are complete as soon as {@code a} changes.
+ *
+ * <p>The hash table returns groups in the order of their first rows, so all segments that end
+ * within one batch can share the table and still come out in order. Only the segment that is still
+ * open can outgrow memory, and it is alone in the table when it spills.
  */
 final class SegmentAggregate extends Pipe {
   /**
-   * Stands in the table for the keys that segments differ in, since it is small and its range stays
-   * put. The open segment is number 0. No column of a plan has a negative id.
+   * The segment's number replaces the presorted keys in the hash table, because it is small and its
+   * range is the same in every batch. The open segment is number 0. The negative id cannot clash
+   * with a column of the plan.
    */
   private static final Column SEGMENT = new Column(-1, "segment", DataType.BIGINT);
 
@@ -35,7 +40,10 @@ final class SegmentAggregate extends Pipe {
   private final Aggregation aggregation;
   private boolean ended;
 
-  /** What waits for the table to be drained: whole segments, and then the start of an open one. */
+  /**
+   * Input that waits until the table has been drained: complete segments, and the start of the next
+   * open one.
+   */
   private @Nullable Batch whole;
 
   private @Nullable Batch tail;
@@ -105,7 +113,10 @@ final class SegmentAggregate extends Pipe {
     ended = true;
   }
 
-  /** The end of the open segment goes with the whole ones, unless it is to be drained alone. */
+  /**
+   * Splits a batch into complete segments and the start of a new one. The end of the open segment
+   * goes with the complete ones, unless it has spilled and must be drained alone.
+   */
   private void cut(Batch batch, boolean[] changes, int last) {
     int first = 0;
     while (aggregation.hasSpilled() && !changes[first]) {

@@ -15,7 +15,10 @@ final class TextExtremum extends Accumulator {
   private final boolean greatest;
   private @Nullable Text[] best = new Text[0];
 
-  /** The first bytes of each best text, which turn most rows away without a look at it. */
+  /**
+   * The first eight bytes of each group's best text. Most rows are rejected by comparing these
+   * alone.
+   */
   private long[] heads = new long[0];
 
   /** The length of all texts that some group holds, each counted once. */
@@ -23,7 +26,10 @@ final class TextExtremum extends Accumulator {
 
   private int longest;
 
-  /** Groups that are combined share a text, as the thousand frames of a window may. */
+  /**
+   * A reference-counted text. Combined groups share one copy, which matters for the many
+   * overlapping frames of a window.
+   */
   private static final class Text {
     final byte[] bytes;
     int holders;

@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One attempt to replace some rows by states that weigh less.
+ * One attempt of a partial aggregation to replace a stretch of input rows by aggregate states that
+ * are smaller.
  *
- * <p>Rows cannot be taken out of a state again. So they are held as well, to be passed through
- * instead, until the states are ahead by more than the next batch could cost them at the very
- * worst. From then on the trial takes only batches that leave it ahead for certain.
+ * <p>Rows cannot be recovered from a state. So at first the trial also buffers its rows, to pass
+ * them through if the states turn out larger. Once the states are smaller by more than the next
+ * batch could add to them in the worst case, the trial is committed and drops the buffer. From then
+ * on it accepts only batches after which the states are certain to be smaller still.
  */
 final class Trial {
   private final Groups groups;
@@ -27,7 +29,7 @@ final class Trial {
   private boolean committed;
   private Measure input = Measure.ZERO;
 
-  /** What the groups' rows weigh before their states: row, marker and keys. */
+  /** The measured size of the output rows without their states: row overhead, marker and keys. */
   private long keyWeight;
 
   /** A trial over batches of the aggregate's {@linkplain Aggregate#inputs inputs}. */
@@ -39,7 +41,10 @@ final class Trial {
     keyTypes = Columns.types(aggregate.keys());
   }
 
-  /** Takes the batch, unless that could leave the trial behind with no rows to fall back on. */
+  /**
+   * Adds the batch. Returns false, and adds nothing, if the trial is committed and the batch could
+   * make the states larger than the rows.
+   */
   boolean offer(Batch batch) {
     Measure after = input.plus(batch.measure(types));
     if (weightBoundWith(batch) < after.bytes()) {
@@ -61,7 +66,10 @@ final class Trial {
     return true;
   }
 
-  /** What the states could weigh after this batch, if each of its rows did its worst. */
+  /**
+   * An upper bound on the size of the states after this batch, assuming that every row opens a new
+   * group.
+   */
   private long weightBoundWith(Batch batch) {
     Batch newKeys = keys.length == 0 ? Batch.of(1) : batch.project(keys);
     return keyWeight
@@ -74,7 +82,7 @@ final class Trial {
     return keyValues.measure(keyTypes).bytes() + (long) DataType.BOOLEAN.width() * keyValues.rows();
   }
 
-  /** Whether the states weigh less than the rows. */
+  /** Whether the states are smaller than the rows that they replace. */
   boolean pays() {
     if (committed) {
       return true;

@@ -11,8 +11,9 @@ import java.math.BigInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * SUM of integers and DECIMALs. A group is a long that wraps around and a count of its wraps, so no
- * order of the rows overflows on the way to a result that fits.
+ * SUM of integers and DECIMALs. Each group has a long that may wrap around and a count of how often
+ * it did. So a sum that fits its type never fails on an intermediate overflow, whatever the order
+ * of the rows.
  */
 final class WholeSum extends CellAccumulator {
   /** The second cell's lowest bit says that the group has a value. The rest of it counts wraps. */

@@ -13,15 +13,18 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * Says that rows are of no use unless their {@code column} has one of some values.
+ * A run-time join filter: rows cannot contribute to the join's result unless their {@code column}
+ * has one of a set of values.
  *
- * <p>Usually it is a hint, and is ignored where it drops too little. Below an operator that groups
- * rows by the column it is {@linkplain #binding binding}: a group that had lost only some rows
- * would get wrong values, and {@code 1 / sum(x)} could fail on them before the join dropped the
- * group.
+ * <p>Usually the filter is only a hint, and a scan stops applying it if it drops too few rows.
+ * Below an operator that groups rows by the column it is {@linkplain #binding mandatory}. Otherwise
+ * a group could lose only some of its rows and get wrong values, on which an expression such as
+ * {@code 1 / sum(x)} could fail before the join dropped the group.
  */
 public final class KeyFilter {
-  /** A hint is judged after so many rows, and kept if no more than one in three of them passed. */
+  /**
+   * A hint is evaluated after this many rows, and is kept only if at most one row in three passed.
+   */
   private static final int ROWS_ON_TRIAL = 1 << 13;
 
   private static final int WORTH_ONE_IN = 3;
@@ -58,12 +61,12 @@ public final class KeyFilter {
     return new KeyFilter(other, keys, false);
   }
 
-  /** For one scan. */
+  /** Returns the filter in the form that one table scan applies to its pages and rows. */
   public Sieve sieve() {
     return new KeySieve();
   }
 
-  /** For rows that come from no scan. */
+  /** Applies the filter to the output of an operator that is not a table scan. */
   public Operator over(Operator input) {
     int position = input.columns().indexOf(column);
     return new FilterOperator(

@@ -3,9 +3,10 @@ package io.stowage.execution.filter;
 import io.stowage.columns.vector.LongVector;
 
 /**
- * Some whole numbers, and perhaps others: their range, cut into buckets, with a bit for each bucket
- * that has one. Dense keys get a bucket each, and scattered ones make it a Bloom filter. Unlike a
- * Bloom filter it keeps their order, so it can rule out a page by its bounds.
+ * A set of integers that may have false positives. The range of the keys is cut into equal buckets,
+ * with one bit per bucket that says whether any key falls into it. Dense keys get a bucket each, so
+ * the set is exact; for scattered keys it acts like a Bloom filter. Unlike a Bloom filter it
+ * preserves order, so it can rule out a whole page by its minimum and maximum.
  */
 final class KeySet {
   private static final int BUCKETS_PER_KEY = 128;
@@ -54,7 +55,10 @@ final class KeySet {
     return from >= min && to <= max && !anyBucket(from, to, -1);
   }
 
-  /** Writes those of some rows whose keys it may have, perhaps in place, and counts them. */
+  /**
+   * Copies to {@code passed} those of the first {@code tried} of {@code rows} whose keys may be in
+   * the set, and returns their count. The two arrays may be the same.
+   */
   int select(LongVector keys, int[] rows, int tried, int[] passed) {
     long[] values = keys.values();
     int count = 0;

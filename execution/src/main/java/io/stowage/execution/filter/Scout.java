@@ -19,8 +19,9 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One input of a join, which tells what the other input's keys must be. It passes its rows on as
- * they are. Only keys that are whole numbers, dates or timestamps are watched.
+ * Wraps one input of a join, and builds run-time filters for the other input from the keys that
+ * pass through it. The rows themselves are returned unchanged. Only keys that are integers, dates
+ * or timestamps are observed.
  */
 public final class Scout extends Pipe {
   /** A sorted input that is no longer than this is read whole before the other is opened. */
@@ -36,7 +37,8 @@ public final class Scout extends Pipe {
   private boolean ended;
 
   /**
-   * Watches the input on one side. It learns nothing if the other's rows are returned in any case.
+   * Observes the input on {@code side}. No filters are built if the join returns the other side's
+   * unmatched rows.
    */
   public Scout(TaskContext context, Join join, Side side, Operator input) {
     super(input);
@@ -62,17 +64,21 @@ public final class Scout extends Pipe {
     return ahead.removeFirst();
   }
 
-  /** The filters for the other input, if this one has been read to its end. Ask once. */
+  /**
+   * Returns the filters for the other input, or none if this input has not been read to its end.
+   * Call it only once.
+   */
   public List<KeyFilter> report() {
     return report(watch -> ended ? watch.seen().all() : Optional.empty());
   }
 
   /**
-   * Likewise for an input that is sorted by the join's first key. It reads ahead, in case the end
-   * is near; if not, the other input can still start at this one's first key.
+   * Returns the filters when this input is sorted by the join's first key. It reads ahead, in case
+   * the input is short and all its keys can be collected. If it is not, the filter still lets the
+   * other input skip everything before this one's first key.
    *
-   * @param sparse whether it seems to match few of the other's rows. If not, one batch is far
-   *     enough.
+   * @param sparse whether this input is estimated to match few of the other's rows. If not, only
+   *     one batch is read ahead.
    */
   public List<KeyFilter> reportSorted(Direction direction, boolean sparse) {
     if (!watches.isEmpty()) {
@@ -124,7 +130,10 @@ public final class Scout extends Pipe {
     return type.isInteger() || type.equals(DataType.DATE) || type.equals(DataType.TIMESTAMP);
   }
 
-  /** What it has seen stays, since a hash join closes its build side before it opens the other. */
+  /**
+   * Keeps the collected keys, because a hash join closes its build side before it opens the probe
+   * side.
+   */
   @Override
   public void close() {
     ahead.clear();

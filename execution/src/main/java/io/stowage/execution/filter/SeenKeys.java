@@ -9,8 +9,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The values that one key of a join has had so far: all of them while they are few, and their
- * range.
+ * Collects the values of one join key. It always tracks their minimum and maximum, and also keeps
+ * the values themselves while they are few and memory is granted.
  */
 final class SeenKeys implements Resource {
   private static final int MOST_KEPT = 1 << 18;
@@ -39,7 +39,7 @@ final class SeenKeys implements Resource {
     }
   }
 
-  /** The values of an input that has ended; nothing if it had none. */
+  /** The set of all values of an input that has ended, or nothing if there were none. */
   Optional<KeySet> all() {
     if (min > max) {
       return Optional.empty();
@@ -48,7 +48,9 @@ final class SeenKeys implements Resource {
         values == null ? KeySet.range(min, max) : KeySet.of(values, count, min, max));
   }
 
-  /** The values that an input in this order can have, however it goes on. */
+  /**
+   * The range of values that an input sorted in this direction can have, given those seen so far.
+   */
   Optional<KeySet> onward(Direction direction) {
     if (min > max) {
       return Optional.empty();

@@ -1,4 +1,7 @@
-/** Run-time filters: what one input of a join has shown of its keys spares the other its work. */
+/**
+ * Run-time join filters: the keys seen on one input of a join are used to skip pages and rows of
+ * the other input.
+ */
 @NullMarked
 package io.stowage.execution.filter;
 

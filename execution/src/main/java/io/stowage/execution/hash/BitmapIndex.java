@@ -3,9 +3,9 @@ package io.stowage.execution.hash;
 import java.util.Arrays;
 
 /**
- * For keys that are known beforehand and spread thinly over a range, as a filter leaves them: one
- * bit for each value of the range. A key's rank among the set bits is a perfect hash, and a key
- * that is absent costs no branch and no look at anything but the bitmap.
+ * An index for keys that are all known beforehand and are spread thinly over a range, as they are
+ * after a filter. It has one bit for each value of the range. A key's rank among the set bits is a
+ * perfect hash, and looking up an absent key needs no branch and touches only the bitmap.
  */
 final class BitmapIndex implements Index {
   private final long[] bitmap;

@@ -3,8 +3,8 @@ package io.stowage.execution.hash;
 import java.util.Arrays;
 
 /**
- * Turns most absent keys away before they reach a hash table, from a much smaller array and without
- * a branch. A key's three bits are in one word.
+ * Rejects most absent keys before they reach a join's hash table, using a much smaller array and no
+ * branches. All three bits of a key are in the same word, so a test is one memory access.
  */
 final class BloomFilter {
   private static final int KEYS_PER_WORD = 4;
@@ -19,7 +19,10 @@ final class BloomFilter {
     }
   }
 
-  /** As {@link Index#find} on the index whose keys this knows. It overwrites {@code words}. */
+  /**
+   * Does {@link Index#find} on the index that this filter was built for, skipping the rejected
+   * keys. It overwrites {@code words}.
+   */
   void find(Index index, long[][] words, int rows, int[] ids) {
     long[] hashes = Mixing.mix(words, 0, rows);
     int[] passed = new int[rows];

@@ -2,7 +2,10 @@ package io.stowage.execution.hash;
 
 import java.util.Arrays;
 
-/** For keys that fill a small range: the packed key is a position in an array. */
+/**
+ * An index for keys that fill a small range densely: the packed key is used directly as a position
+ * in an array.
+ */
 final class DirectIndex implements Index {
   /** Each id plus one, so that a fresh array is empty. */
   private final int[] slots;

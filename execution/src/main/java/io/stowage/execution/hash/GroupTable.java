@@ -6,14 +6,19 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Numbers distinct keys from 0, in the order of their first appearance. NULL equals NULL.
+ * Assigns ids to distinct keys, counting from 0 in the order of their first appearance. NULL equals
+ * NULL.
  *
- * <p>Keys are packed by the ranges seen so far. If the packed range is small it indexes an array,
- * and otherwise it is hashed. When a key falls outside the ranges, or the index is full, both
- * choices are made afresh. Either at least doubles something, so it happens seldom.
+ * <p>Keys are bit-packed according to the value ranges seen so far. If the packed range is small it
+ * indexes an array directly, and otherwise it is hashed. When a key falls outside the ranges, or
+ * the index is full, the table is rebuilt and both choices are made again. Each rebuild at least
+ * doubles a range or the capacity, so rebuilds are rare.
  */
 public final class GroupTable {
-  /** Beyond this a caller should spill whatever memory it has, to stay within Java's arrays. */
+  /**
+   * Beyond this size a caller should spill even if it has memory, to stay within the limits of
+   * Java's arrays.
+   */
   public static final long LARGEST_BYTES = 1 << 30;
 
   /** An array this sparse is no larger than the hash table would be. */
@@ -23,7 +28,8 @@ public final class GroupTable {
   private static final int SPARSE_UP_TO_KEYS = 1 << 15;
 
   /**
-   * Packing anew first unpacks every key. For so many, that takes no more than the index gives up.
+   * A rebuild first unpacks every key. For up to this many key columns, that needs no more memory
+   * than the old index frees.
    */
   private static final int FEW_KEYS = 3;
 
@@ -75,7 +81,7 @@ public final class GroupTable {
     return lanes.decode(packing.unpack(stored, from, to), to - from);
   }
 
-  /** Forgets every key, but keeps the arrays and the packing for more keys of the same kind. */
+  /** Removes every key, but keeps the arrays and the packing for more keys of the same kind. */
   public void clear() {
     index.clear();
     lanes.clear();

@@ -3,9 +3,9 @@ package io.stowage.execution.hash;
 import java.util.Arrays;
 
 /**
- * Linear probing, at most half full, with each key beside its id so that a lookup is one cache
- * miss. Rows go through in strides: all are hashed, their first slots prefetched, and then they
- * probe.
+ * A hash table with linear probing that is at most half full. Each key is stored beside its id, so
+ * that a lookup costs one cache miss. Rows are processed in strides: all rows of a stride are
+ * hashed, then their first slots are prefetched, and then they probe.
  */
 abstract sealed class HashedIndex implements Index permits OneWordIndex, ManyWordIndex {
   /** Few enough rows that their slots stay cached until they are probed. */

@@ -5,7 +5,7 @@ import io.stowage.model.type.DataType;
 import java.util.Iterator;
 import java.util.List;
 
-/** One key's part in {@link Lanes}. */
+/** Encodes one key column as lanes of longs, and decodes it again: see {@link Lanes}. */
 sealed interface KeyColumn permits NumberKey, TextKey {
   static KeyColumn of(DataType type) {
     return switch (type.kind()) {
@@ -18,7 +18,7 @@ sealed interface KeyColumn permits NumberKey, TextKey {
   /** Appends this key's lanes, always equally many. */
   void encode(Vector keys, List<long[]> lanes);
 
-  /** Takes this key's lanes. */
+  /** Consumes this key's lanes from the iterator, and turns them back into a vector. */
   Vector decode(Iterator<long[]> lanes, int rows);
 
   /** See {@link Lanes#reader}. */

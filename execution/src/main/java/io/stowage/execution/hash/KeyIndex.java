@@ -9,8 +9,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbers the distinct keys of rows that are all known beforehand, and is then only read, by any
- * number of threads. NULL equals NULL.
+ * Assigns ids to the distinct keys of a join's build side, whose rows are all known beforehand.
+ * After construction it is read-only, and any number of threads may look keys up. NULL equals NULL.
  */
 public final class KeyIndex {
   /** What a {@link Lookup} answers for a key that is not there. */
@@ -19,7 +19,10 @@ public final class KeyIndex {
   private static final int DIRECT_SLOTS_PER_ROW = 4;
   private static final int BITMAP_BITS_PER_ROW = 256;
 
-  /** So that a handful of keys are not hashed for want of a few kilobytes. */
+  /**
+   * Smaller inputs are sized as if they had this many rows, so that they get a direct index at the
+   * cost of a few kilobytes.
+   */
   private static final int LEAST_ROWS = 1024;
 
   private final Lanes lanes;
@@ -87,12 +90,15 @@ public final class KeyIndex {
     return absent;
   }
 
-  /** One thread's way into the index. */
+  /** Looks keys up in the index. It has scratch arrays, so each thread needs its own. */
   public final class Lookup {
     private final Lanes reader = lanes.reader();
     private long[][] words = new long[1][0];
 
-    /** The filter only costs time unless most keys are absent, as they were in the last batch. */
+    /**
+     * Whether most keys of the last batch were absent. Only then is the Bloom filter worth its
+     * cost.
+     */
     private boolean mostlyAbsent;
 
     private Lookup() {}

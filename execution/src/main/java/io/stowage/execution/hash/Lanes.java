@@ -9,8 +9,8 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Turns keys of any types into lanes: arrays of longs, a few for each key, that are equal in two
- * rows exactly when the keys are. NULL equals NULL.
+ * Encodes keys of any types as lanes, which are arrays with one long per row. Each key column has a
+ * few lanes, and two rows agree in all lanes exactly when their keys are equal. NULL equals NULL.
  */
 final class Lanes {
   /** Stands for a lane of zeros, however long. */
@@ -35,7 +35,10 @@ final class Lanes {
     return isZero(lane) ? new long[rows] : lane;
   }
 
-  /** A view for one thread that encodes as this does, and learns nothing from what it is shown. */
+  /**
+   * Returns an encoder for one thread that encodes known keys as this one does, but does not
+   * remember new strings.
+   */
   Lanes reader() {
     return new Lanes(columns.stream().map(KeyColumn::reader).toList());
   }

@@ -1,8 +1,8 @@
 package io.stowage.execution.hash;
 
 /**
- * The hash inside tables. It is unrelated to the routing hash, on whose top bits all the rows of a
- * task agree.
+ * The hash function used inside hash tables. It is independent of the routing hash, because all the
+ * rows of one task agree in the top bits of that.
  */
 final class Mixing {
   private static final long ODD = 0x9FB21C651E98DF25L;

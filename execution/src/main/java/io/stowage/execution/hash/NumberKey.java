@@ -14,13 +14,17 @@ import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key of fixed width, in three lanes: whether it is NULL, its low 64 bits, and how the high bits
- * differ from the sign of those. The first and last are mostly zero, and then cost nothing.
+ * Encodes a fixed-width key in three lanes: whether it is NULL, its low 64 bits, and how its high
+ * 64 bits differ from the sign extension of the low ones. The first and last lanes are usually all
+ * zero, and then cost nothing.
  */
 final class NumberKey implements KeyColumn {
   private final boolean real;
 
-  /** What stands in the low lane at NULLs: an early value, so as not to stretch the range. */
+  /**
+   * The value used in the low lane for NULLs. It is one that really occurred, so that it does not
+   * widen the range.
+   */
   private OptionalLong filler = OptionalLong.empty();
 
   NumberKey(boolean real) {

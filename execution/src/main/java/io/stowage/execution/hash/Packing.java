@@ -7,14 +7,18 @@ import java.util.Arrays;
  * values each become one number below 2^30, and a NULL flag that is never set takes no bits.
  */
 final class Packing {
-  /** A lane's place: its value less {@code base}, in the bits of {@code mask << shift}. */
+  /**
+   * Where a lane is stored: its value minus {@code base} occupies the bits {@code mask << shift} of
+   * the given word.
+   */
   private record Field(int word, int shift, long mask, long base) {}
 
   private final Field[] fields;
   private final int words;
 
   /**
-   * Lays lanes out, each in the middle of its field.
+   * Assigns each lane a bit field, with its range centred so that it has room to grow in both
+   * directions.
    *
    * @param bits for each lane, at least what its range needs
    * @param roomy whether fields share out the bits that their words have to spare
@@ -48,7 +52,10 @@ final class Packing {
     return words;
   }
 
-  /** Room for the words of this many rows: {@code reusable} if it has that. */
+  /**
+   * Returns arrays for the packed words of this many rows, which are {@code reusable} if that is
+   * large enough.
+   */
   long[][] room(long[][] reusable, int rows) {
     return reusable.length == words && reusable[0].length >= rows
         ? reusable
@@ -56,7 +63,8 @@ final class Packing {
   }
 
   /**
-   * Returns whether every value fit its field. The words of a row with one that did not are junk.
+   * Packs the lanes, and returns whether every value fit its field. The words of a row that did not
+   * fit are meaningless.
    */
   boolean pack(long[][] lanes, int rows, long[][] packed) {
     for (long[] word : packed) {

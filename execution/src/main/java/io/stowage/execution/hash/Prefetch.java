@@ -3,14 +3,15 @@ package io.stowage.execution.hash;
 /**
  * Brings scattered elements of a large array into the cache, ahead of a loop that works on them.
  *
- * <p>Java has no prefetch instruction, but a loop that does nothing but load has dozens of misses
- * in flight. One that does even a little work with each element has a few.
+ * <p>Java has no prefetch instruction. But in a loop that does nothing except load, the processor
+ * keeps dozens of cache misses in flight, whereas a loop that does even a little work on each
+ * element has only a few.
  */
 public final class Prefetch {
   /** Smaller arrays stay in the cache anyway. */
   private static final int LEAST_BYTES = 512 << 10;
 
-  /** Keeps the compiler from dropping the loads. It is all but never written. */
+  /** Keeps the compiler from removing the loads. It is almost never written. */
   @SuppressWarnings("unused")
   private static volatile long sink;
 

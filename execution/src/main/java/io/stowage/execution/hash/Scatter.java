@@ -14,11 +14,17 @@ import java.util.List;
 import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Deals rows out to parts, so that equal keys share one, and hands them on a block at a time. */
+/**
+ * Hash-partitions rows into {@link #PARTS} parts, so that equal keys land in the same part, and
+ * passes each part's rows to a receiver one block at a time.
+ */
 public final class Scatter {
   public static final int PARTS = 32;
 
-  /** The rows on their way to all parts together take this share of the pool, at most. */
+  /**
+   * The unfinished blocks of all parts together take at most one in this many bytes of the memory
+   * pool.
+   */
   private static final int POOL_SHARE = 16;
 
   private static final long LARGEST_BLOCK_BYTES = 128 << 10;
@@ -34,10 +40,15 @@ public final class Scatter {
   private final ObjIntConsumer<Batch> receiver;
   private final @Nullable BatchBuilder[] blocks = new BatchBuilder[PARTS];
 
-  /** The rows of each block: as many as take half of its bytes, by the batch that began it. */
+  /**
+   * The row capacity of each block. It is estimated, from the batch that started the block, to use
+   * half of the block's bytes.
+   */
   private final int[] capacities = new int[PARTS];
 
-  /** Rows that one salt has put together, another parts again. */
+  /**
+   * Different salts give independent partitionings, so a part can be split again with another salt.
+   */
   public Scatter(
       List<DataType> types, int[] keys, int salt, long blockBytes, ObjIntConsumer<Batch> receiver) {
     this.types = types;
@@ -51,7 +62,7 @@ public final class Scatter {
     return Math.min(pool.capacity() / POOL_SHARE / PARTS, LARGEST_BLOCK_BYTES);
   }
 
-  /** What a batch's rows take in blocks. */
+  /** The memory that a batch's rows take once they have been copied into blocks. */
   public static long bytesOf(Batch batch) {
     long bytes = 1;
     for (Vector column : batch.columns()) {
@@ -78,7 +89,7 @@ public final class Scatter {
     }
   }
 
-  /** Hands on the blocks that are not full. */
+  /** Passes on the blocks that are not yet full. */
   public void flush() {
     for (int part = 0; part < PARTS; part++) {
       flush(part);

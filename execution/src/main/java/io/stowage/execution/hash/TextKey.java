@@ -9,14 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A key of text, as one lane of ids in a {@link TextTable}. Each entry of a dictionary is looked up
- * once, however many rows and batches use it.
+ * Encodes a text key as one lane of ids from a {@link TextTable}. For dictionary-encoded input,
+ * each dictionary entry is looked up only once, however many rows and batches use it.
  */
 final class TextKey implements KeyColumn {
   private static final int LARGEST_DICTIONARY = 1 << 20;
   private static final int UNKNOWN = 0;
 
-  /** A smaller batch does not displace the dictionary of the large ones around it. */
+  /** A batch with fewer rows than this does not replace the cached dictionary. */
   private static final int FEWEST_ROWS = 64;
 
   private final TextTable table;
@@ -112,7 +112,10 @@ final class TextKey implements KeyColumn {
     return new TextKey(table, false);
   }
 
-  /** The ids of a dictionary's entries are worth keeping for its next rows. */
+  /**
+   * Keeps the strings while a dictionary's ids are cached, because the next rows will use them
+   * again.
+   */
   @Override
   public void clear() {
     if (known.length == 0) {

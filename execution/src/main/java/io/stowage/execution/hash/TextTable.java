@@ -134,7 +134,10 @@ final class TextTable {
     return entries;
   }
 
-  /** The array that another batch of strings could make it take, beside the one that it has. */
+  /**
+   * The size of the larger array that adding another batch of strings could allocate, while the
+   * present one is still in use.
+   */
   long growthBytes() {
     return bytes.length - offsets[count] > WorkLimits.current().rowBytes()
         ? 0

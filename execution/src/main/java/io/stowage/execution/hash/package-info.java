@@ -1,6 +1,6 @@
 /**
- * Numbers distinct keys densely, for grouping and for joins, and splits rows by key when they must
- * spill.
+ * Hash tables that map keys to dense ids, for aggregations and joins, and hash partitioning of rows
+ * for spilling.
  */
 @NullMarked
 package io.stowage.execution.hash;

@@ -14,8 +14,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins build rows that no hash can split, such as those of one hot key: a tableful at a time, each
- * against all probe rows. One bit for each probe row remembers whether it has ever matched.
+ * The fallback for build rows that do not fit in memory and that hashing cannot split, such as
+ * those of one hot key. It loads one block of build rows at a time and joins each with all probe
+ * rows. One bit per probe row records whether it has matched in any block.
  */
 final class BlockJoin implements Operator {
   private final Roles roles;
@@ -26,15 +27,21 @@ final class BlockJoin implements Operator {
   private BiConsumer<Batch, Candidates> finder;
   private boolean lastBlock;
 
-  /** The next probe batch for the current block, and the rows of the one that is being matched. */
+  /**
+   * The index of the next probe batch for the current block, and the row count of the batch being
+   * matched.
+   */
   private int position;
 
   private int rowsInHand;
 
-  /** The next probe batch whose rows may be returned alone, after the last block. */
+  /**
+   * After the last block, the index of the next probe batch whose rows may be returned without a
+   * partner.
+   */
   private int settled;
 
-  /** The loader holds the first block. */
+  /** The loader must already have loaded the first block. */
   BlockJoin(TaskContext context, Roles roles, BuildLoader build, SpillFile probe) {
     this.roles = roles;
     this.build = build;

@@ -15,7 +15,9 @@ import java.util.Deque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads build rows for as long as there is memory to make a table of them. */
+/**
+ * Buffers a join's build rows for as long as there is enough memory to build a hash table of them.
+ */
 final class BuildLoader implements Operator {
   private final Join join;
   private final boolean needsUnmatchable;
@@ -34,7 +36,10 @@ final class BuildLoader implements Operator {
     this.memory = memory;
   }
 
-  /** Gives up the last table's memory, loads at least one batch, and says whether that was all. */
+  /**
+   * Releases the previous table's memory and loads at least one batch. Returns true if the whole
+   * input has been loaded.
+   */
   boolean load() {
     memory.close();
     for (Batch batch = read(); batch != null; batch = read()) {
@@ -65,7 +70,10 @@ final class BuildLoader implements Operator {
     return input.columns();
   }
 
-  /** Instead of a table: what has been loaded, and then the rest of the input. */
+  /**
+   * For a caller that spills instead of building a table: returns the loaded batches, and then the
+   * rest of the input.
+   */
   @Override
   public @Nullable Batch next() {
     if (!loaded.isEmpty()) {
@@ -95,7 +103,10 @@ final class BuildLoader implements Operator {
     return null;
   }
 
-  /** The batch, its copy in the table, where text is written out row by row, and the index. */
+  /**
+   * The memory needed for the batch itself, for its copy in the table (where text is expanded row
+   * by row), and for its share of the index.
+   */
   private long bytesToBuild(Batch batch) {
     long bytes =
         batch.retainedBytes()

@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Build rows in memory, with equal keys adjacent. It is only read, by any number of threads. */
+/**
+ * The hash table of a join: the build rows in memory, with equal keys adjacent, and an index of
+ * their keys. It is read-only, so any number of threads may probe it.
+ */
 final class BuildTable {
   private final int keyCount;
   private final Batch rows;

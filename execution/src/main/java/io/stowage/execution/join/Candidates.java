@@ -4,7 +4,8 @@ import io.stowage.execution.hash.KeyIndex;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each row of a probe batch, the adjacent build rows that it may match. Reused batch by batch.
+ * For each row of a probe batch, the range of adjacent build rows that has the same key. The arrays
+ * are reused for every batch.
  */
 final class Candidates {
   static final int NONE = KeyIndex.ABSENT;
@@ -25,7 +26,7 @@ final class Candidates {
   }
 
   /**
-   * Makes the candidates of the first rows those of the rows from {@code from} up to {@code to}.
+   * Moves the entries at the start of the arrays to the rows from {@code from} up to {@code to}.
    */
   void moveTo(int from, int to) {
     System.arraycopy(first, 0, first, from, to - from);

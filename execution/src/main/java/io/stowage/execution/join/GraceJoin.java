@@ -16,8 +16,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins inputs whose build side does not fit memory, by splitting both into files by key. A part
- * that still does not fit is split again, if the last split at least halved it.
+ * A Grace hash join, for a build side that does not fit in memory. Both inputs are hash-partitioned
+ * into spill files, and each pair of files is joined separately. A partition that still does not
+ * fit is split again if the last split at least halved it, and otherwise goes to a {@link
+ * BlockJoin}.
  */
 final class GraceJoin implements Operator {
   private record Part(SpillFile build, SpillFile probe, int depth, boolean shrank)

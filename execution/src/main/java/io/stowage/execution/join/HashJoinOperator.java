@@ -14,8 +14,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads the build side into a table and streams the probe side past it, or goes through files if it
- * does not fit. Without keys every build row is a candidate, which makes it nested loops.
+ * Loads the build side into a hash table and streams the probe side past it. If the build side does
+ * not fit in memory, it falls back to a {@link GraceJoin}. Without keys every build row is a
+ * candidate, so this is also the nested-loop join.
  */
 public final class HashJoinOperator implements Operator {
   private final TaskContext context;

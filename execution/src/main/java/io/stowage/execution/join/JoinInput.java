@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** One input of a join, as its keys followed by whatever else the join reads of it. */
+/**
+ * Projects one input of a join to its key columns, followed by the other columns that the join
+ * reads from it.
+ */
 final class JoinInput extends Pipe {
   private final List<Column> columns;
   private final int[] positions;

@@ -11,8 +11,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Turns candidates into a join's rows, for every kind of join and however they were found. Rows
- * come in the probe's order, in batches of bounded size whatever the fan-out.
+ * Turns match candidates into a join's output rows: it applies the residual condition, and adds the
+ * unpaired rows of outer, semi and anti joins. Hash and merge joins share it. Rows come in the
+ * probe side's order, in batches of bounded size whatever the fan-out.
  */
 final class Matcher {
   private final TaskContext context;
@@ -35,9 +36,10 @@ final class Matcher {
   private int buildEnd;
 
   /**
-   * A matcher with no rows yet.
+   * Creates a producer that has no rows yet.
    *
-   * @param probeSolo the roles', or none if the probe rows will meet further build rows
+   * @param probeSolo which probe rows to return unpaired: normally as {@code roles} says, but none
+   *     if the probe rows are still to be matched against further build rows
    */
   Matcher(TaskContext context, Roles roles, Solo probeSolo) {
     this.context = context;
@@ -98,7 +100,10 @@ final class Matcher {
     return null;
   }
 
-  /** After the last probe row: the next build rows that are returned alone, or null. */
+  /**
+   * After the last probe row, returns the next batch of unpaired build rows, or null if there are
+   * no more.
+   */
   @Nullable Batch nextOfBuild() {
     while (buildSolo != Solo.NONE && buildRow < buildEnd) {
       int from = buildRow;

@@ -16,10 +16,13 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Joins two sorted inputs. The one whose order is kept is the probe. The other is the build, of
- * which one {@linkplain Stretches stretch} is in hand at a time. If only the first keys are sorted,
- * each stretch gets a hash table of its own. A key with more build rows than fit memory is left to
- * a hash join, which knows how to go through files and keep the probe's order.
+ * Joins two sorted inputs. The input whose order the output keeps is called the probe side, and the
+ * other the build side. The build side is read by {@link Stretches}, a few complete key groups at a
+ * time.
+ *
+ * <p>If the inputs are sorted by only the first join keys, a small hash table on all keys is built
+ * for each set of key groups. A key with more build rows than fit in memory is handed to a hash
+ * join, which can spill and still keep the probe side's order.
  */
 public final class MergeJoinOperator implements Operator {
   private final TaskContext context;
@@ -105,7 +108,10 @@ public final class MergeJoinOperator implements Operator {
     matcher.candidates().moveTo(from, to);
   }
 
-  /** The probe batch in hand, or the next if all its runs have been passed; null at the end. */
+  /**
+   * Returns the current probe batch, or the next one if all its runs have been consumed, or null at
+   * the end.
+   */
   private @Nullable Runs pendingProbe() {
     if (probe == null || match.probeRun == probe.count) {
       probe = Runs.read(probeInput, sortedKeys);

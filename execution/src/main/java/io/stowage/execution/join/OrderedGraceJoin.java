@@ -18,10 +18,11 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link GraceJoin} that keeps the probe's order: it numbers the probe rows, and sorts by that.
+ * A {@link GraceJoin} that keeps the probe side's order. It numbers the probe rows before the join,
+ * and sorts the output by that number.
  */
 final class OrderedGraceJoin extends Pipe {
-  /** No column that a plan's join reads has a negative id. */
+  /** The negative id cannot clash with a column of the plan. */
   private static final Column POSITION = new Column(-1, "position", DataType.BIGINT);
 
   private final List<Column> columns;

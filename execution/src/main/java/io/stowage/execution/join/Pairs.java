@@ -3,7 +3,8 @@ package io.stowage.execution.join;
 import io.stowage.columns.vector.Batch;
 
 /**
- * Up to a batch's worth of pairs of a probe row and a build row, in the order of the probe rows.
+ * Up to one batch of pairs of row numbers, each a probe row and a build row, in the order of the
+ * probe rows.
  */
 final class Pairs {
   private static final int LIMIT = Batch.TARGET_ROWS;
@@ -93,7 +94,7 @@ final class Pairs {
     size = count;
   }
 
-  /** Merges in these ascending probe rows, each with no build row. */
+  /** Inserts these probe rows, which must ascend, each paired with no build row. */
   void interleave(int[] alone, int count) {
     int pair = size - 1;
     size += count;

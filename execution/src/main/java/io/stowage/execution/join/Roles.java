@@ -8,7 +8,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A join in terms of the side that streams, the probe, and the side that is looked into, the build.
+ * Describes a join in terms of its probe side, which is streamed, and its build side, which is
+ * searched, instead of left and right.
  *
  * @param probeColumns those of its {@link JoinInput}
  * @param buildColumns likewise

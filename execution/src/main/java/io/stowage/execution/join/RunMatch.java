@@ -7,13 +7,17 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.model.type.Direction;
 import java.util.List;
 
-/** Walks the runs of two sorted batches side by side, to find each probe run's build run. */
+/**
+ * The inner loop of a merge join. It advances through the runs of equal keys of two sorted batches,
+ * and finds the build run that matches each probe run.
+ */
 final class RunMatch {
   private final RowOrder order;
   private final Candidates ofRuns = new Candidates();
 
   /**
-   * The next runs on each side. The build's stays on a match, since the next batch may repeat it.
+   * The next run on each side. The build side does not advance past a match, because the next probe
+   * batch may start with the same key.
    */
   int probeRun;
 
@@ -23,7 +27,7 @@ final class RunMatch {
     order = new RowOrder(directions);
   }
 
-  /** Goes on until the probe's runs end, or the build's reach {@code buildEnd}. */
+  /** Matches runs until the probe's runs end, or the build's reach {@code buildEnd}. */
   void walk(Runs probe, Runs build, int buildEnd, Candidates candidates) {
     int from = probeRun;
     candidates.reserve(probe.rows.rows());
@@ -47,7 +51,7 @@ final class RunMatch {
     }
   }
 
-  /** Passes the probe's runs up to and including a key. */
+  /** Skips the probe's runs up to and including the one with this key. */
   void skipThrough(Runs probe, Batch key) {
     RowComparator comparator = order.between(probe.keys, key);
     while (probeRun < probe.count && comparator.compare(probe.starts[probeRun], 0) <= 0) {

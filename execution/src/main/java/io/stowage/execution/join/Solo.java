@@ -3,7 +3,10 @@ package io.stowage.execution.join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.Side;
 
-/** Which of one side's rows a join returns without a partner. */
+/**
+ * Which rows of one side a join returns without pairing them with a row of the other: none (inner
+ * join), the matched ones (semi join), or the unmatched ones (outer and anti joins).
+ */
 enum Solo {
   NONE,
   MATCHED,

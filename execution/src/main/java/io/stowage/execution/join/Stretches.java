@@ -15,11 +15,12 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts a sorted input into stretches, each of which has all the rows of its keys. Most are views of
- * a batch. Only a key that straddles batches is copied, into a stretch of its own.
+ * Reads the sorted build side of a merge join in portions that each contain all the rows of their
+ * keys. Most portions are views of an input batch. Only a key whose rows continue into the next
+ * batch is copied, and forms a portion of its own.
  */
 final class Stretches implements Resource {
-  /** Some keys with all their rows. */
+  /** Some consecutive keys, each with all of its rows. */
   sealed interface Stretch {}
 
   /** The runs from {@code from} up to {@code to}. */
@@ -38,7 +39,7 @@ final class Stretches implements Resource {
   private boolean started;
   private int run;
 
-  /** Leaves room for a table on the first {@code hashedKeys} columns of a stretch. */
+  /** Also reserves memory for a hash table on the first {@code hashedKeys} columns of a portion. */
   Stretches(TaskContext context, Operator input, int keyCount, int hashedKeys) {
     this.hashedKeys = hashedKeys;
     this.input = input;
@@ -47,7 +48,7 @@ final class Stretches implements Resource {
     this.copy = context.reserve();
   }
 
-  /** The next stretch, which ends the life of the last; or null. */
+  /** Returns the next portion, or null at the end. The previous portion becomes invalid. */
   @Nullable Stretch next() {
     straddling.close();
     copy.close();

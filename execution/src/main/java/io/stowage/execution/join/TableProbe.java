@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Streams a probe side past a table, and then returns what is due of the table's own rows. */
+/**
+ * Streams the probe side past a hash table, and then returns the unpaired build rows that the
+ * join's kind requires.
+ */
 final class TableProbe extends Pipe {
   private final List<Column> columns;
   private final Matcher matcher;

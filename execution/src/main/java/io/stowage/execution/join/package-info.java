@@ -1,6 +1,6 @@
 /**
- * Hash and merge joins. Both find each probe row's candidates, and share what is then done with
- * them.
+ * Hash joins and merge joins. They differ in how they find the build rows that each probe row may
+ * match, and share the code that turns those candidates into output.
  */
 @NullMarked
 package io.stowage.execution.join;

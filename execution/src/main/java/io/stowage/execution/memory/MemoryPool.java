@@ -5,10 +5,10 @@ import java.util.concurrent.atomic.AtomicLong;
 /**
  * The memory that all operators of a worker share.
  *
- * <p>One rule divides it: a reservation may grow to twice what it leaves free. Alone it gets two
- * thirds; eight that grow together get two seventeenths each; and whoever comes late, in another
- * task or higher up in the same one, still finds something. Nobody ever waits for memory, so
- * nothing deadlocks: an operator that is refused spills.
+ * <p>One rule divides it: a reservation may grow to twice the memory that it leaves free. For
+ * example, in a pool of 900 MB a single sort can take 600 MB, and a join that starts later can
+ * still take 200 of the remaining 300. Eight reservations that grow together get two seventeenths
+ * each. No operator ever waits for memory, so there are no deadlocks: one that is refused spills.
  */
 public final class MemoryPool {
   private static final int TIMES_FREE = 2;

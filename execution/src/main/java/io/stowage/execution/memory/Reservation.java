@@ -1,6 +1,9 @@
 package io.stowage.execution.memory;
 
-/** The bytes that one operator holds. It is used by one thread at a time. */
+/**
+ * The memory that one operator has reserved from the {@link MemoryPool}. It is used by one thread
+ * at a time.
+ */
 public final class Reservation implements AutoCloseable {
   private final MemoryPool pool;
   private long bytes;
@@ -36,7 +39,10 @@ public final class Reservation implements AutoCloseable {
     return true;
   }
 
-  /** Sets the total without asking: for the batch in hand, without which there is no progress. */
+  /**
+   * Sets the total even if the pool is full. This is for memory without which the operator cannot
+   * make progress, such as its current batch.
+   */
   public void resize(long total) {
     if (total != bytes) {
       pool.add(total - bytes);

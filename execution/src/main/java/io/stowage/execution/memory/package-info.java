@@ -1,4 +1,4 @@
-/** Who may hold how much of a worker's memory. */
+/** Accounts for a worker's memory, and decides how much of it each operator may reserve. */
 @NullMarked
 package io.stowage.execution.memory;
 

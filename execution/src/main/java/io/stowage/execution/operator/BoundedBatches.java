@@ -18,8 +18,8 @@ public final class BoundedBatches extends Pipe {
   }
 
   /**
-   * For an operator that makes more of a row than the row is, as a hundred aggregates of one column
-   * do.
+   * For an operator that needs more memory per row than the row itself takes, such as one with a
+   * hundred aggregates of one column.
    *
    * @param copied the positions of the columns that it copies, each as often as it does
    * @param extraBytesPerRow what else it takes for each row

@@ -3,7 +3,9 @@ package io.stowage.execution.operator;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** Lets any thread stop the tasks that were given this. They notice between two batches. */
+/**
+ * A flag with which any thread can stop the tasks that share it. Tasks check it between batches.
+ */
 public final class Cancellation {
   private volatile boolean cancelled;
 

@@ -8,7 +8,7 @@ import io.stowage.model.expr.Operand;
 import io.stowage.model.type.DataType;
 import java.util.List;
 
-/** Translates from a plan's columns to a batch's positions and types. */
+/** Translates from a plan's columns to their positions and types in a batch. */
 public final class Columns {
   private Columns() {}
 

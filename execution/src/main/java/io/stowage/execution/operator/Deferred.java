@@ -6,7 +6,10 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** An operator that is made only when it is first read, because making it takes time or a file. */
+/**
+ * An operator that is created only when it is first read, because creating it takes time or opens a
+ * file.
+ */
 public final class Deferred implements Operator {
   private final List<Column> columns;
   private final Supplier<Operator> maker;

@@ -5,7 +5,7 @@ import io.stowage.columns.vector.Batch;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Follows a stream of batches, and finds the rows whose keys differ from the row's before. */
+/** Finds the rows of a stream of batches whose keys differ from those of the previous row. */
 public final class KeyChanges {
   private final int[] positions;
   private @Nullable Batch previous;
@@ -14,7 +14,10 @@ public final class KeyChanges {
     this.positions = positions;
   }
 
-  /** True at such rows of the stream's next batch. The very first row is one. */
+  /**
+   * Takes the stream's next batch, and returns true for each row that starts a new key. The first
+   * row of the stream always does.
+   */
   public boolean[] changes(Batch batch) {
     Batch keys = batch.project(positions);
     boolean[] changes = KeyRuns.changes(keys);

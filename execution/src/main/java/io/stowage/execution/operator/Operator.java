@@ -27,7 +27,7 @@ public interface Operator extends Resource {
     return Columns.positions(wanted, columns());
   }
 
-  /** An operator that returns these batches, but for the empty ones. */
+  /** An operator that returns these batches, skipping the empty ones. */
   static Operator of(List<Column> columns, List<Batch> batches) {
     Iterator<Batch> remaining = batches.stream().filter(batch -> batch.rows() > 0).iterator();
     return new Operator() {

@@ -3,7 +3,10 @@ package io.stowage.execution.operator;
 import io.stowage.model.expr.Column;
 import java.util.List;
 
-/** An operator over one input, whose columns it returns unless it says otherwise. */
+/**
+ * The base class of operators with one input. By default the output has the same columns as the
+ * input.
+ */
 public abstract class Pipe implements Operator {
   protected final Operator input;
 

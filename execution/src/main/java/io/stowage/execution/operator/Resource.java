@@ -1,6 +1,6 @@
 package io.stowage.execution.operator;
 
-/** Something to release, which may be closed any number of times. */
+/** Something that must be released. Closing it throws no checked exception, and may be repeated. */
 public interface Resource extends AutoCloseable {
   @Override
   void close();

@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The surroundings of one task's operators, used by the task's thread only. Closing it releases
- * whatever they have not released themselves, so an error at any point leaks nothing.
+ * Gives one task's operators their memory, spill folder, counters and cancellation. Only the task's
+ * thread uses it. Closing it releases whatever the operators have not released themselves, so an
+ * error at any point leaks nothing.
  */
 public final class TaskContext implements Resource {
   private final MemoryPool pool;
@@ -70,8 +71,9 @@ public final class TaskContext implements Resource {
   }
 
   /**
-   * To be called in every loop that can run long without pulling from an input. A context that
-   * tasks share is never cancelled itself, but the task that works in it may be.
+   * Must be called in every loop that can run for long without pulling from an input. It also
+   * checks the current thread's job, because a context that several tasks share is never cancelled
+   * itself.
    */
   public void checkCancelled() {
     cancellation.check();

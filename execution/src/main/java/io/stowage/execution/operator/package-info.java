@@ -1,6 +1,6 @@
 /**
- * What every operator is, and what its task gives it: memory, scratch files, counters and a way to
- * be stopped.
+ * The interface that all operators implement, the context that a task gives them (memory, spill
+ * files, counters and cancellation), and small adapters between operators.
  */
 @NullMarked
 package io.stowage.execution.operator;

@@ -10,7 +10,10 @@ import io.stowage.model.plan.Expand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Returns each batch once for each variant. All the variants share its vectors. */
+/**
+ * Returns each input batch once for each variant of the plan, as GROUPING SETS need. The copies
+ * share the batch's vectors.
+ */
 public final class ExpandOperator extends Pipe {
   private final List<List<Operand>> variants;
   private final List<Column> columns;

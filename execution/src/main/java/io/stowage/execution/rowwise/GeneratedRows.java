@@ -12,7 +12,7 @@ import io.stowage.model.type.DataType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One task's stretch of rows that are computed from their numbers: a series, or values. */
+/** Generates one task's share of the rows of a series or of a VALUES list. */
 public final class GeneratedRows implements Operator {
   private interface Generator {
     Batch rows(long first, int count);

@@ -1,4 +1,7 @@
-/** Operators that hold no rows: they make, change, drop or pass on one batch at a time. */
+/**
+ * Streaming operators that buffer no rows: they generate, project, filter or pass on one batch at a
+ * time.
+ */
 @NullMarked
 package io.stowage.execution.rowwise;
 

@@ -55,7 +55,7 @@ final class ExternalSort implements Resource {
     return buffer.rows();
   }
 
-  /** Ends the adding. */
+  /** Ends the input, after which the rows can be read. */
   void finish() {
     if (runs.isEmpty()) {
       sorted = sortBuffer();
@@ -145,7 +145,10 @@ final class ExternalSort implements Resource {
         context, ordering, files.stream().map(SpillFile::drain).toList(), memory, batchRows);
   }
 
-  /** Blocks are small where memory is, so that a merge can still hold one of each of many runs. */
+  /**
+   * The rows per spilled block. With little memory the blocks are small, so that a merge can still
+   * hold one block of each of many runs.
+   */
   private int blockRows() {
     long affordable = memory.allowance() / (MAX_RUNS * RunMerge.bytesToMerge(bytesPerRow));
     return Math.clamp(affordable, Math.clamp((16 << 10) / bytesPerRow, 1, 64), Batch.TARGET_ROWS);

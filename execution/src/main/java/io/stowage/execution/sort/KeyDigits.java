@@ -19,7 +19,10 @@ record KeyDigits(Vector vector, Direction direction) {
   private static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
 
-  /** A digit of text holds this many bytes, and then how many were left, up to one more. */
+  /**
+   * A digit of text holds seven bytes of it. Its last byte is the number of bytes that were left,
+   * capped at eight.
+   */
   private static final int TEXT_BYTES = 7;
 
   /** The first digit that can tell rows apart. */
@@ -75,7 +78,10 @@ record KeyDigits(Vector vector, Direction direction) {
     return anyPresent;
   }
 
-  /** Gives every NULL the digit of some present row: they tie, and do not widen the range. */
+  /**
+   * Gives every NULL the digit of some row that is not NULL, so that the NULLs tie and do not widen
+   * the range.
+   */
   private void levelNulls(int[] rows, int from, int to, long[] digits) {
     int present = from;
     while (present < to - 1 && vector.isNull(rows[present])) {

@@ -22,7 +22,10 @@ public final class MergeOperator implements Operator {
   private static final int MIN_FAN_IN = 4;
   private static final int MAX_FAN_IN = 64;
 
-  /** What a value of an open input is taken to cost: in its batch, in a page, and in a round. */
+  /**
+   * The estimated memory per value of an open input: in its current batch, in a file page, and in a
+   * merge round.
+   */
   private static final int BYTES_PER_VALUE = 32;
 
   private final TaskContext context;

@@ -9,7 +9,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import java.util.List;
 
-/** A sort order, for batches of given columns. */
+/** A sort order bound to column positions, with which batches are compared and sorted. */
 final class Ordering {
   private final int[] positions;
   private final RowOrder order;

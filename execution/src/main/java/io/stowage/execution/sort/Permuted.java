@@ -4,7 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.BatchSlices;
 import java.util.Arrays;
 
-/** The rows of one large batch in a given order, a few at a time. */
+/** Returns the rows of one large batch in sorted order, as a series of smaller batches. */
 final class Permuted {
   static final Permuted NONE = new Permuted(Batch.of(0), new int[0]);
 

@@ -18,7 +18,10 @@ final class RowSorter {
   /** The memory that sorting takes. */
   static final int BYTES_PER_ROW = Integer.BYTES + 2 * Long.BYTES;
 
-  /** Picking out single bits is slower than subtracting, so it has to save at least this many. */
+  /**
+   * Extracting the varying bits one by one is slower than subtracting the minimum, so it must save
+   * at least this many bits.
+   */
   private static final int BITS_WORTH_PICKING = 8;
 
   private static final int ROWS_BETWEEN_CANCEL_CHECKS = 64;

@@ -19,20 +19,27 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges sorted runs, all open at once, a round at a time. Of the runs' current batches, the one
- * that ends first sets a bound, and a binary search finds each run's stretch up to it. If only one
- * run has such rows, they are passed on as they are. Otherwise the stretches are copied together
- * and radix sorted, which costs the same for two runs as for sixty.
+ * Merges sorted runs that are all open at once, in rounds.
  *
- * <p>How wide the rows are shows only as they are read. If the current batches outgrow memory, half
- * of the open runs are first merged into a file, which then stands for them.
+ * <p>In each round, the smallest last row among the runs' current batches is the bound, and a
+ * binary search finds each run's rows up to it. For example, with current batches [1 4 6], [2 3 9]
+ * and [7 8], the bound is 6 and the round takes [1 4 6] and [2 3]. If only one run has such rows,
+ * they are passed on without a copy. Otherwise they are copied together and radix sorted, which
+ * costs the same per row for two runs as for sixty.
+ *
+ * <p>The width of the rows is known only as they are read. If the current batches outgrow memory,
+ * half of the open runs are first merged into a spill file, which replaces them.
  */
 final class RunMerge implements Operator {
-  /** A run that proves to be one batch smaller than this sets no bound: it is not worth a round. */
+  /**
+   * A run that consists of one batch with fewer rows than this does not set the bound, because it
+   * is not worth a round of its own.
+   */
   private static final int SHORT_RUN_ROWS = 256;
 
   /**
-   * Current batches of this size in all are held without asking, so that a merge makes progress.
+   * Current batches up to this total size are kept without asking the pool, so that a merge always
+   * makes progress.
    */
   private static final int ALWAYS_HELD_BYTES = 4 * Batch.TARGET_BYTES;
 
@@ -158,7 +165,10 @@ final class RunMerge implements Operator {
     return ordering.between(head.batch, other.batch).compare(head.last(), other.last()) < 0;
   }
 
-  /** Rows equal to the bound wait, so that runs full of one key pass through whole. */
+  /**
+   * Finds the run's first row that is not before the bound. Rows equal to the bound are left for a
+   * later round, so that long runs of one key pass through without a copy.
+   */
   private int firstNotBefore(Head head, Head bound) {
     RowComparator order = ordering.between(head.batch, bound.batch);
     int low = head.position;

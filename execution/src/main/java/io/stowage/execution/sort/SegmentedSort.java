@@ -27,7 +27,10 @@ final class SegmentedSort extends Pipe {
   /** Whether the open segment has ended, and is being returned. */
   private boolean draining;
 
-  /** What follows it: whole segments, sorted, and then the start of the next open one. */
+  /**
+   * What follows the open segment: complete segments, already sorted, and the start of the next
+   * open one.
+   */
   private @Nullable Batch whole;
 
   private @Nullable Batch tail;

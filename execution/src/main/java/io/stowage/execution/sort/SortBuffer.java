@@ -7,7 +7,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Unsorted rows in memory, and what it will take to sort them. */
+/** Buffers unsorted rows in memory, and tracks how much memory sorting them will need. */
 final class SortBuffer {
   private final List<DataType> types;
   private final List<List<Vector>> columns = new ArrayList<>();
@@ -38,7 +38,10 @@ final class SortBuffer {
     return Arrays.stream(columnBytes).sum();
   }
 
-  /** The rows, and beside them first one column as it is put together, then the sorter's arrays. */
+  /**
+   * The peak memory of a sort: the rows, plus the larger of one concatenated column and the
+   * sorter's arrays.
+   */
   long peakBytes() {
     long widest = Arrays.stream(columnBytes).max().orElse(0);
     return rowBytes() + Math.max(widest, (long) RowSorter.BYTES_PER_ROW * rows);

@@ -11,9 +11,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first rows in an order. Candidates are collected, and now and then sorted and cut back; from
- * then on only rows before the last one kept are candidates. If they outgrow memory, this becomes
- * an external sort that is read in part.
+ * Returns the first N rows in a sort order. It collects candidate rows, and from time to time sorts
+ * them and keeps only the first N. After that, only rows that sort before the last kept row become
+ * candidates. If the candidates outgrow memory, this turns into an external sort of which only the
+ * start is read.
  */
 public final class TopNOperator extends Pipe {
   private final long count;

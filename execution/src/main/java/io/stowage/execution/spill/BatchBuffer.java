@@ -10,8 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Batches kept in order, to be read any number of times: the first in memory, and from the first
- * refusal on, the rest on disk. After {@link #close} it is empty, and may be filled again.
+ * Keeps batches in order, to be read any number of times. Batches stay in memory until the pool
+ * first refuses, and all later ones go to disk. After {@link #close} the buffer is empty, and may
+ * be filled again.
  */
 public final class BatchBuffer implements Resource {
   private final List<Column> columns;

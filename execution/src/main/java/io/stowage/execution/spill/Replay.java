@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
-/** Reads numbered batches in order, and then releases where they came from. */
+/**
+ * Reads the numbered batches of a buffer or spill file in order, and then closes the given source.
+ */
 final class Replay implements Operator {
   private final List<Column> columns;
   private final int count;

@@ -1,4 +1,4 @@
-/** Batches that wait on disk because memory has no room for them. */
+/** Spill files and buffers for batches that do not fit in memory. */
 @NullMarked
 package io.stowage.execution.spill;
 

@@ -55,7 +55,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** Builds the operators of one task, each behind its meter. */
+/**
+ * Builds the tree of operators for one task from the stage's plan. Each operator is wrapped so that
+ * its output is counted.
+ */
 final class Assembly {
   private static final int SPARSE_ONE_IN = 4;
 
@@ -136,7 +139,10 @@ final class Assembly {
     return branches;
   }
 
-  /** The smaller input is read first, unless the other's rows are returned whatever it finds. */
+  /**
+   * Builds a merge join. The smaller input is read first and filters the other, unless the join
+   * returns the other's unmatched rows.
+   */
   private Operator mergeJoin(Node node, MergeJoin merge) {
     Join join = merge.join();
     Side first =
@@ -174,7 +180,9 @@ final class Assembly {
         });
   }
 
-  /** A join's input, which is built only when the other input has told what to filter it by. */
+  /**
+   * Builds a join's input lazily, once the other input has produced the run-time filters for it.
+   */
   private Operator filtered(Node node, Supplier<List<KeyFilter>> learned) {
     return new Deferred(
         node.columns(),

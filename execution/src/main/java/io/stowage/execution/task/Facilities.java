@@ -10,7 +10,7 @@ import io.stowage.storage.store.FileStore;
 import java.nio.file.Path;
 
 /**
- * What all tasks on one worker run with.
+ * The resources that all tasks on one worker share.
  *
  * @param rowBytes the most text that one row may hold here
  */
@@ -22,7 +22,8 @@ public record Facilities(
     int rowBytes,
     TempSpace.Account tempAccount) {
   /**
-   * A task has a few copies of a row in hand that no reservation counts: read, computed, encoded.
+   * A row may take only this fraction of a task's share of memory, because a task holds several
+   * copies of it that no reservation counts: as read, as computed and as encoded.
    */
   private static final int ROWS_PER_TASK_SHARE = 10;
 

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one file, which is open from the first read to the last. */
+/** Scans one table file. The file is opened by the first read and closed after the last. */
 final class FileRows implements Operator {
   private final TaskContext context;
   private final Supplier<FileScan> opener;

@@ -18,11 +18,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 
-/** Where one task applies its run-time filters: each as far below its join as is right. */
+/**
+ * Decides where one task applies its run-time join filters. Each is pushed as far below its join as
+ * is correct.
+ */
 final class Filters {
   private final Map<Integer, List<KeyFilter>> byNode = new HashMap<>();
 
-  /** Sinks filters on a node's output. Its operators must not have been built yet. */
+  /**
+   * Pushes down filters that apply to a node's output. The node's operators must not have been
+   * built yet.
+   */
   void place(Node node, List<KeyFilter> filters) {
     filters.forEach(filter -> sink(node, filter));
   }
@@ -31,7 +37,10 @@ final class Filters {
     return at(scan).stream().map(KeyFilter::sieve).toList();
   }
 
-  /** A hint that reached no scan is dropped: its join does the same work anyway. */
+  /**
+   * Applies the mandatory filters that stopped at this node. A hint that did not reach a scan is
+   * dropped, because the join does the same work anyway.
+   */
   Operator over(Node node, Operator rows) {
     Operator filtered = rows;
     for (KeyFilter filter : at(node)) {

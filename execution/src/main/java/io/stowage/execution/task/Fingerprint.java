@@ -7,8 +7,10 @@ import io.stowage.model.layout.KeyHash;
 import java.util.Arrays;
 
 /**
- * The sum of the hashes of some rows, which neither their order nor their batching changes. Every
- * held value is hashed, so a column costs one multiplication, and only the whole row is mixed well.
+ * A checksum of a task's output that does not depend on the order or batching of the rows: the sum
+ * of the rows' hashes. It shows whether a repeated task produced the same rows. Every materialized
+ * value is hashed, so each column costs just one multiplication, and only the hash of the whole row
+ * is mixed thoroughly.
  */
 final class Fingerprint {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;

@@ -8,17 +8,18 @@ import io.stowage.model.stage.Piece;
 import java.util.List;
 
 /**
- * How one task reads the output of earlier stages. Each stream has the columns of the given scan,
- * so the holder picks the scan's positions, and keeps the order of its piece.
+ * Gives one task the materialized output of earlier stages. Each stream has the columns of the
+ * given scan, and keeps the order in which the rows were produced.
  *
- * <p>A stream should hold nothing until it is first read, since a merge opens only some at a time.
- * Every stream is closed. For a build side that tasks share, the context is not the task's: a
- * stream that waits must watch the task's own {@link Cancellation}.
+ * <p>A stream should hold no resources until it is first read, because a merge opens only some of
+ * its inputs at a time. The task closes every stream. For a build side that tasks share, the
+ * context does not belong to the task, so a stream that blocks must watch the task's own {@link
+ * Cancellation}.
  */
 public interface HeldInputs {
   /**
-   * One piece, of a held scan or of an aligning exchange. It may leave out the rows beyond the
-   * task's interval, but need not.
+   * Reads one task output, for a materialized scan or an aligning exchange. Rows outside the task's
+   * interval may or may not be left out.
    *
    * @param node the leaf: the scan, or the exchange above it
    */

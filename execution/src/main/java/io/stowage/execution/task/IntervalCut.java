@@ -11,9 +11,11 @@ import io.stowage.model.property.Distribution;
 import java.util.List;
 
 /**
- * Keeps one task's rows of a file or piece that several tasks read. Where an outer join has padded
- * the keys, a row with a NULL key may be routed outside its piece, to no task that reads it. Such
- * rows go to the task in whose interval the piece starts.
+ * Keeps the rows that belong to one task, out of a file or task output that several tasks read.
+ *
+ * <p>After an outer join has padded the keys with NULLs, a row's key may route outside the interval
+ * of the output that holds it, to a task that does not read that output. Such stray rows are given
+ * to the task in whose interval the output starts.
  */
 public final class IntervalCut {
   private final Distribution.Partitioned spread;
@@ -22,9 +24,9 @@ public final class IntervalCut {
   private final boolean takesStrays;
 
   /**
-   * A cut for one partition of a stage.
+   * Creates the filter for one partition of a stage.
    *
-   * @param whole the interval of the file or piece, whose rows have {@code columns}
+   * @param whole the interval of the file or task output, whose rows have {@code columns}
    */
   public IntervalCut(
       Distribution.Partitioned spread,

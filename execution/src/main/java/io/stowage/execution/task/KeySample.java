@@ -28,8 +28,8 @@ final class KeySample {
   private static final int BYTES_PER_VALUE = 64;
 
   /**
-   * Longer text is cut. Its start still serves as a range's bound, but it is not found to be a hot
-   * key.
+   * Longer text is truncated. The prefix is still a usable range bound, but such a key is not
+   * recognized as a hot key.
    */
   private static final int LONGEST_TEXT = 256;
 

@@ -27,7 +27,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** The streams that one task reads at each leaf, cut to its interval. */
+/**
+ * Creates the operators that one task reads at the leaves of its plan, restricted to the task's
+ * interval.
+ */
 final class Leaves {
   private final Stage stage;
   private final Task task;
@@ -75,7 +78,7 @@ final class Leaves {
     return streams;
   }
 
-  /** A stream for each piece or sender of a held scan or of an exchange. */
+  /** Returns a stream for each task output or sender of a materialized scan or an exchange. */
   List<Operator> held(TaskContext context, Node node) {
     Node scanNode = node.inputs().isEmpty() ? node : node.input();
     HeldScan scan = (HeldScan) scanNode.plan().operator();
@@ -94,7 +97,7 @@ final class Leaves {
     return streams;
   }
 
-  /** Whether a file or piece of this leaf may have rows that belong to another task. */
+  /** Whether a file or task output of this leaf may have rows that belong to another task. */
   private boolean reachesBeyond(Node leaf, Interval interval) {
     return leaf.plan().distribution() instanceof Distribution.Partitioned
         && stage

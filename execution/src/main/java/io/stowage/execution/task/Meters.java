@@ -14,8 +14,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Counts what each node of one task returns. Between two nodes is also where batches are cut to
- * size, and where a task is cancelled.
+ * Counts the rows and bytes that each plan node of one task returns. The same wrapper also cuts
+ * oversized batches and checks for cancellation between operators.
  */
 final class Meters {
   /** A row is read, computed, copied and encoded, and no operator reserves memory for that. */
@@ -25,7 +25,7 @@ final class Meters {
   private final Measure[] measures;
   private final TaskLinks links;
 
-  /** {@code inHand} stands for the copies of wide rows that pass between operators. */
+  /** {@code inHand} accounts for the copies of very wide rows that are passed between operators. */
   Meters(int nodes, TaskLinks links, Reservation inHand) {
     this.inHand = inHand;
     this.measures = new Measure[nodes];

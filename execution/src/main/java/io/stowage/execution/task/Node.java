@@ -8,7 +8,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * A node of a stage's plan, with its number.
+ * A node of a stage's plan with its preorder number, by which tasks name their sources and report
+ * their row counts.
  *
  * @param weighed whether the bytes of its output are counted, beside its rows
  * @param end the number after those of all nodes below it

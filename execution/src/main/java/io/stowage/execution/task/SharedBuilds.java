@@ -18,13 +18,17 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 
 /**
- * The build sides that are the same for all of a worker's tasks. The first task that needs one
- * loads it while the others wait. If that task fails or is cancelled, the next one tries.
+ * Caches the broadcast build sides of a stage, which are the same for all of a worker's tasks. The
+ * first task that needs one loads it while the others wait. If that task fails or is cancelled, the
+ * next one tries.
  */
 final class SharedBuilds implements Resource {
   private static final long MILLIS_BETWEEN_CANCEL_CHECKS = 50;
 
-  /** A loaded side, the filters that it gives the other, and what its nodes returned. */
+  /**
+   * A loaded build side, its run-time filters for the probe side, and the row counts of its plan
+   * nodes.
+   */
   record Build(BuildSide side, List<KeyFilter> filters, List<Measure> measures) {}
 
   private final Facilities facilities;
@@ -53,7 +57,10 @@ final class SharedBuilds implements Resource {
     }
   }
 
-  /** The work of loading, for the first task that succeeds afterwards to report as its own. */
+  /**
+   * Returns and resets the counters of the loading work. The first task that succeeds afterwards
+   * reports them as its own.
+   */
   synchronized Counters takeCounters() {
     Counters taken = unreported;
     unreported = Counters.ZERO;

@@ -5,10 +5,10 @@ import io.stowage.execution.operator.Cancellation;
 import java.util.function.Consumer;
 
 /**
- * What connects a task to the world outside it.
+ * The input, output and cancellation of one task.
  *
- * @param output receives, in order, the batches of a stage that writes no table. They may look into
- *     larger ones: compact or encode them before keeping them.
+ * @param output receives, in order, the batches of a stage that does not write a table. They may be
+ *     views of larger batches, so compact or encode them before keeping them.
  */
 public record TaskLinks(
     HeldInputs inputs, Consumer<Batch> output, Cancellation cancellation, NodeObserver observer) {

@@ -1,6 +1,6 @@
 /**
- * Runs the tasks of a stage: builds their operators, meters them, and hands their rows to the
- * worker or to a table.
+ * Runs the tasks of a stage: builds their operators, counts their rows, and passes their output to
+ * the worker or writes it to table files.
  */
 @NullMarked
 package io.stowage.execution.task;

@@ -2,7 +2,10 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
 
-/** The page that is being answered. Its rows have the numbers from {@code start} on. */
+/**
+ * The page of input rows for which window functions are being computed. Its rows are numbered from
+ * {@code start}.
+ */
 record Current(long start, Batch batch, Groups partitions, Groups peers) {
   int rows() {
     return batch.rows();

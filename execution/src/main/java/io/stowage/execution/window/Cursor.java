@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
 
-/** Reads one column by row number. It holds one page, so it is fast while it moves forward. */
+/**
+ * Reads one column of the buffered window input by row number. It keeps one page loaded, so it is
+ * fast as long as it moves forward.
+ */
 final class Cursor {
   private final Pages pages;
   private final Function<Batch, Vector> column;
@@ -23,7 +26,7 @@ final class Cursor {
     this.column = column;
   }
 
-  /** Turns to the page of a row, and says where in {@link #vector} that row is. */
+  /** Loads the page that contains a row, and returns the row's position in {@link #vector}. */
   int seek(long row) {
     if (row >= end || row < start) {
       turnTo(row);

@@ -2,7 +2,10 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Vector;
 
-/** An aggregate over a frame. Neighbours that have the same frame share one result. */
+/**
+ * Computes an aggregate over each row's window frame. Consecutive rows that have the same frame
+ * share one result.
+ */
 final class FramedAggregate implements WindowFunction {
   private final Frames frames;
   private final SlidingState state;

@@ -12,8 +12,9 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /**
- * The frame of each row of the current page, as row numbers {@code from} and up {@code to}. Neither
- * ever decreases from one row to the next, so whatever follows them passes each row once.
+ * Computes the window frame of each row of the current page, as the row numbers from {@code from}
+ * up to {@code to}. Neither bound ever decreases from one row to the next, so a function that
+ * follows them visits each row once.
  */
 final class Frames {
   /** Finds one side of each row's frame: its first row, or the row after its last. */

@@ -3,8 +3,9 @@ package io.stowage.execution.window;
 import java.util.Arrays;
 
 /**
- * For each group, the least few sort prefixes that it has seen. A row with a greater prefix than
- * all of them has that many rows, or distinct values, strictly before it.
+ * Keeps, for each group, the N smallest sort-key prefixes seen so far. A row whose prefix is
+ * greater than all of them has at least N rows (or N distinct values) strictly before it, and so
+ * cannot be among the group's top N.
  */
 final class GroupLeaders {
   private final int places;

@@ -2,9 +2,12 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Batch;
 
-/** Where the partition, or the group of peers, of each row of the current page starts and ends. */
+/**
+ * Finds where the window partition, or the peer group, of each row of the current page starts and
+ * ends.
+ */
 final class Groups {
-  /** As far ahead as it takes. Adding a row number to it does not overflow. */
+  /** An unlimited look-ahead. Adding a row number to it does not overflow. */
   static final long ALL_THE_WAY = 1L << 61;
 
   private final Pages pages;

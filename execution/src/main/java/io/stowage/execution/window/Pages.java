@@ -21,18 +21,18 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The input rows that a window may still need, numbered from zero. It reads ahead on demand, and
- * keeps on disk the pages for which memory is refused.
+ * Buffers the input rows that window functions may still need, as pages of one batch each. Rows are
+ * numbered from zero. It reads ahead on demand, and spills the pages for which memory is refused.
  */
 final class Pages implements Resource {
   private static final Column MARKS = new Column(-1, "marks", DataType.BIGINT);
 
   private static final int BOTH_MARKS = Mark.PARTITION.bit | Mark.PEERS.bit;
 
-  /** The page being answered and its neighbours are kept without asking. */
+  /** The current page and its neighbours stay in memory without asking the pool. */
   private static final int ALWAYS_RESIDENT = 3;
 
-  /** What begins at a row. */
+  /** Flags a row that starts a window partition or a peer group. */
   enum Mark {
     PARTITION(1),
     PEERS(2);
@@ -79,7 +79,7 @@ final class Pages implements Resource {
   private final int[] texts;
   private int longestText;
 
-  /** It watches the length of the {@code texts} among the input's columns. */
+  /** Also tracks the longest value in the columns {@code texts}. */
   Pages(TaskContext context, Window plan, Operator input, List<Column> texts) {
     this.texts = input.positionsOf(texts);
     this.input = input;

@@ -5,7 +5,10 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.WindowCall;
 
-/** The functions of a row's position. The three ranks neither look ahead nor keep any row. */
+/**
+ * The ranking functions, which depend only on a row's position in its partition. ROW_NUMBER, RANK
+ * and DENSE_RANK neither read ahead nor keep any rows.
+ */
 final class Ranks implements WindowFunction {
   private final WindowCall.Ranking.Kind kind;
   private long denseRank;

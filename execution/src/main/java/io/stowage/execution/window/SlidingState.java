@@ -10,13 +10,17 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An aggregate over the rows from {@code low} up to {@code high}, both of which only advance.
+ * Computes an aggregate over a sliding frame: the rows from {@code low} up to {@code high}, both of
+ * which only advance.
  *
- * <p>Accumulators can combine but not forget, so this is a queue made of two stacks. Each row of
- * the <em>front</em>, up to {@code middle}, has the state of itself and the rest of the front. The
- * rows after it have one state together. When the front runs out, a new one is built. A front stays
- * within one block of rows, and whole blocks are queued the same way in turn, so a row costs a
- * constant and a frame of any width takes one state per block.
+ * <p>Accumulators can combine states but cannot remove a row, so this uses the two-stack queue
+ * algorithm. Each row of the <em>front</em>, up to {@code middle}, has the state of itself and all
+ * later rows of the front. The rows after the front share one state. For a SUM over [1 2 3 | 4 5]
+ * the front holds 6, 5 and 3 and the rest holds 9, so the frame's sum is 6 + 9, and after the first
+ * row has left it is 5 + 9. When the front is used up, a new one is built.
+ *
+ * <p>A front stays within one block of rows, and whole blocks are queued in the same way. So each
+ * row costs constant time, and a frame of any width needs only one state per block.
  */
 final class SlidingState {
   private static final int BLOCK_BITS = 10;
@@ -89,7 +93,7 @@ final class SlidingState {
     }
   }
 
-  /** Remembers the aggregate as it is now. */
+  /** Records the aggregate of the current frame as the next result. */
   void noteResult() {
     if (pendingResults == BLOCK) {
       flushResults();
@@ -148,8 +152,8 @@ final class SlidingState {
   }
 
   /**
-   * Gives up the texts of the last front, and of the blocks up to a row's, which no frame has any
-   * more.
+   * Frees the texts of the previous front and of the blocks up to this row's, which are no longer
+   * in any frame.
    */
   private void releaseBefore(long row) {
     states.reset(frontStart, frontEnd);

@@ -21,13 +21,17 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Drops rows that cannot be within a rank limit, without sorting: only the prefix of the first sort
- * key is looked at, so rows that tie in it all pass. Candidates are held back while memory allows,
- * since later rows may still beat them. It lets everything through once its groups outgrow memory,
- * or prove too small to lose many rows.
+ * Drops rows that cannot be within a limit on their rank, such as {@code rank() OVER (...) <= 3},
+ * without sorting. It compares only a prefix of the first sort key, so rows that tie in it all
+ * pass. Candidates are buffered while memory allows, because later rows may still displace them. It
+ * passes all remaining rows through once its groups outgrow memory, or turn out too small for many
+ * rows to be dropped.
  */
 public final class TopNPerGroupOperator extends Pipe {
-  /** Taking a place shifts the ones behind it. */
+  /**
+   * Larger limits are not pruned, because inserting a prefix shifts all the greater ones of its
+   * group.
+   */
   private static final int LARGEST_LIMIT = 1 << 10;
 
   private static final int ROWS_ON_TRIAL = 1 << 19;
@@ -95,7 +99,7 @@ public final class TopNPerGroupOperator extends Pipe {
     input.close();
   }
 
-  /** Takes in a batch, and says whether it pays to go on. */
+  /** Processes a batch, and returns whether pruning is still worthwhile. */
   private boolean absorb(Batch batch, Standings now) {
     GroupLeaders leaders = now.leaders();
     int[] groups = now.groups().insert(batch.project(keys));

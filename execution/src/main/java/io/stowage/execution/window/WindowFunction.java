@@ -2,12 +2,9 @@ package io.stowage.execution.window;
 
 import io.stowage.columns.vector.Vector;
 
-/** Computes one window call, page after page. */
+/** Computes one window function, a page of input rows at a time. */
 interface WindowFunction {
-  /**
-   * The values of a page's rows. They are asked for in stretches, each starting where the last
-   * ended.
-   */
+  /** The function's values for a page. They are requested in consecutive ranges of rows. */
   interface Values {
     Vector between(int from, int to);
 

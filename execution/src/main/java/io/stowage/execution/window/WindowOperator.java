@@ -28,11 +28,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends window functions to rows that come grouped and sorted. It answers a whole page at a time,
- * however many partitions that holds, and keeps only the rows that some function may still read.
+ * Appends the values of window functions to input that is already grouped and sorted. It computes a
+ * whole page (one input batch) at a time, however many window partitions that contains, and keeps
+ * only the rows that some function may still read.
  *
- * <p>A page of narrow rows may take wide values from other pages, as with LEAD. So a page is
- * returned in stretches, as short as the longest text so far demands.
+ * <p>A page of narrow rows may receive wide values from other pages, as with LEAD. So a page is
+ * returned in slices, whose length depends on the longest text seen so far.
  */
 public final class WindowOperator extends Pipe {
   /** States of so many of the largest rows are kept even if memory is refused. */

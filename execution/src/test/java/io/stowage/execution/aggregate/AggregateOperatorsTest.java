@@ -121,7 +121,7 @@ class AggregateOperatorsTest {
   }
 
   @Test
-  void aPartialAggregateStaysAheadWhenKeysTurnDistinctAndShrinksAgainWhenTheyRepeat() {
+  void aPartialAggregateNeverGrowsItsInputWhenKeysTurnDistinctAndShrinksAgainWhenTheyRepeat() {
     int rows = 2_000_000;
     try (Scratch scratch = new Scratch(Streams.PLENTY)) {
       Operator input =
@@ -207,7 +207,7 @@ class AggregateOperatorsTest {
   }
 
   @Test
-  void aPartialAggregateThatWasAheadStopsBeforeLongStatesOvertakeTheRows() {
+  void aCommittedPartialAggregateStopsBeforeLongStatesOutgrowTheRows() {
     double[] farApart = {1e300, 1e280, 1e260, 1e-300};
     Column real = new Column(2, "real", DataType.DOUBLE);
     AggregateCall sum =

@@ -28,7 +28,7 @@ final class KeySetTest {
   }
 
   @Test
-  void turnsAwayNullsAllOthersAmongDenseKeysAndMostAmongScatteredOnes() {
+  void rejectsNullsAndHasFewFalsePositivesAndNoneForDenseKeys() {
     KeySet even = setOf(LongStream.range(0, 1000).map(key -> 2 * key).toArray());
     assertThat(passing(even, LongStream.range(-5000, 5000).toArray())).isEqualTo(1000);
     assertThat(

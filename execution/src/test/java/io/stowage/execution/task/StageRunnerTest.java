@@ -108,7 +108,7 @@ class StageRunnerTest {
   }
 
   @Test
-  void stretchesCoverASeriesOnceEvenWhereItsProductsWrapAround() {
+  void tasksCoverASeriesOnceEvenWhereItsProductsWrapAround() {
     Stage stage = stage(node(new Series(A, Long.MIN_VALUE, 1L << 62, 4), SCATTERED));
     assertThat(
             IntStream.range(0, 7)
@@ -176,7 +176,7 @@ class StageRunnerTest {
   }
 
   @Test
-  void tasksThatShareAPieceTakeEachRowOnceAlsoWithPaddedKeys() {
+  void tasksThatShareATaskOutputTakeEachRowOnceAlsoWithPaddedKeys() {
     Routing routing = new Routing.Range(List.of(DataType.BIGINT), List.of(Direction.ASC));
     Scheme coarse = Scheme.of(routing, List.of(Point.of(new Value.Whole(10))));
     Scheme cuts = coarse.cutAt(List.of(Point.of(new Value.Whole(5))));

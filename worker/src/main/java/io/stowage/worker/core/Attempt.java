@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** All that a worker keeps for one attempt of a job. */
+/**
+ * Everything that a worker keeps for one attempt of a job: task outputs, partial downloads, running
+ * tasks and files loaded by COPY.
+ */
 final class Attempt implements Resource {
   private final long number;
   private final Holdings holdings;
@@ -67,7 +70,7 @@ final class Attempt implements Resource {
     return result;
   }
 
-  /** Takes over files that live only as long as the attempt. */
+  /** Takes ownership of files that are deleted when the attempt ends. */
   synchronized void keep(List<DataFile> files) {
     files.forEach(file -> loaded.add(file.id()));
     if (cancellation.isCancelled()) {

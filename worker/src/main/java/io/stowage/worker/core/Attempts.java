@@ -12,9 +12,14 @@ import java.util.SequencedSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongFunction;
 
-/** The attempts that a worker has a part in, each until it ends or its lease runs out. */
+/**
+ * The job attempts in which a worker takes part. Each is kept until it ends or its lease expires.
+ */
 final class Attempts {
-  /** A message so late that its attempt has dropped out of these is cleaned up by the lease. */
+  /**
+   * How many ended attempts are remembered, to refuse late messages. Work from an even later
+   * message is freed when its lease expires.
+   */
   private static final int REMEMBERED_ENDS = 8192;
 
   private final WorkerId self;
@@ -29,7 +34,10 @@ final class Attempts {
     this.factory = factory;
   }
 
-  /** For new work, which is refused if the attempt has ended. */
+  /**
+   * Returns the attempt's state for new work, creating it if needed. Fails if the attempt has
+   * ended.
+   */
   synchronized Attempt join(long number) {
     if (ended.contains(number)) {
       throw Attempt.ended(number);
@@ -43,7 +51,7 @@ final class Attempts {
     return Optional.ofNullable(open.get(number));
   }
 
-  /** For reading what earlier work left. */
+  /** Returns the task outputs that the attempt's earlier stages left on this worker. */
   Holdings holdings(long number) {
     return find(number)
         .orElseThrow(() -> FaultException.lost(self, "has nothing of attempt " + number, null))
@@ -59,7 +67,10 @@ final class Attempts {
     drop(number);
   }
 
-  /** These have not ended: a coordinator that was only cut off finds their pieces lost. */
+  /**
+   * Frees the attempts whose lease has expired. They are not marked as ended: a coordinator that
+   * was only cut off finds their outputs lost, and may recompute them.
+   */
   void expire(Instant cutoff) {
     open.forEach(
         (number, attempt) -> {

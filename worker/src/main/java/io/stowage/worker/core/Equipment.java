@@ -4,9 +4,9 @@ import io.stowage.model.table.WorkerId;
 import java.nio.file.Path;
 
 /**
- * What a worker is given.
+ * A worker's identity and the resources that it may use.
  *
- * @param folder for all its data, and nobody else's
- * @param memory the bytes that its operators and held rows may use
+ * @param folder holds all of the worker's data, and nothing else
+ * @param memory the bytes that its operators and materialized task outputs may use
  */
 public record Equipment(WorkerId id, Path folder, int cores, long memory) {}

@@ -24,8 +24,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The tasks of one message. A task holds a slot only while it computes: its input is downloaded
- * before, and its files are synced and copied after.
+ * Runs the tasks of one stage that arrived in one request. A task occupies an execution slot only
+ * while it computes: its input is downloaded before that, and its files are synced and replicated
+ * afterwards.
  */
 final class StageRun {
   private final Workshop shop;
@@ -38,7 +39,7 @@ final class StageRun {
   private final Outbox outbox;
   private volatile @Nullable Fault jobError;
 
-  /** A task that has left its slot, and whose files are on their way. */
+  /** A task that has finished computing, and whose files are being replicated. */
   private record Computed(TaskResult result, CompletableFuture<Replicator.Secured> secured) {
     CompletableFuture<TaskOutcome> outcome() {
       return secured.thenApply(
@@ -120,7 +121,10 @@ final class StageRun {
     return new Computed(result, shop.awaitedTransfers().add(outbox.secure(result.written())));
   }
 
-  /** An error of the job's dooms the other tasks too: they stop, and report the same. */
+  /**
+   * Turns a failure into an outcome. An error in the job itself, such as a division by zero, also
+   * stops the other tasks, which then report the same error.
+   */
   private TaskOutcome failed(Throwable failure) {
     Fault fault = Objects.requireNonNullElseGet(jobError, () -> shop.faultOf(failure));
     if (fault instanceof Fault.JobError) {

@@ -56,8 +56,9 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 
 /**
- * A worker: its files, memory and threads, and the answer to every call. Only {@link #run} and
- * {@link #load} wait for a task slot, so tasks that wait for peers cannot deadlock.
+ * A worker without its sockets: it owns the files, memory and threads, and implements every call of
+ * {@link WorkerLink}. Only {@link #run} and {@link #load} wait for an execution slot, so tasks that
+ * wait for other workers cannot deadlock.
  */
 public final class Worker implements WorkerLink, AutoCloseable {
   /** New work is declined while so many tasks are unfinished. One message may bring more. */

@@ -17,7 +17,7 @@ import io.stowage.worker.slot.Slots;
 import io.stowage.worker.transfer.TransferScheduler;
 
 /**
- * What every run on a worker uses.
+ * The worker-wide services that the execution of every stage uses.
  *
  * @param awaitedTransfers the downloads and copies that tasks are waiting for
  */
@@ -49,7 +49,7 @@ record Workshop(
         observers);
   }
 
-  /** What the job runner should make of a failure here. */
+  /** Classifies a failure on this worker, so that the coordinator knows what to retry. */
   Fault faultOf(Throwable failure) {
     StowageException known = Causes.explain(failure);
     return known instanceof DamagedFileException damage

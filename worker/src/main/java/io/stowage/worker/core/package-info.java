@@ -1,4 +1,7 @@
-/** A worker without its sockets: attempts, their tasks, and the answers to every call. */
+/**
+ * The core of a worker, without sockets: job attempts, their tasks, and the implementation of every
+ * call.
+ */
 @NullMarked
 package io.stowage.worker.core;
 

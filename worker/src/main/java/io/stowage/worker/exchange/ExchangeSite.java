@@ -19,7 +19,10 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalInt;
 
-/** One exchange of a stage, which says what each task wants through it. */
+/**
+ * One exchange in a stage's plan. It works out which shuffle partitions each task must read through
+ * it.
+ */
 record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement) {
   static List<ExchangeSite> allOf(Stage stage) {
     List<PhysicalPlan> nodes = stage.plan().nodes().toList();
@@ -48,7 +51,10 @@ record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement)
     return !plan.delivered().order().isEmpty();
   }
 
-  /** In the senders' order. Empty pieces need no message, and nor do aligned ones that are here. */
+  /**
+   * Returns what a task must fetch, in the senders' order. Empty outputs are left out, and so are
+   * aligned outputs that are already on the task's worker.
+   */
   List<Want> wantsOf(Task task) {
     Source source = task.sources().get(node);
     if (source instanceof Source.Pieces(List<Piece> pieces)) {
@@ -79,8 +85,10 @@ record ExchangeSite(Stage stage, int node, PhysicalPlan plan, Movement movement)
   }
 
   /**
-   * The holder cuts a piece that reaches beyond the task's interval. Rows that an outer join padded
-   * may be routed outside their piece, and go where the piece starts, as in {@link IntervalCut}.
+   * The request for one output of an aligning exchange. If the output reaches beyond the task's
+   * interval, its holder filters it. Rows whose keys an outer join padded with NULLs may route
+   * outside their output's interval, and go to the task in which that interval starts, as in {@link
+   * IntervalCut}.
    */
   Want aligned(Task task, Piece piece) {
     if (plan.input().distribution() instanceof Distribution.Partitioned held

@@ -16,7 +16,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 
-/** What one exchange has for the tasks that came in one message. */
+/** Receives the input of one exchange for all the tasks that arrived in one request. */
 final class Inbox implements Resource {
   private final ExchangeSite site;
   private final Surroundings around;
@@ -38,7 +38,10 @@ final class Inbox implements Resource {
     return site;
   }
 
-  /** Makes room for a task's lanes. Those that an earlier task wants too are downloaded once. */
+  /**
+   * Registers the shuffle partitions that a task needs. One that an earlier task needs too is
+   * downloaded only once.
+   */
   void add(Task task, List<Want> wants, TransferScheduler.Rank rank) {
     ReceiveBuffer buffer =
         buffers.computeIfAbsent(
@@ -63,7 +66,7 @@ final class Inbox implements Resource {
     return downloads.values().stream().flatMap(each -> each.values().stream());
   }
 
-  /** Done when all of a task's lanes are here. */
+  /** Completes when all of a task's shuffle partitions have arrived. */
   CompletableFuture<Void> arrival(Task task) {
     return inputOf(task).arrival();
   }
@@ -80,7 +83,10 @@ final class Inbox implements Resource {
     return Objects.requireNonNull(inputsByTask.get(task.id()));
   }
 
-  /** Charges a task that has succeeded with the whole of its lanes. A broadcast is charged once. */
+  /**
+   * Returns the shuffled bytes to count for a task that has succeeded: the full size of its
+   * partitions. A broadcast is counted for only one task.
+   */
   Counters charge(Task task) {
     List<ReceivedLane> own = lanes(task);
     if (own.isEmpty() || (site.isBroadcast() && counted.getAndSet(true))) {

@@ -7,7 +7,8 @@ import java.util.Optional;
 
 /**
  * Keeps what an attempt's tasks had downloaded when they failed. If one sender in a hundred dies,
- * every receiver fails and is run again, and then needs to fetch only the lane that was made anew.
+ * every receiver fails and is run again. Each then needs to fetch only the shuffle partition that
+ * was recomputed.
  */
 public final class InterruptedDownloads implements Resource {
   private final Map<Key, ReceiveBuffer> buffers = new HashMap<>();

@@ -26,13 +26,17 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
- * Brings lanes to this worker. It asks each holder once about all its lanes, and while they are
- * small the answer carries their blocks. The rest is fetched a few blocks at a time, whenever the
- * {@link TransferScheduler} allows. Since each lane makes one request at a time and then queues
- * again, a receiver goes round all its senders, and none of their links is left idle.
+ * Downloads shuffle partitions to this worker. It sends each holder one opening request for all its
+ * partitions, and if they are small the reply already carries their blocks. The rest is fetched a
+ * few blocks at a time, whenever the {@link TransferScheduler} allows. Each partition has one
+ * request in flight and then queues again, so a receiver reads from its senders in turn, and none
+ * of their links is left idle.
  */
 final class LaneDownloader {
-  /** What a holder may send along however full the link is: less would cost more in messages. */
+  /**
+   * A holder may always include this many bytes in its first reply, however busy the link is. Less
+   * would cost more in extra messages.
+   */
   private static final long SMALLEST_OPENING_BYTES = 8 << 10;
 
   private static final int MOST_OPENINGS_AT_ONCE = 32;
@@ -43,7 +47,7 @@ final class LaneDownloader {
   private volatile boolean stopped;
 
   /**
-   * One lane to bring here.
+   * One shuffle partition to download.
    *
    * @param arrival completed when all its blocks are in the buffer
    */

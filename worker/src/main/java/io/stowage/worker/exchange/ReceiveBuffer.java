@@ -10,8 +10,8 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The lanes that one task reads through one exchange, in memory while there is room and otherwise
- * on disk. All tasks of a message share the buffer of a broadcast.
+ * Stores the shuffle partitions that one task reads through one exchange: in memory while there is
+ * room, and otherwise on disk. All tasks of a request share the buffer of a broadcast.
  */
 final class ReceiveBuffer implements Resource {
   private final BlockStore store;
@@ -32,7 +32,10 @@ final class ReceiveBuffer implements Resource {
         _ -> new ReceivedLane.Local(want.piece().worker(), piece, want.partition(), announced));
   }
 
-  /** Adds a lane that its holder has just announced, with the blocks that came along. */
+  /**
+   * Adds a shuffle partition that its holder has just described, with the blocks that came in the
+   * same reply.
+   */
   ReceivedLane addRemote(Want want, Portion portion) {
     return lanes.computeIfAbsent(
         want, _ -> new ReceivedLane.Downloaded(want.piece().worker(), portion, store));

@@ -8,11 +8,11 @@ import io.stowage.worker.transfer.LinkCompression;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** A lane whose blocks are on this worker, or on their way to it. */
+/** A shuffle partition whose blocks are on this worker, or are being downloaded to it. */
 sealed interface ReceivedLane {
   WorkerId holder();
 
-  /** What the lane holds, as its holder announced it. */
+  /** The partition's row count and block sizes, as its holder announced them. */
   Portion announced();
 
   /** The bytes that were delivered, as encoded and compressed. */
@@ -21,7 +21,7 @@ sealed interface ReceivedLane {
   /** A block that has arrived. */
   byte[] block(int number);
 
-  /** A lane that this worker made itself. Its blocks stay where they are. */
+  /** A shuffle partition that this worker produced itself. Its blocks are read in place. */
   record Local(WorkerId holder, ArrangedPiece piece, int partition, Portion announced)
       implements ReceivedLane {
     @Override
@@ -35,7 +35,10 @@ sealed interface ReceivedLane {
     }
   }
 
-  /** Another worker's lane. Its blocks are stored as they arrive, compressed or not. */
+  /**
+   * A shuffle partition from another worker. Its blocks are stored as they arrive, compressed or
+   * not.
+   */
   final class Downloaded implements ReceivedLane {
     private final WorkerId holder;
     private final Portion announced;

@@ -16,8 +16,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of some lanes that have arrived, one lane after the other. It fails rather than end
- * short.
+ * Decodes the rows of downloaded shuffle partitions, one partition after the other. It fails if a
+ * partition has fewer or more rows than its holder announced.
  */
 final class ReceivedRows implements Operator {
   private final List<Column> columns;

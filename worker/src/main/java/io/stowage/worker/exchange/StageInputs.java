@@ -20,9 +20,10 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * All that the tasks of one message read from earlier stages. A task's input is downloaded whole
- * before the task takes a slot, so a core never waits for the network, and the network does not
- * wait for a core: while one task computes, the input of the next ones arrives.
+ * Everything that the tasks of one request read from earlier stages. A task's input is downloaded
+ * completely before the task takes an execution slot. So a core never waits for the network, and
+ * the network does not wait for a core: while one task computes, the input of the next ones
+ * arrives.
  */
 public final class StageInputs implements Resource {
   private final Surroundings around;

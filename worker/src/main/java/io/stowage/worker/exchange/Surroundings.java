@@ -8,10 +8,10 @@ import io.stowage.worker.held.Holdings;
 import io.stowage.worker.transfer.TransferScheduler;
 
 /**
- * What the receiving end of a stage works with.
+ * The services that the receiving side of a stage's exchanges uses.
  *
- * @param workers this one included, which is reached without a socket
- * @param holdings the attempt's pieces on this worker
+ * @param workers all workers, including this one, which is reached without a socket
+ * @param holdings the attempt's task outputs on this worker
  */
 public record Surroundings(
     WorkerId self,

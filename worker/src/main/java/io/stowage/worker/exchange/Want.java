@@ -5,18 +5,24 @@ import io.stowage.protocol.link.Arrangement;
 import io.stowage.protocol.link.Lane;
 import org.jspecify.annotations.Nullable;
 
-/** One lane that a task reads through an exchange. */
+/**
+ * Names one shuffle partition that a task reads: a task output, how to partition it, and which
+ * partition.
+ */
 record Want(Piece piece, Arrangement arrangement, int partition) {
   Lane lane() {
     return new Lane(piece.task(), partition);
   }
 
-  /** A guess at the lane's size on the wire: an even share of the piece, encoded to a third. */
+  /**
+   * Estimates the size on the wire: an even share of the task output, which encoding shrinks to a
+   * third.
+   */
   long expectedBytes() {
     return piece.measure().bytes() / arrangement.partitions() / 3;
   }
 
-  /** A piece is known by its task, which spares hashing its interval. */
+  /** A task output is identified by its task's number, which avoids hashing its interval. */
   @Override
   public int hashCode() {
     return 31 * 31 * piece.task() + partition;

@@ -1,4 +1,7 @@
-/** The receiving end of exchanges. Readers pull: nothing is sent that nobody has made room for. */
+/**
+ * The receiving side of exchanges. Receivers pull their input, so nothing is sent before there is
+ * room for it.
+ */
 @NullMarked
 package io.stowage.worker.exchange;
 

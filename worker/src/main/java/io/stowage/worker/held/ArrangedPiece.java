@@ -10,7 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** A piece as blocks in one store, with an index by partition. Read-only once it is filled. */
+/**
+ * A task output that has been split into shuffle partitions and encoded as blocks, with an index by
+ * partition. It is read-only once it has been filled.
+ */
 public final class ArrangedPiece implements Resource {
   private final BlockStore store;
   private final Map<Integer, Partition> partitions = new HashMap<>();

@@ -17,10 +17,10 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Routes a piece in one stable pass. Each batch is dealt out while it is in the cache, to a block
- * under way for each partition. A block is encoded when it is full, and its builder used again. If
- * the builders together weigh too much they are all emptied and dropped, so memory does not grow
- * with the partitions.
+ * Splits a task output into shuffle partitions in one pass, keeping the order of the rows. Each
+ * batch is distributed, while it is in the cache, to one unfinished block per partition. A full
+ * block is encoded, and its builder is reused. If all builders together take too much memory, they
+ * are all flushed and dropped, so memory does not grow with the number of partitions.
  */
 final class Arranger {
   private static final long MOST_UNFINISHED_BYTES = 16 << 20;
@@ -96,7 +96,10 @@ final class Arranger {
     return Split.of(partitions, arrangement.partitions());
   }
 
-  /** Returns what the builders weigh. A new one starts with room for {@code capacity} rows. */
+  /**
+   * Appends a batch's rows to their partitions' builders, and returns the memory that all builders
+   * take. A new builder starts with room for {@code capacity} rows.
+   */
   private long deal(Batch batch, Split split, int capacity, int fullRows, long byteLimit) {
     long bytes = 0;
     for (int partition = 0; partition < unfinished.length; partition++) {

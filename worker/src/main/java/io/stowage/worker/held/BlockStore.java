@@ -18,8 +18,9 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Numbered blocks: the first in memory, and from the first refusal on, the rest in one file that
- * vanishes with the process. One thread appends; any may read or close.
+ * Stores numbered blocks of bytes. Blocks stay in memory until the budget first refuses, and all
+ * later ones go to one temporary file, which disappears with the process. One thread appends; any
+ * thread may read or close.
  */
 public final class BlockStore implements Resource {
   private final HoldingSpace space;
@@ -79,7 +80,7 @@ public final class BlockStore implements Resource {
         }
       }
     } catch (IOException e) {
-      throw DiskErrors.of("read held rows in " + space.folder(), e);
+      throw DiskErrors.of("read a task's output in " + space.folder(), e);
     }
     return block.array();
   }
@@ -96,7 +97,7 @@ public final class BlockStore implements Resource {
         file.close();
       }
     } catch (IOException e) {
-      throw DiskErrors.of("free held rows in " + space.folder(), e);
+      throw DiskErrors.of("delete a task's output in " + space.folder(), e);
     }
   }
 
@@ -120,7 +121,7 @@ public final class BlockStore implements Resource {
         file.write(block, position + block.position());
       }
     } catch (IOException e) {
-      throw DiskErrors.of("hold rows in " + space.folder(), e);
+      throw DiskErrors.of("store a task's output in " + space.folder(), e);
     }
   }
 
@@ -131,6 +132,7 @@ public final class BlockStore implements Resource {
   }
 
   static StowageException released() {
-    return new StowageException(SqlState.QUERY_CANCELED, "the held rows have been released");
+    return new StowageException(
+        SqlState.QUERY_CANCELED, "the task's output has already been released");
   }
 }

@@ -16,12 +16,15 @@ import java.util.concurrent.Executor;
 import java.util.stream.IntStream;
 
 /**
- * The output of one task, in the order that it came: the first batches as they are, and from the
- * first refusal of memory on, the rest as blocks. Its task appends; afterwards any thread may read.
+ * The materialized output of one task, in the order in which it was produced. Batches stay in
+ * memory as they are until the budget first refuses, and all later ones are encoded as blocks. Only
+ * its task appends; afterwards any thread may read.
  */
 public final class HeldPiece implements Resource {
 
-  /** A page is batches that follow each other, until they weigh this much. */
+  /**
+   * A result is sent to a client in pages, which are consecutive batches of about this size in all.
+   */
   private static final long PAGE_BYTES = 1 << 18;
 
   private final List<DataType> types;
@@ -85,7 +88,10 @@ public final class HeldPiece implements Resource {
     return true;
   }
 
-  /** How many batches there are. A released piece fails rather than seem short. */
+  /**
+   * The number of batches. It fails if the output has been released, so that a reader never
+   * mistakes it for a shorter one.
+   */
   public synchronized int batches() {
     if (closed) {
       throw BlockStore.released();
@@ -119,7 +125,10 @@ public final class HeldPiece implements Resource {
     return codec.decode(overflow.read(block));
   }
 
-  /** The piece as its readers want it. The first to ask has it arranged on {@code threads}. */
+  /**
+   * Returns the output split into shuffle partitions. The first request for a given partitioning
+   * computes it on {@code threads}, and later ones share the result.
+   */
   public synchronized CompletableFuture<ArrangedPiece> arranged(
       Arrangement arrangement, Executor threads) {
     CompletableFuture<ArrangedPiece> known = arrangements.get(arrangement);

@@ -6,8 +6,8 @@ import io.stowage.model.limit.TempSpace;
 import java.nio.file.Path;
 
 /**
- * Where a worker keeps rows between tasks: a share of its memory, and a folder for the rest.
- * Nothing here gives way when an operator wants memory, so the share is capped.
+ * The space in which a worker keeps rows between tasks: a share of its memory pool, and a folder
+ * for the rest. These rows are not evicted when an operator needs memory, so their share is capped.
  */
 public final class HoldingSpace {
   private static final int SHARES_PER_POOL = 3;
@@ -39,7 +39,7 @@ public final class HoldingSpace {
     return new HoldingSpace(memory, limit, folder, user);
   }
 
-  /** The most that one piece, or one task's input, should keep in memory. */
+  /** The most that one task's output, or one task's input, should keep in memory. */
   public long largestItem() {
     return limit / LARGEST_ITEMS_PER_SHARE;
   }
@@ -49,14 +49,17 @@ public final class HoldingSpace {
     return Math.clamp(limit / MESSAGES_PER_SHARE, 256 << 10, 2 << 20);
   }
 
-  /** Takes memory for an item that has {@code held} bytes already, if both may grow. */
+  /**
+   * Reserves {@code more} bytes for an item that already has {@code held}, if both the item and the
+   * total stay within their limits.
+   */
   public boolean tryTake(long held, long more) {
     synchronized (memory) {
       return held + more <= largestItem() && memory.bytes() + more <= limit && memory.tryGrow(more);
     }
   }
 
-  /** Takes memory for what is there already, or with a negative amount gives it back. */
+  /** Reserves memory unconditionally, or releases it if the amount is negative. */
   public void adjust(long bytes) {
     synchronized (memory) {
       memory.resize(memory.bytes() + bytes);

@@ -21,20 +21,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 
-/** The pieces that one attempt has on this worker, and the answers to their readers. */
+/**
+ * Keeps the task outputs that one attempt has on this worker, and serves the requests of the tasks
+ * that read them.
+ */
 public final class Holdings implements Resource {
   private final WorkerId self;
   private final Executor arrangers;
   private final Map<Integer, HeldPiece> pieces = new ConcurrentHashMap<>();
   private volatile boolean closed;
 
-  /** Pieces are arranged on threads of their own, so that a reader never waits for a task slot. */
+  /**
+   * Outputs are partitioned on threads of their own, so that a reader never waits for an execution
+   * slot.
+   */
   public Holdings(WorkerId self, Executor arrangers) {
     this.self = self;
     this.arrangers = arrangers;
   }
 
-  /** Takes over a complete piece. A message that came twice leaves the first run's piece. */
+  /**
+   * Takes ownership of a complete output. If the same task was sent twice, the first run's output
+   * is kept.
+   */
   public void add(int task, HeldPiece piece) {
     if (pieces.putIfAbsent(task, piece) != null) {
       piece.close();
@@ -54,7 +63,7 @@ public final class Holdings implements Resource {
     return piece;
   }
 
-  /** The pieces are arranged side by side. */
+  /** Describes the requested shuffle partitions, after partitioning their outputs in parallel. */
   public CompletableFuture<List<Portion>> open(Opening opening) {
     Map<Integer, CompletableFuture<ArrangedPiece>> arranged = new HashMap<>();
     for (Lane lane : opening.lanes()) {

@@ -7,7 +7,9 @@ import io.stowage.model.plan.HeldScan;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** A scan's columns of a piece on this worker, with no routing and no encoding. */
+/**
+ * Reads some columns of a task output on this worker directly, without partitioning or encoding it.
+ */
 public final class PieceRows implements Operator {
   private final HeldPiece piece;
   private final List<Column> columns;

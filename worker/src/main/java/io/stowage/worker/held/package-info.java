@@ -1,6 +1,6 @@
 /**
- * The output of tasks, kept where it was produced, and arranged for its readers when they first
- * ask.
+ * Task outputs, which are kept on the worker that produced them, and are split into shuffle
+ * partitions when a reader first asks.
  */
 @NullMarked
 package io.stowage.worker.held;

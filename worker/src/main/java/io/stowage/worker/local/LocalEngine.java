@@ -17,8 +17,9 @@ import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The native engine over workers in this process, named w0, w1 and so on. Each has its own folder,
- * memory and threads, and they are the production ones in all but the sockets.
+ * The native engine over workers that all run in this process, named w0, w1 and so on. Each has its
+ * own folder, memory and threads. They are the production workers, except that they call each other
+ * without sockets.
  */
 public final class LocalEngine implements Engine, Workers, AutoCloseable {
   private final Map<WorkerId, Equipment> equipment = new LinkedHashMap<>();
@@ -39,7 +40,7 @@ public final class LocalEngine implements Engine, Workers, AutoCloseable {
     return List.copyOf(equipment.keySet());
   }
 
-  /** For the tasks that start from now on. */
+  /** Sets the observers for the tasks that start from now on. */
   public void observe(Observers replacement) {
     observers = replacement;
   }
@@ -56,13 +57,17 @@ public final class LocalEngine implements Engine, Workers, AutoCloseable {
   }
 
   /**
-   * Calls to it fail until it is restarted. It waits for its tasks to stop, so call it from none.
+   * Kills a worker, so that calls to it fail until it is restarted. This waits for its tasks to
+   * stop, so it must not be called from a task.
    */
   public void kill(WorkerId id) {
     link(id).close();
   }
 
-  /** Kills a worker, and starts it on its folder: with its synced files, and no pieces. */
+  /**
+   * Kills a worker and starts it again on the same folder. It keeps its synced files and loses its
+   * task outputs.
+   */
   public void restart(WorkerId id) {
     kill(id);
     start(id);

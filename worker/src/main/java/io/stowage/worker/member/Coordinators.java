@@ -32,7 +32,10 @@ public final class Coordinators {
   private final AtomicInteger turn;
   private volatile List<Address> known;
 
-  /** Workers that start at different turns spread their questions over the coordinators. */
+  /**
+   * Workers are given different values of {@code firstTurn}, which spreads their requests over the
+   * coordinators.
+   */
   public Coordinators(
       List<Address> seeds,
       Supplier<List<Address>> catalog,
@@ -71,7 +74,10 @@ public final class Coordinators {
     }
   }
 
-  /** One thread at a time, because heartbeats go on failing while the catalog is slow. */
+  /**
+   * Asks the catalog for the coordinators' addresses. Only one thread does so at a time, because
+   * heartbeats keep failing while the catalog is slow.
+   */
   private void askCatalog() {
     if (askingCatalog.compareAndSet(false, true)) {
       try {

@@ -10,9 +10,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Shows the catalog a worker's files, and deletes those that it names. It shows those that the
- * catalog suspects, and sweeps slowly through the rest: what a cluster asks of its catalog then
- * follows what it drops, and not what it stores.
+ * Deletes the files that a worker no longer needs. It reports files to the catalog, and deletes
+ * those that the catalog declares dead. Files of attempts that the catalog suspects of having
+ * garbage are reported at once, and all others in a slow sweep. So the load on the catalog depends
+ * on how much a cluster drops, and not on how much it stores.
  */
 final class GarbageCollector {
   private static final int PAGE_FILES = 500;
@@ -34,7 +35,10 @@ final class GarbageCollector {
     this.asOf = member.incarnation();
   }
 
-  /** Returns how long to pause: not at all while the sweep finds much garbage. */
+  /**
+   * Reports one page of files and deletes the dead ones. Returns how long to pause, which is zero
+   * while the sweep finds much garbage.
+   */
   Duration step() {
     confirm();
     List<FileId> listing = unshown.isEmpty() || !suspects.isEmpty() ? shelf.list() : List.of();
@@ -69,8 +73,9 @@ final class GarbageCollector {
   }
 
   /**
-   * No new verdict is asked for while a confirmation may be under way. It could name the same copy,
-   * and be acted on after the confirmation had let repair put a good one there.
+   * Tells the catalog that the replicas it gave up have been deleted. No new verdict is requested
+   * until this has succeeded: it could name the same replica again, and be acted on after the
+   * confirmation had let repair put a good replica there.
    */
   private void confirm() {
     Verdict verdict = unconfirmed;

@@ -6,7 +6,10 @@ import io.stowage.storage.store.StoredFile;
 import java.nio.file.Files;
 import java.util.List;
 
-/** A worker's synced files, as far as the catalog's picture of them needs. */
+/**
+ * Lists and deletes a worker's synced files, for reporting them to the catalog and collecting
+ * garbage.
+ */
 public interface Shelf {
   List<FileId> list();
 

@@ -11,9 +11,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * Keeps the catalog's picture of a worker's disk true: it reports the inventory of each
- * incarnation, and deletes garbage. Both are steps of one thread, so that no verdict is acted on
- * after a newer inventory has been taken.
+ * The state machine of a worker's membership: it registers a new incarnation, reports its file
+ * inventory, and then collects garbage until the incarnation is declared dead. All of these are
+ * steps of one thread, so that no garbage verdict is acted on after a newer inventory has been
+ * taken.
  */
 public final class Steward {
   private final Shelf shelf;

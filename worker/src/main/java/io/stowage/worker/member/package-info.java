@@ -1,6 +1,6 @@
 /**
- * A worker's dealings with coordinators: joining, heartbeats, and deleting what the catalog says it
- * may.
+ * A worker's membership in the cluster: registration, heartbeats, and deleting the files that the
+ * catalog declares dead.
  */
 @NullMarked
 package io.stowage.worker.member;

@@ -26,7 +26,8 @@ import java.util.concurrent.Executors;
 import java.util.function.Supplier;
 
 /**
- * A worker's place in the cluster, with the threads that keep it: it joins, beats and tidies up.
+ * Runs the background threads that keep a worker in the cluster: one registers it and collects
+ * garbage, and the others send heartbeats.
  */
 public final class Presence implements AutoCloseable {
   private final WorkerConfig config;
@@ -43,8 +44,8 @@ public final class Presence implements AutoCloseable {
   private final Routine heart = new Routine("heartbeat", this::beat);
 
   /**
-   * A worker that does real work needs platform {@code threads}. Virtual ones would wait their turn
-   * behind that work, and it would seem dead.
+   * A production worker needs platform {@code threads}. Virtual threads would queue behind its
+   * other work, and it would be taken for dead.
    */
   public Presence(
       WorkerConfig config,

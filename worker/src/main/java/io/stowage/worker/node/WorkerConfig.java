@@ -8,12 +8,12 @@ import java.util.List;
 /**
  * How to run a worker.
  *
- * @param name lasting, and unique in the cluster
+ * @param name unique in the cluster, and the same after a restart
  * @param advertise where others reach it; port 0 stands for the port that it listens on
  * @param coordinators some of them; it learns of the others
  * @param catalog the members that it asks for coordinators when none that it knows answers
  * @param rack empty if racks are not named
- * @param memory the bytes that its operators and held rows may use; the heap must be larger
+ * @param memory the bytes that its operators and task outputs may use; the heap must be larger
  */
 public record WorkerConfig(
     String name,

@@ -18,12 +18,16 @@ import java.util.concurrent.TimeUnit;
 /** A worker with its sockets. It keeps the process alive until it is closed. */
 public final class WorkerNode implements AutoCloseable {
   /**
-   * A worker only measures how long things have lain idle, which no jump of the date may change.
+   * A worker uses its clock only to measure idle times, which must not be affected by a jump of the
+   * system date.
    */
   private static final InstantSource MONOTONIC_CLOCK =
       () -> Instant.EPOCH.plusNanos(System.nanoTime());
 
-  /** Work may overtake the news of the worker's own admission, so it waits this long for that. */
+  /**
+   * A task may arrive before the worker has heard that it was admitted, so a request waits this
+   * long for the admission.
+   */
   private static final long ADMISSION_MILLIS = 1000;
 
   private final Transport transport;

@@ -15,7 +15,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Takes in parcels. Between two parcels a transfer has at most one file open. */
+/**
+ * Receives replicas of files from other workers, one chunk at a time. Between two chunks, a
+ * transfer has at most one file open.
+ */
 public final class Arrivals implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
 
@@ -30,7 +33,7 @@ public final class Arrivals implements AutoCloseable {
     this.clock = clock;
   }
 
-  /** Returns once the files that the parcel completes are synced. */
+  /** Writes a chunk, and returns once the files that it completes have been synced. */
   public void take(Parcel parcel) {
     List<FileId> completed = new ArrayList<>();
     try {

@@ -8,7 +8,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Copies that leave together. All that go to one worker share their parcels, and its syncs. */
+/**
+ * Collects replicas that are to be sent at the same time. All files for one worker then share their
+ * chunks, and that worker syncs them together.
+ */
 final class Consignment {
   private final Map<Courier.Route, Load> loads = new HashMap<>();
 

@@ -25,7 +25,10 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
 
-/** Sends files to other workers in parcels, small files sharing one, and with it one sync. */
+/**
+ * Sends files to other workers in chunks. Small files share a chunk, so that the receiver syncs
+ * them together.
+ */
 public final class Courier implements AutoCloseable {
   private static final int PARTS_PER_PARCEL = 256;
 
@@ -44,7 +47,7 @@ public final class Courier implements AutoCloseable {
   /** Where files go, and how urgently. */
   public record Route(WorkerId to, Priority priority) {}
 
-  /** Parcels are compressed while {@code compress} says so. */
+  /** Chunks are compressed while {@code compress} says so. */
   public Courier(
       FileStore store, Workers workers, TransferScheduler transfers, BooleanSupplier compress) {
     this.compress = compress;
@@ -58,8 +61,9 @@ public final class Courier implements AutoCloseable {
   }
 
   /**
-   * Done once the other worker has synced all the files. The result is the share of their bytes
-   * that was left after compression. Cancelling it stops the sending after the present parcel.
+   * Completes once the other worker has synced all the files. The result is the ratio of bytes sent
+   * to the files' size, which is below 1 if they were compressed. Cancelling it stops the transfer
+   * after the current chunk.
    */
   public CompletableFuture<Double> send(List<DataFile> files, Route route) {
     return send(files, route, () -> false);
@@ -96,7 +100,7 @@ public final class Courier implements AutoCloseable {
     return result;
   }
 
-  /** How many parcels a worker has taken from this one, of any files. */
+  /** How many chunks, of any files, a worker has accepted from this one. */
   long parcelsTakenBy(WorkerId worker) {
     return taken.getOrDefault(worker, 0L);
   }
@@ -105,7 +109,7 @@ public final class Courier implements AutoCloseable {
     return transfers.load().isBusy();
   }
 
-  /** As {@link #send}, from another holder. */
+  /** As {@link #send}, but asks another holder of the files to send them. */
   CompletableFuture<Double> order(List<DataFile> files, WorkerId from, Route route) {
     return workers
         .link(from)

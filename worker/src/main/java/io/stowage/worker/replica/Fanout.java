@@ -17,10 +17,12 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Takes some files to the other members of their copyset. The job waits for the second copy, and
- * spares stand in only for that one. A third copy that may wait goes in the background, and on a
- * saturated link is left to repair. Each worker that has the files passes them on too, so a table
- * that is replicated on 600 workers reaches them in ten steps.
+ * Replicates newly written files to the other members of their copyset.
+ *
+ * <p>The job waits for the second replica, and if no member accepts it, a spare worker is used. A
+ * third replica that is allowed to wait is sent in the background, and on a saturated link is left
+ * to repair. Each worker that has received the files passes them on too, so a table that is
+ * replicated on 600 workers reaches them all in ten steps.
  */
 final class Fanout {
   /** The writer sends so many copies at a time, and every other holder one. */
@@ -64,7 +66,8 @@ final class Fanout {
   }
 
   /**
-   * The first copies go with the consignment. The result is done when the second copy is synced.
+   * Adds the first replicas to a batch that the caller sends. The result completes when the second
+   * replica has been synced.
    */
   CompletableFuture<Void> start(Consignment consignment) {
     nextLegs().forEach(leg -> follow(leg, consignment.add(files, leg.route())));
@@ -88,8 +91,9 @@ final class Fanout {
   }
 
   /**
-   * Tries one more worker if there is no second copy yet, unless the link is only full: then
-   * another copy would fill it more. Tells whether to come back.
+   * Called when the second replica is overdue. It tries one more worker, unless chunks are still
+   * being accepted or the link is busy, in which case another transfer would only add to the
+   * congestion. Returns whether to check again later.
    */
   boolean nudge() {
     Leg leg;
@@ -180,7 +184,10 @@ final class Fanout {
     return nextLegs();
   }
 
-  /** A holder that fails may be at fault itself, so the writer tries that member once more. */
+  /**
+   * Handles a failed transfer. If another holder was the sender, that holder may be at fault, so
+   * the writer tries the same target once more itself.
+   */
   private synchronized List<Leg> failed(Leg leg, Throwable failure) {
     if (!leg.from().equals(self)) {
       underWay.remove(leg);
@@ -202,7 +209,10 @@ final class Fanout {
     }
   }
 
-  /** What waits for the futures looks at other fanouts, so it must not run under this lock. */
+  /**
+   * Completes the futures whose conditions are met. Their callbacks lock other replications, so
+   * they must run outside this one's lock.
+   */
   private void settle() {
     boolean safe;
     boolean over;

@@ -6,9 +6,9 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * What the tasks of one message have written. Their outcomes go back together, so small files lose
- * nothing by waiting for the others, and then share parcels and syncs. Large ones leave at once,
- * while the other tasks still compute.
+ * Batches the replication of the files that the tasks of one request have written. The tasks'
+ * outcomes are returned together, so small files lose nothing by waiting for the others, and can
+ * then share chunks and syncs. Large files are sent at once, while the other tasks still compute.
  */
 public final class Outbox {
   private final Replicator replicator;

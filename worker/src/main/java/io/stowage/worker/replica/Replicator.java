@@ -19,7 +19,10 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Makes what tasks wrote durable: synced here and on one other worker, with the rest to follow. */
+/**
+ * Makes the files that tasks wrote durable: synced on this worker and on one other. Any further
+ * replicas follow in the background.
+ */
 public final class Replicator {
   private static final long PATIENCE_MILLIS = 1500;
 
@@ -32,7 +35,9 @@ public final class Replicator {
   private final InstantSource clock;
   private final Map<Writer, CompletableFuture<Ended>> background = new ConcurrentHashMap<>();
 
-  /** Files that are safe, with their holders so far, and the bytes of all their copies. */
+  /**
+   * Files that are durable, with their holders so far, and the bytes sent for all their replicas.
+   */
   public record Secured(List<DataFile> files, long replicaBytes) {}
 
   /** One task's files, and who waits for them. */
@@ -61,7 +66,10 @@ public final class Replicator {
     return bytes >= courier.parcelBytes();
   }
 
-  /** Syncs and sends side by side, and on no task slot: both mostly wait. */
+  /**
+   * Syncs the files and sends their replicas concurrently. Neither uses an execution slot, because
+   * both mostly wait.
+   */
   void secure(List<Request> requests) {
     List<FileId> ids = requests.stream().flatMap(request -> request.ids().stream()).toList();
     CompletableFuture<Void> synced =
@@ -93,7 +101,7 @@ public final class Replicator {
         filesOf(fanouts, ids), fanouts.stream().mapToLong(Fanout::replicaBytes).sum());
   }
 
-  /** Each time that patience runs out without a second copy, one more worker may be tried. */
+  /** Each time the timeout passes without a second replica, one more worker may be tried. */
   private static void watch(
       List<Fanout> fanouts, CompletableFuture<Void> secured, long patienceMillis) {
     var _ =

@@ -1,4 +1,7 @@
-/** Copies of files: sending them, taking them in, and seeing a task's files onto two machines. */
+/**
+ * Replicas of files: sending them, receiving them, and making sure that a task's files reach two
+ * machines.
+ */
 @NullMarked
 package io.stowage.worker.replica;
 

@@ -10,14 +10,15 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * A fixed number of threads that take the oldest attempt's work first, so that a job which has
- * started frees its memory before a later one takes more. Idle threads end. Whoever submits work
- * bounds the queue.
+ * A worker's execution slots: a fixed number of threads that run the oldest attempt's work first,
+ * so that a job which has started frees its memory before a later one takes more. Idle threads
+ * exit. The queue is unbounded, so whoever submits work must limit it.
  *
- * <p>Side queries have one more thread to themselves, so that the system tables can be read however
- * long the jobs' tasks and their queue are.
+ * <p>Side queries have one extra thread, so that the system tables can be read however long the
+ * jobs' tasks and their queue are.
  *
- * <p>They are never interrupted: that would close files that others are reading.
+ * <p>The threads are never interrupted, because that would close files that other tasks are
+ * reading.
  */
 public final class Slots implements AutoCloseable {
   private static final long IDLE_SECONDS = 20;

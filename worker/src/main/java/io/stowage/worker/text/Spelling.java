@@ -12,8 +12,9 @@ import io.stowage.storage.encoding.Words;
 import java.util.stream.LongStream;
 
 /**
- * Writes the commonest values straight from vector to bytes, just as {@link ValueText} would:
- * texts, numbers that fit 64 bits, doubles of few digits and the dates of our era.
+ * Formats the most common values directly from a vector into bytes, with the same result as {@link
+ * ValueText}: text, numbers that fit 64 bits, doubles with few digits, and dates in the years 1 to
+ * 9999.
  */
 final class Spelling {
   private static final long MICROS_PER_SECOND = 1_000_000;
@@ -73,7 +74,8 @@ final class Spelling {
   }
 
   /**
-   * If fifteen digits read back as the value, then without their last zeros they are the fewest.
+   * Writes a double if fifteen digits are enough to read it back. Without their trailing zeros,
+   * those are then its shortest form.
    */
   private static boolean real(double value, ByteSink out) {
     double magnitude = Math.abs(value);
@@ -129,7 +131,7 @@ final class Spelling {
     Words.putInt(out.array(), at, separator | ('0' + value / 10) << 8 | ('0' + value % 10) << 16);
   }
 
-  /** None for zero. A digit takes about 4096 / 1233 bits. */
+  /** The number of decimal digits, which is 0 for zero. A digit takes about 4096 / 1233 bits. */
   private static int digitsIn(long value) {
     int least = (Long.SIZE - Long.numberOfLeadingZeros(value)) * 1233 / 4096;
     return value >= TENS[least] ? least + 1 : least;
@@ -147,7 +149,8 @@ final class Spelling {
   }
 
   /**
-   * Halves the digits three times, dividing all the parts at once. The first is the lowest byte.
+   * Converts a number below 10^8 to eight ASCII digits, the first in the lowest byte. It splits the
+   * digits in half three times, dividing all the parts at once.
    */
   private static long eightDigits(long value) {
     long fours = value / 10_000 | (value % 10_000) << 32;

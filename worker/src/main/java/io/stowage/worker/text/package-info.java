@@ -1,4 +1,4 @@
-/** Rows as clients write and read them. */
+/** Parses the rows that clients send with COPY, and formats result rows for them. */
 @NullMarked
 package io.stowage.worker.text;
 

@@ -8,8 +8,8 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /**
- * Compresses blocks and stretches of files once more for a slow link. The receiver always knows the
- * original length, and takes anything shorter for compressed.
+ * Compresses exchange blocks and file chunks a second time, for a slow link. The receiver always
+ * knows the original length, and treats anything shorter as compressed.
  */
 public final class LinkCompression {
   /** The data is bit-packed already. Higher levels cost several times as much, and gain little. */

@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
- * or a parcel of a file's copy. A transfer makes one request at a time. A link carries both
+ * or a chunk of a file's copy. A transfer makes one request at a time. A link carries both
  * directions at once, so downloads and uploads each have a {@link RequestQueue} with its own
  * window.
  *
@@ -27,15 +27,13 @@ import java.util.function.Supplier;
  * for downloads too: in an exchange, a worker sends about as much as it receives.
  */
 public final class TransferScheduler {
-  /**
-   * A peer discards the start of a file whose sender seems gone, so a parcel never waits longer.
-   */
+  /** A peer discards the start of a file whose sender seems gone, so a chunk never waits longer. */
   private static final Duration LONGEST_PARCEL_WAIT = WorkerLink.LEASE.dividedBy(4);
 
   /** With fewer requests in flight, too many peers' links would be idle by chance. */
   private static final int DOWNLOADS_PER_WINDOW = 16;
 
-  /** Copies go to few peers, and a transfer has one parcel in flight, so parcels are larger. */
+  /** Copies go to few peers, and a transfer has one chunk in flight, so chunks are larger. */
   private static final int UPLOADS_PER_WINDOW = 2;
 
   /**
@@ -89,7 +87,7 @@ public final class TransferScheduler {
     return requestBytes(downloads, DOWNLOADS_PER_WINDOW);
   }
 
-  /** How much one parcel should carry. */
+  /** How much one chunk should carry. */
   public synchronized int uploadBytes(Priority priority) {
     return priority == Priority.BACKGROUND && isBacklogged()
         ? SMALLEST_REQUEST_BYTES
@@ -129,7 +127,7 @@ public final class TransferScheduler {
     return run(enqueue(downloads, request), call);
   }
 
-  /** As {@link #download}, for a parcel. */
+  /** As {@link #download}, for a chunk. */
   public <R> CompletableFuture<R> upload(Request request, Supplier<CompletableFuture<R>> call) {
     RequestQueue.Entry entry = enqueue(uploads, request);
     var _ =

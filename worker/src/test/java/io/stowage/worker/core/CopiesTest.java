@@ -28,7 +28,10 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Who sends how many parcels, among workers whose links the test watches and cuts. */
+/**
+ * Tests which worker sends how many chunks of replicas, among workers whose links the test observes
+ * and cuts.
+ */
 class CopiesTest {
   private static final List<WorkerId> ALL =
       IntStream.range(0, 24).mapToObj(i -> new WorkerId("w" + i)).toList();
@@ -59,7 +62,7 @@ class CopiesTest {
   }
 
   @Test
-  void theSmallFilesOfOneMessageShareAParcel() {
+  void theSmallFilesOfOneRequestShareAChunk() {
     Ran written = stages.write(1000, 8, ALL.subList(1, 3), List.of());
 
     assertThat(written.reports()).hasSize(8);
@@ -91,7 +94,7 @@ class CopiesTest {
   }
 
   @Test
-  void noSpareStandsInForAMemberThatIsBusyWithOtherParcels() throws InterruptedException {
+  void noSpareStandsInForAMemberThatIsBusyWithOtherChunks() throws InterruptedException {
     holdNextParcel.set(true);
     CompletableFuture<Ran> waiting =
         CompletableFuture.supplyAsync(

@@ -58,7 +58,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the native engine does over four workers, whatever carries its calls. */
 public abstract class EngineContract {
-  /** So little that the larger tests overflow to files, and need more than one request a lane. */
+  /**
+   * So little that the larger tests overflow to files, and need more than one request per
+   * partition.
+   */
   protected static final long MEMORY = 2 << 20;
 
   protected static final List<WorkerId> WORKERS =
@@ -170,7 +173,7 @@ public abstract class EngineContract {
   }
 
   @Test
-  void blamesTheHolderOfPiecesThatAreGone() {
+  void blamesTheHolderOfTaskOutputsThatAreGone() {
     Ran input = stages.generate(1000, 4);
     TaskOutcome lost = new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(2)));
     kill(WORKERS.get(2));

@@ -35,7 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Workers whose fetches and parcels the test holds back, as a full or broken link would. */
+/** Workers whose fetches and chunks the test holds back, as a full or broken link would. */
 class SlowLinkTest {
   private static final WorkerId A = new WorkerId("a");
   private static final WorkerId B = new WorkerId("b");

@@ -38,7 +38,7 @@ class WorkerLimitsTest {
   private static final WorkerId B = new WorkerId("b");
   private static final WorkerId C = new WorkerId("c");
 
-  /** Several times a worker's memory, and several parcels. */
+  /** Several times a worker's memory, and several chunks. */
   private static final int ROWS = 200_000;
 
   private final Map<WorkerId, Worker> workers = new HashMap<>();

@@ -116,7 +116,7 @@ class WorkerTest {
   }
 
   @Test
-  void aLaneThatEndsShortIsAFault() {
+  void aShufflePartitionThatEndsShortIsAFault() {
     tampering =
         whole ->
             new Portion(whole.measure(), whole.sizes().subList(0, 1), whole.blocks().subList(0, 1));
@@ -144,7 +144,7 @@ class WorkerTest {
   }
 
   @Test
-  void rowsWithPaddedKeysGoWhereTheirPieceStarts() {
+  void rowsWithPaddedKeysGoWhereTheirTaskOutputStarts() {
     List<List<Value>> padded = List.of(List.of(Value.NULL, new Value.Text("padded")));
     Stage source =
         stages.stage(

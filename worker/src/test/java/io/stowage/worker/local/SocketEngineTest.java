@@ -41,7 +41,7 @@ import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
-/** The same contract over gRPC, and the failures that only sockets have. */
+/** The same contract over sockets, and the failures that only sockets have. */
 class SocketEngineTest extends EngineContract {
   private final Secrets secrets = Secrets.generate();
   private final Map<WorkerId, Address> addresses = new ConcurrentHashMap<>();
@@ -128,7 +128,7 @@ class SocketEngineTest extends EngineContract {
       assertThat(stages.repartition(input, hash(3), N).outcomes())
           .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(2))));
     }
-    // No message reaches it any more, so only the lease can free its piece.
+    // No message reaches it any more, so only the lease can free its output.
     skipped = WorkerLink.LEASE;
     worker(WORKERS.get(2)).sweep();
     assertThat(running).isNotDone();

@@ -29,7 +29,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A steward before a coordinator whose answers the test writes. */
+/** Tests a worker's membership against a coordinator whose answers the test scripts. */
 class StewardTest {
   private static final Member FIRST = new Member(new WorkerId("w"), 1, new Origin(1, "o"));
   private static final Standing CURRENT = new Standing(true, 0, List.of(), List.of());
@@ -91,7 +91,7 @@ class StewardTest {
   }
 
   @Test
-  void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenOusted() {
+  void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenDeclaredDead() {
     Steward steward = steward(Shelf.of(FileStore.in(folder)));
     follow(steward, SILENCE, FIRST, SILENCE);
     assertThat(steward.admitted()).isNotDone();

@@ -29,7 +29,10 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ScopeType;
 
-/** The command's entry. It exits with 0 on success, 1 on failure and 2 if it was misused. */
+/**
+ * The entry point of the {@code stowage} command. It exits with 0 on success, 1 on failure and 2 on
+ * a usage error.
+ */
 @Command(
     name = "stowage",
     description =

@@ -11,7 +11,9 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** The ways into one cluster. Connections go to each in turn, passing over those that are down. */
+/**
+ * Opens connections to a cluster's coordinators in round-robin order, skipping those that are down.
+ */
 public final class Coordinators {
   private final List<URI> urls;
   private final AtomicInteger turn = new AtomicInteger();

@@ -4,9 +4,14 @@ import java.sql.SQLException;
 import java.util.regex.Pattern;
 import org.postgresql.util.PSQLException;
 
-/** What a client makes of an error. */
+/**
+ * Decides whether a client should retry after an SQL error, and describes the error to the user.
+ */
 public final class Errors {
-  /** The outcome is unknown, or the job was refused for now. */
+  /**
+   * The SQLSTATEs that mean that the outcome is unknown, or that the job was refused because of
+   * overload.
+   */
   private static final Pattern PASSING = Pattern.compile("08...|57P0.|40003|53000");
 
   private Errors() {}
@@ -16,7 +21,9 @@ public final class Errors {
     return PASSING.matcher(String.valueOf(error.getSQLState())).matches();
   }
 
-  /** The server's own words where there are any, and the SQLSTATE. */
+  /**
+   * Returns the server's message if there is one, or else the driver's, followed by the SQLSTATE.
+   */
   public static String describe(SQLException error) {
     String message =
         error instanceof PSQLException reply && reply.getServerErrorMessage() != null

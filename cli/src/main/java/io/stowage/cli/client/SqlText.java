@@ -3,7 +3,7 @@ package io.stowage.cli.client;
 import io.stowage.sql.text.Token;
 import io.stowage.sql.text.Tokens;
 
-/** Names and values, made safe to put in a statement. */
+/** Quotes names and values, so that they are safe to put in a statement. */
 public final class SqlText {
   private SqlText() {}
 
@@ -15,7 +15,7 @@ public final class SqlText {
     return "'" + text.replace("'", "''") + "'";
   }
 
-  /** A table's name as the user wrote it in SQL's way, with or without a schema. */
+  /** Quotes a table name that the user wrote in SQL syntax, with or without a schema. */
   public static String table(String written) {
     Tokens tokens = Tokens.of(written);
     Token first = tokens.name();

@@ -1,4 +1,4 @@
-/** Reaching a cluster as any PostgreSQL client does. */
+/** Connects to a cluster as an ordinary PostgreSQL client. */
 @NullMarked
 package io.stowage.cli.client;
 

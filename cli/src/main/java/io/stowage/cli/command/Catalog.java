@@ -23,7 +23,10 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-/** {@code stowage catalog}. docs/catalog.md gives the whole procedure. */
+/**
+ * {@code stowage catalog}, which backs the catalog up and restores it. docs/catalog.md gives the
+ * whole procedure.
+ */
 @Command(name = "catalog", description = "Backs the catalog up, and restores it.")
 public final class Catalog {
   @Spec CommandSpec spec;
@@ -70,10 +73,13 @@ public final class Catalog {
 
   @Command(
       description =
-          "Lays a backup in the first member's folder. First stop all the members, and move their folders away.")
+          "Restores a backup into the first member's folder. First stop all the members, and move their folders away.")
   void restore(
       @Parameters(paramLabel = "FILE") Path file,
-      @Option(names = "--data", paramLabel = "FOLDER", description = "Of the first of --seeds.")
+      @Option(
+              names = "--data",
+              paramLabel = "FOLDER",
+              description = "The data folder of the first member in --seeds.")
           @Nullable Path data,
       @Mixin Members members)
       throws IOException {

@@ -6,7 +6,7 @@ import java.io.IOException;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 
-/** {@code stowage down}. */
+/** {@code stowage down}, which stops a local cluster. */
 @Command(name = "down", description = "Stops every node of a local cluster. The data stays.")
 public final class Down extends Subcommand {
   @Mixin Folder folder;

@@ -8,7 +8,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code stowage drain}. */
+/** {@code stowage drain}, which moves a worker's files to the other workers. */
 @Command(
     name = "drain",
     description = {

@@ -11,7 +11,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code stowage export}. */
+/** {@code stowage export}, which writes a table as a Parquet file. */
 @Command(
     name = "export",
     description = "Writes a table as standard Parquet, in its order if it has one.")
@@ -25,7 +25,7 @@ public final class Export extends Subcommand {
       names = "--to",
       required = true,
       paramLabel = "FOLDER",
-      description = "Gets TABLE.parquet.")
+      description = "The folder to write TABLE.parquet to.")
   Path folder;
 
   @Override

@@ -14,7 +14,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code stowage import}. */
+/** {@code stowage import}, which loads files into a new table. */
 @Command(name = "import", description = "Loads Parquet or CSV files into a new table, atomically.")
 public final class Import extends Subcommand {
   @Mixin Target target;

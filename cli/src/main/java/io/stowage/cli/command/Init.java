@@ -7,7 +7,7 @@ import java.time.Instant;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
-/** {@code stowage init}. */
+/** {@code stowage init}, which writes the secrets file of a new cluster. */
 @Command(
     name = "init",
     description = "Makes a new cluster's identity, password and certificates, for real machines.")

@@ -23,7 +23,8 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /**
- * {@code stowage node}. It hands the node's command line to the launcher, which becomes the node.
+ * {@code stowage node}, which runs one node. It writes the node's command line to a file, and the
+ * launcher script then replaces its own process with that command.
  */
 @Command(name = "node", sortOptions = false, description = "Runs one node in the foreground.")
 public final class Node extends Subcommand {

@@ -19,7 +19,7 @@ import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
-/** {@code stowage run}. */
+/** {@code stowage run}, which submits the jobs in some files in the order of their dependencies. */
 @Command(
     name = "run",
     description = {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code stowage sql}. */
+/** {@code stowage sql}, which runs statements or opens a shell. */
 @Command(
     name = "sql",
     description = "Runs SQL: from -c, -f or a pipe until a statement fails, or else in a shell.")

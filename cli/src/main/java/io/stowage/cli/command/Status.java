@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code stowage status}. */
+/** {@code stowage status}, which lists a local cluster's URLs and nodes. */
 @Command(name = "status", description = "Shows a local cluster's URLs and nodes.")
 public final class Status extends Subcommand {
   @Mixin Folder folder;

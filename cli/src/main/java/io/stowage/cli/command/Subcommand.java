@@ -6,7 +6,10 @@ import picocli.CommandLine;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Spec;
 
-/** What all subcommands have: somewhere to print, and a way to refuse their options. */
+/**
+ * The base class of subcommands. It provides the output stream, and a way to reject invalid
+ * options.
+ */
 abstract class Subcommand implements Callable<Integer> {
   static final int OK = CommandLine.ExitCode.OK;
 

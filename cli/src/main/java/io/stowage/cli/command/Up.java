@@ -16,7 +16,7 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** {@code stowage up}. */
+/** {@code stowage up}, which starts or extends a local cluster. */
 @Command(
     name = "up",
     sortOptions = false,
@@ -61,13 +61,15 @@ public final class Up extends Subcommand {
   @Option(
       names = "--coordinator-memory",
       paramLabel = "SIZE",
-      description = "Likewise. Default: a share of a tenth of this machine, from 640m to 5g.")
+      description =
+          "For each coordinator. Default: a share of a tenth of this machine, from 640m to 5g.")
   Optional<Size> coordinatorMemory = Optional.empty();
 
   @Option(
       names = "--catalog-memory",
       paramLabel = "SIZE",
-      description = "Likewise. Default: a share of a tenth of this machine, from 320m to 5g.")
+      description =
+          "For each catalog member. Default: a share of a tenth of this machine, from 320m to 5g.")
   Optional<Size> catalogMemory = Optional.empty();
 
   @Option(

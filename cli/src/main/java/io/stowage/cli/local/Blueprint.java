@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes of a local cluster, as kept between starts. The names in the annotations are those of
- * its file, and never change.
+ * The nodes and settings of a local cluster, as stored in cluster.json between starts. The names in
+ * the annotations are the file's keys, and must never change.
  *
  * @param workerCores null if it is to follow from the machine, and likewise each memory
  */
@@ -70,7 +70,9 @@ record Blueprint(
     return seats.stream().filter(seat -> seat.role() == role).toList();
   }
 
-  /** With the nodes and settings wished for. A node that exists keeps its place and its ports. */
+  /**
+   * Applies the options of {@code stowage up}. An existing node keeps its position and its ports.
+   */
   Blueprint granting(Wishes wishes, IntSupplier freePorts) {
     int perMachine = wishes.workersPerMachine().orElse(workersPerMachine);
     int catalogs = count(Role.CATALOG, wishes.catalogs(), DEFAULT_CATALOGS);

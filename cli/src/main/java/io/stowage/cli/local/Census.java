@@ -12,7 +12,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 
-/** Each node of a local cluster, as it is now. */
+/** The current process and health of each node of a local cluster. */
 public record Census(List<Entry> nodes) {
   /** A node that is down may still have a process, which is paused or stuck. */
   public record Entry(NodeSpec node, Optional<Long> pid, State state) {}
@@ -32,7 +32,7 @@ public record Census(List<Entry> nodes) {
             .toList());
   }
 
-  /** Asks all at once, so that any number of paused nodes cost one wait. */
+  /** Checks all nodes in parallel, so that any number of paused nodes cost only one timeout. */
   static Map<NodeSpec, State> ask(Collection<NodeSpec> nodes) {
     Map<NodeSpec, State> states = new ConcurrentHashMap<>();
     try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

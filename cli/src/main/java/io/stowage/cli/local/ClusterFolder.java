@@ -21,7 +21,10 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** A local cluster's files: its blueprint and secrets, a folder for each node, and the logs. */
+/**
+ * The files of a local cluster: its configuration and secrets, a folder for each node, and the
+ * logs.
+ */
 public final class ClusterFolder {
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -46,7 +49,7 @@ public final class ClusterFolder {
     return new ClusterFolder(root.toRealPath());
   }
 
-  /** One for each coordinator, with the password. */
+  /** Returns one URL for each coordinator, including the password. */
   public List<URI> urls() throws IOException {
     String password = Secrets.read(secrets()).adminPassword();
     return blueprint().seats(Role.COORDINATOR).stream()
@@ -78,8 +81,8 @@ public final class ClusterFolder {
   }
 
   /**
-   * The first blueprint comes with new secrets. Later ones never do: those would be another
-   * cluster's.
+   * Saves the configuration. Secrets are generated only with the first one, because new secrets
+   * would identify another cluster.
    */
   void save(Blueprint blueprint) throws IOException {
     if (!Files.exists(blueprintFile()) && !Files.exists(secrets())) {

@@ -14,11 +14,11 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The processes of nodes. They are found by their command lines and not by recorded ids, which the
- * system gives to other programs once a node has died.
+ * Starts and finds the processes of nodes. They are found by their command lines and not by
+ * recorded process ids, which the operating system reuses once a node has died.
  */
 final class Processes {
-  /** In a session of its own, a node outlives the terminal and does not hear its Ctrl-C. */
+  /** In a session of its own, a node outlives the terminal and does not receive its Ctrl-C. */
   private static final String DETACH =
       Files.isExecutable(Path.of("/usr/bin/setsid")) ? "/usr/bin/setsid" : "nohup";
 
@@ -58,7 +58,7 @@ final class Processes {
         .toHandle();
   }
 
-  /** False also for a process that has ended and waits for its parent to notice. */
+  /** Unlike {@link ProcessHandle#isAlive}, this is false for a zombie process. */
   static boolean runs(ProcessHandle process) {
     return process.isAlive() && process.info().command().isPresent();
   }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 
 /** Starts the nodes of a local cluster that are not running, and waits until all are up. */
 public final class Startup {
-  /** For the next node to come up, however many there are. */
+  /** How long to wait for the next node to come up. The wait starts again with each node. */
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** A killed process holds its ports for a moment after it has left the list of processes. */

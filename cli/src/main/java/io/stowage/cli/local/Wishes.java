@@ -3,7 +3,10 @@ package io.stowage.cli.local;
 import io.stowage.cli.node.Size;
 import java.util.Optional;
 
-/** What {@code up} was asked for. What is left out stays as it was, or else gets a default. */
+/**
+ * The options that {@code stowage up} was given. An option that is left out keeps its earlier
+ * value, or else gets a default.
+ */
 public record Wishes(
     Optional<Integer> workers,
     Optional<Integer> coordinators,

@@ -1,4 +1,4 @@
-/** A whole cluster on this machine, one process for each node. */
+/** Runs a whole cluster on this machine, with one process for each node. */
 @NullMarked
 package io.stowage.cli.local;
 

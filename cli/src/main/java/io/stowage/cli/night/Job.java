@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One statement of a night.
+ * One statement of a script that {@code stowage run} submits.
  *
  * @param origin its file, and its number there
  * @param settings the SETs that come before it in that file

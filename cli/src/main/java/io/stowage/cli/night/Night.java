@@ -17,10 +17,11 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Runs steps, each as soon as those that it waits for have ended.
+ * Runs a graph of jobs, each as soon as the jobs that it depends on have ended.
  *
- * @param name what the job keys start with; a night run again under its name repeats no job
- * @param progress is told of each job's end, a line at a time
+ * @param name the prefix of the job keys; running the jobs again under the same name repeats none
+ *     of them
+ * @param progress receives one line for each job that ends
  */
 public record Night(String name, Submitter submitter, int concurrency, Consumer<String> progress) {
   /** How a job ended. */

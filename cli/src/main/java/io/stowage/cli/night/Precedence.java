@@ -18,28 +18,33 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * Which jobs wait for which, so that the night ends as if they had run one by one in the order
- * given. The exception is a job listed before the one that creates its input: it waits until the
- * night has written that table, unless the writers need the job first. Which tables exist plays no
- * part, so a night takes the same course every time.
+ * Derives the dependencies between jobs from the tables that they read and write, so that running
+ * them in parallel gives the same result as running them one by one in the order given.
+ *
+ * <p>The exception is a job that is listed before the job that creates its input. It waits until
+ * that table has been written, unless the table's writers themselves depend on it. For example,
+ * given {@code CREATE TABLE b AS SELECT * FROM a} and then {@code CREATE TABLE a AS ...}, the
+ * second runs first. Which tables already exist plays no part, so the order is the same in every
+ * run.
  */
 public final class Precedence {
   /**
-   * A job, and the earlier steps that it waits for, by their positions.
+   * A job, and the positions of the earlier jobs that it waits for.
    *
-   * @param needs those that make its input or its target: if one fails, it must not run
-   * @param follows those that only read what it is about to change
+   * @param needs the jobs that write its input or its target: if one fails, this job must not run
+   * @param follows the jobs that only read a table that this job changes
    */
   public record Step(Job job, Set<Integer> needs, Set<Integer> follows) {}
 
-  /** Jobs are known by their places in this list. */
+  /** Jobs are identified by their positions in this list. */
   private final List<Job> jobs;
 
   private final ListMultimap<String, Integer> readers = ArrayListMultimap.create();
   private final ListMultimap<String, Integer> writers = ArrayListMultimap.create();
 
   /**
-   * For each table that the night creates, the writer that jobs listed before them all wait for.
+   * For each table that the jobs create, the writer that a reader waits for if it is listed before
+   * all writers.
    */
   private final Map<String, Integer> finishers = new TreeMap<>();
 
@@ -58,7 +63,7 @@ public final class Precedence {
     }
   }
 
-  /** The steps of a night, each after those that it waits for. */
+  /** Returns the jobs with their dependencies, in topological order. */
   public static List<Step> of(List<Job> jobs) {
     Precedence order = new Precedence(jobs);
     order.breakCircles();
@@ -66,7 +71,8 @@ public final class Precedence {
   }
 
   /**
-   * The last writer short of final drops, if the first one past leading drops creates the table.
+   * Returns the table's last writer other than a DROP, provided that its first such writer creates
+   * it.
    */
   private Optional<Integer> finisherOf(String table) {
     List<Integer> fillers =
@@ -82,7 +88,7 @@ public final class Precedence {
         .map(_ -> fillers.getLast());
   }
 
-  /** A table that is made from its own old rows keeps the order given, which has no circles. */
+  /** A table that is made from its own old rows is read in the order given, which has no cycles. */
   private void breakCircles() {
     for (int before = -1; finishers.size() != before; ) {
       before = finishers.size();
@@ -112,7 +118,7 @@ public final class Precedence {
     return steps;
   }
 
-  /** These jobs and all that they wait for. */
+  /** Returns these jobs and all their dependencies, with each job after those that it waits for. */
   private Iterable<Integer> awaitedFirst(List<Integer> last) {
     return Traverser.<Integer>forGraph(job -> Sets.union(needs(job), follows(job)))
         .depthFirstPostOrder(last);
@@ -136,7 +142,10 @@ public final class Precedence {
     return follows;
   }
 
-  /** The writer whose work a job reads. None if it reads the table as the night found it. */
+  /**
+   * The writer whose output a job reads. It is empty if the job reads the table as it was before
+   * the run.
+   */
   private Optional<Integer> source(int job, String table) {
     return writerBefore(job, table).or(() -> Optional.ofNullable(finishers.get(table)));
   }

@@ -15,7 +15,10 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadLocalRandom;
 import org.postgresql.PGConnection;
 
-/** Sends jobs under their keys, again and through other coordinators, until each has an outcome. */
+/**
+ * Submits jobs under their idempotency keys, and retries them, also through other coordinators,
+ * until each has an outcome.
+ */
 public final class Submitter implements AutoCloseable {
   /** How long the cluster may be out of reach, or full, before a job is given up. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
@@ -24,7 +27,7 @@ public final class Submitter implements AutoCloseable {
 
   private final Coordinators coordinators;
 
-  /** No more than there have been jobs at a time. */
+  /** Idle connections. There are never more than the number of jobs that ran at once. */
   private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
 
   /** Fails at once if the cluster is out of reach from the start. */

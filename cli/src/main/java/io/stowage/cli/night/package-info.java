@@ -1,4 +1,4 @@
-/** A night of jobs: which waits for which, and their submission. */
+/** Runs a night of jobs from script files: derives their dependencies, and submits them. */
 @NullMarked
 package io.stowage.cli.night;
 

@@ -4,13 +4,17 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
 /**
- * How a process's memory is divided. Beside the heap it needs code, classes, stacks and buffers.
+ * Divides a node's memory. Besides the heap, a process needs memory for code, classes, stacks and
+ * buffers.
  */
 public record Budget(Size process) {
-  /** The least in which a node runs. */
+  /** The least memory in which a node can run. */
   public static final Size LEAST = new Size(170);
 
-  /** With less than this a process is one of many, and is tuned to be small. */
+  /**
+   * A process with less memory than this is taken to be one of many on its machine, and is tuned
+   * for a small footprint.
+   */
   private static final Size ROOMY = new Size(512);
 
   /** What a small, busy worker was measured to need beside its heap. Larger ones need more. */
@@ -32,7 +36,10 @@ public record Budget(Size process) {
     return new Size((process.megabytes() - FIXED_MEGABYTES) * 7 / 8);
   }
 
-  /** Half the heap, so that all of it fits the old generation, which is two thirds. */
+  /**
+   * The memory for operators. It is half the heap, so that it fits in the old generation, which is
+   * two thirds.
+   */
   Size operators() {
     return new Size(heap().megabytes() / 2);
   }

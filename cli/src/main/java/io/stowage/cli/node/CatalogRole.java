@@ -10,7 +10,9 @@ import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 
-/** A member of the catalog, which founds the cluster if its secrets still allow that. */
+/**
+ * Runs a member of the catalog. It bootstraps a new cluster if its secrets file still permits that.
+ */
 final class CatalogRole implements Service {
   private static final Duration WATCH_INTERVAL = Duration.ofMillis(20);
 

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** A coordinator, with the gateway in front of it. */
+/** Runs a coordinator, and the gateway in front of it. */
 record CoordinatorRole(CoordinatorNode coordinator, Gateway gateway) implements Service {
   static Service start(NodeSpec node, Secrets secrets) {
     ClientTls tls = clientTls(node, secrets);

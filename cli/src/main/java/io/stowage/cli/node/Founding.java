@@ -12,9 +12,10 @@ import java.time.Instant;
 import java.util.Properties;
 
 /**
- * The right to start a new cluster, which is all that tells one from a cluster that has lost every
- * disk. New secrets carry it for a day, and it is spent once a catalog has come up with them. The
- * note that says so lies beside the secrets, where emptying a node's folder does not reach it.
+ * The permission to bootstrap a new cluster. Without it, a new cluster could not be told from one
+ * that has lost every disk. A new secrets file carries the permission for a day, and it is used up
+ * once a catalog has started with that file. A marker file records this. It is stored beside the
+ * secrets file, so that emptying a node's folder does not remove it.
  */
 public record Founding(Path secrets) {
   private static final Duration LASTS = Duration.ofDays(1);
@@ -26,7 +27,10 @@ public record Founding(Path secrets) {
     renew(now);
   }
 
-  /** Grants the right again, for a catalog that is being restored. The last such line counts. */
+  /**
+   * Grants the permission again, for a catalog that is being restored. The last such line in the
+   * file counts.
+   */
   public void renew(Instant now) throws IOException {
     Files.writeString(
         secrets,

@@ -3,7 +3,7 @@ package io.stowage.cli.node;
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
 
-/** What a machine has to share out. */
+/** The cores and memory of a machine, to be divided among its nodes. */
 public record Hardware(int cores, Size memory) {
   /** This machine, or its container's limits. */
   public static Hardware here() {

@@ -13,7 +13,8 @@ import java.net.URI;
 import java.util.concurrent.Executors;
 
 /**
- * A node's word on its own state, over HTTP. It needs no other node, so it holds without a quorum.
+ * The HTTP endpoint at which a node reports its own health, and the client for it. It involves no
+ * other node, so it works without a quorum.
  */
 public final class Health {
   private static final int PATIENCE_MILLIS = 2000;
@@ -37,7 +38,8 @@ public final class Health {
   }
 
   /**
-   * The state of a node whose process exists: starting if it does not listen, paused if it is mute.
+   * Checks a node whose process exists. If it refuses the connection it is still starting, and if
+   * it does not answer it is paused or stuck.
    */
   public static State ask(Address address) {
     try {

@@ -12,12 +12,15 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The command lines that start nodes.
+ * Builds the command lines that start nodes.
  *
  * @param build the folder that holds the jars, and a list of them for each module
  */
 public record Jvm(Path java, Path build) {
-  /** Every node has this option, by which any release knows the processes of any other. */
+  /**
+   * Every node is started with this option, so that any release can recognize the processes of any
+   * other.
+   */
   public static final String RELEASE_OPTION = "-Dstowage.release=";
 
   /** The JVM and the build that this process runs on. */
@@ -27,7 +30,9 @@ public record Jvm(Path java, Path build) {
     return new Jvm(Path.of(System.getProperty("java.home"), "bin", "java"), Path.of(build));
   }
 
-  /** The class path goes by the environment, so that {@code ps} shows what the node is. */
+  /**
+   * The class path is passed in the environment, so that the output of {@code ps} stays readable.
+   */
   public List<String> command(NodeSpec node) throws IOException {
     Budget budget = new Budget(node.memory());
     List<String> command = new ArrayList<>(List.of("env", "CLASSPATH=" + classPath(node.role())));
@@ -45,8 +50,9 @@ public record Jvm(Path java, Path build) {
   }
 
   /**
-   * A role's cache holds its classes, loaded and linked, and the profiles of its hot methods. The
-   * first node of the role makes it in training. The JVM ignores one that does not fit.
+   * A role's ahead-of-time cache holds its classes, loaded and linked, and the profiles of its hot
+   * methods. The first node of the role writes it during the training run. The JVM ignores a cache
+   * that does not match.
    */
   private List<String> cacheFlags(NodeSpec node) {
     Path cache = build.resolve(node.role() + ".aot");
@@ -56,7 +62,10 @@ public record Jvm(Path java, Path build) {
     return Files.exists(cache) ? List.of("-XX:AOTCache=" + cache) : List.of();
   }
 
-  /** The role's own module with its libraries, and from this one only the entry and the logging. */
+  /**
+   * The role's own module with its libraries, plus this module's jar for the entry point, and the
+   * logging library.
+   */
   private String classPath(Role role) throws IOException {
     String module =
         switch (role) {

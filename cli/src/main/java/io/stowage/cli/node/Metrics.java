@@ -15,7 +15,7 @@ final class Metrics {
 
   private Metrics() {}
 
-  /** What the operating system does not tell is left out. */
+  /** Metrics that the operating system does not provide are left out. */
   static String text() throws IOException {
     StringBuilder text = new StringBuilder();
     ProcessHandle.current()

@@ -10,7 +10,10 @@ import java.io.IOException;
 import java.util.List;
 import java.util.logging.LogManager;
 
-/** A node's process. Each role starts from a class of its own, since only its jars are at hand. */
+/**
+ * The entry point of a node's process. Each role is started by a class of its own, because only
+ * that role's jars are on the class path.
+ */
 public final class NodeMain {
   private static final String LOGGING =
       """

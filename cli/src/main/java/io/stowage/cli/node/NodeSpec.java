@@ -13,13 +13,13 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * All that a node's process is told.
+ * The settings that a node's process is started with.
  *
  * @param seeds the members of the catalog
- * @param sql where a coordinator takes clients
- * @param sqlTls how it encrypts them
- * @param http where the node tells its state
- * @param memory what the whole process may use
+ * @param sql the address at which a coordinator accepts clients
+ * @param sqlTls how a coordinator encrypts its clients' connections
+ * @param http the address of the health and metrics endpoint
+ * @param memory the memory that the whole process may use
  */
 public record NodeSpec(
     Role role,

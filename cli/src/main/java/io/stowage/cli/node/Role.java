@@ -2,7 +2,7 @@ package io.stowage.cli.node;
 
 import java.util.Locale;
 
-/** What a node does. */
+/** The role of a node in the cluster. */
 public enum Role {
   CATALOG,
   COORDINATOR,

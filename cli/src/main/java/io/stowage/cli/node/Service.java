@@ -7,7 +7,7 @@ import java.util.concurrent.CompletableFuture;
 interface Service extends AutoCloseable {
   boolean isUp();
 
-  /** Completes if the node cannot go on, whatever is tried. */
+  /** Completes if the node meets an error that it cannot recover from. */
   default CompletableFuture<StowageException> fatalError() {
     return new CompletableFuture<>();
   }

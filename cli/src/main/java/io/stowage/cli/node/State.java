@@ -2,7 +2,7 @@ package io.stowage.cli.node;
 
 import java.util.Locale;
 
-/** How far a node has come. */
+/** The health of a node, as {@code stowage status} shows it. */
 public enum State {
   UP,
   /** Running, but still starting, catching up or waiting for the others. */

@@ -3,23 +3,36 @@ package io.stowage.cli.node;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** How a node's JVM compiles and collects. journal/warm-up.md has the measurements. */
+/**
+ * Chooses the JIT compiler and garbage collector flags of a node's JVM. journal/warm-up.md has the
+ * measurements.
+ */
 record Tuning(Role role, int cores, Budget budget) {
-  /** With this many a coordinator serves a large cluster, and has one to spare for compiling. */
+  /**
+   * A coordinator with this many cores serves a large cluster, and has one to spare for the
+   * optimizing compiler.
+   */
   private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
 
   private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
 
-  /** A kernel is called once a batch. Inlined, it is compiled again in every caller for nothing. */
+  /**
+   * A kernel is called once per batch, so inlining it gains nothing and compiles it again in every
+   * caller.
+   */
   private static final List<String> MODEST_INLINING =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
 
-  /** Survivor spaces that hold a job's tables and pieces let them die young, as its batches do. */
+  /**
+   * Large survivor spaces let a job's hash tables and task outputs die in the young generation, as
+   * its batches do.
+   */
   private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
 
   /**
-   * On one core a job's tables and pieces outlive many collections. So they are copied once, to the
-   * old generation, and large arrays start there. See journal/worker-cpu.md.
+   * On one core, a job's hash tables and task outputs outlive many collections. So they are copied
+   * only once, to the old generation, and large arrays are allocated there. See
+   * journal/worker-cpu.md.
    */
   private static final List<String> SERIAL =
       List.of(
@@ -36,17 +49,21 @@ record Tuning(Role role, int cores, Budget budget) {
   }
 
   /**
-   * A worker fails the task instead, since a task shares no state that it could leave half changed.
+   * Catalogs and coordinators exit when the heap is full. A worker fails only the task, because a
+   * task shares no state that it could leave half changed.
    */
   private List<String> whenHeapIsFull() {
     return role == Role.WORKER ? List.of() : List.of("-XX:+ExitOnOutOfMemoryError");
   }
 
-  /** The optimizing compiler pays for itself on kernels, and only late on wide, lukewarm code. */
+  /**
+   * The optimizing compiler quickly pays for itself on kernels, but only late on large amounts of
+   * code that is seldom run.
+   */
   private List<String> compilers() {
     return switch (role) {
       case CATALOG -> QUICK_COMPILER_ONLY;
-      // What its cache recorded would keep each method with the quick compiler.
+      // The profiles in its cache would keep each method with the quick compiler.
       case COORDINATOR ->
           cores < CORES_OF_A_BUSY_COORDINATOR
               ? QUICK_COMPILER_ONLY
@@ -58,7 +75,7 @@ record Tuning(Role role, int cores, Budget budget) {
 
   private List<String> collector() {
     return switch (role) {
-      // A long pause would cost an election, or look like a death.
+      // A long pause would cause an election, or make the node look dead.
       case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
       case WORKER -> budget.isSmall() ? forFootprint() : forThroughput();
     };

@@ -9,7 +9,7 @@ import io.stowage.worker.node.WorkerNode;
 import java.time.Duration;
 import java.util.List;
 
-/** A worker, which first learns from the catalog where the coordinators are. */
+/** Runs a worker. It first asks the catalog for the coordinators' addresses. */
 record WorkerRole(WorkerNode worker) implements Service {
   private static final Duration PAUSE = Duration.ofMillis(200);
   private static final int TRIES_BEFORE_TELLING = 25;
@@ -43,8 +43,9 @@ record WorkerRole(WorkerNode worker) implements Service {
   }
 
   /**
-   * An error in a task or a call is caught, and fails only that. One that ends a thread would leave
-   * a worker that seems alive and lacks a part, so the process ends too.
+   * An error in a task or a call is caught there, and fails only that task or call. An Error that
+   * ends a thread would leave a worker that looks alive but does not fully work, so the process
+   * exits.
    */
   private static void uncaught(Thread thread, Throwable failure) {
     try {

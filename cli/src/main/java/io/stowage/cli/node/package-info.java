@@ -1,4 +1,4 @@
-/** One node as a process: what it is to be, the JVM that fits it, and its start. */
+/** Runs one node as a process: its settings, the flags of its JVM, and its entry point. */
 @NullMarked
 package io.stowage.cli.node;
 

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
-/** Lays rows out in aligned columns, under a heading. */
+/** Prints rows in aligned columns, under a heading. */
 public final class Grid {
   /** A column's title, and whether it holds numbers, which go to the right. */
   public record Heading(String title, boolean numeric) {}

@@ -6,7 +6,9 @@ import io.stowage.sql.text.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Cuts text at the semicolons that end statements. What they say is for the server to judge. */
+/**
+ * Splits text at the semicolons that end statements. Parsing the statements is left to the server.
+ */
 final class Script {
   private Script() {}
 

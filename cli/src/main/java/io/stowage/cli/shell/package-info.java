@@ -1,4 +1,4 @@
-/** SQL typed by a person, and results laid out for one. */
+/** The SQL shell: reads statements that a person types, and prints their results as tables. */
 @NullMarked
 package io.stowage.cli.shell;
 

@@ -15,8 +15,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Uses a small cluster as people do, so that its processes, and this one, learn which classes they
- * need and how their hot code behaves. Each writes that to a cache as it ends.
+ * Runs a typical workload on a small cluster, so that the JVMs of its nodes and of this command
+ * record which classes they load and how their hot code behaves. Each writes an ahead-of-time cache
+ * when it exits.
  */
 public final class Training {
   private static final Duration PATIENCE = Duration.ofMinutes(4);
@@ -27,9 +28,9 @@ public final class Training {
     this.scratch = scratch;
   }
 
-  /** Takes an empty folder to work in. */
+  /** The only argument is an empty folder to work in. */
   public static void main(String[] args) {
-    // Nodes do not hear the Ctrl-C that ends a build.
+    // Nodes do not receive the Ctrl-C that ends a build.
     Runtime.getRuntime().addShutdownHook(new Thread(Training::killNodes));
     try {
       CompletableFuture.runAsync(new Training(Path.of(args[0]))::rehearse)
@@ -63,7 +64,10 @@ public final class Training {
     stowage("down");
   }
 
-  /** {@code down} would kill them before they have written their caches. */
+  /**
+   * Stops the nodes and waits for them. {@code stowage down} would kill them before they have
+   * written their caches.
+   */
   private static void endNodes() {
     List<ProcessHandle> nodes = ProcessHandle.current().children().toList();
     nodes.forEach(ProcessHandle::destroy);

@@ -17,7 +17,10 @@ import java.util.function.Function;
 import java.util.stream.Gatherers;
 import org.postgresql.copy.CopyIn;
 
-/** Sends the rows of files as blocks, which are made on several cores and sent in order. */
+/**
+ * Imports files by sending their rows as binary blocks, which are encoded on several cores and sent
+ * in order.
+ */
 final class BlockImporter extends Importer {
   private static final int BATCHES_UNDER_WAY = 8;
 

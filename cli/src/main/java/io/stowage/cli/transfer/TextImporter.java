@@ -14,7 +14,9 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.postgresql.copy.CopyIn;
 
-/** Sends the rows of CSV files as they are, once a survey has found them sound. */
+/**
+ * Imports CSV files by sending their bytes unchanged, after schema inference has validated them.
+ */
 final class TextImporter extends Importer {
   private final TextSurvey survey;
   private final Dialect.Csv dialect;

@@ -1,4 +1,4 @@
-/** Tables to and from files on the client's machine. */
+/** Imports and exports tables from and to files on the client's machine. */
 @NullMarked
 package io.stowage.cli.transfer;
 

@@ -22,9 +22,10 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Takes a secrets file through the steps of {@link Keyring#advanced}. Nodes two steps apart would
- * refuse each other, so each step first waits until every node that answers uses the file as it is.
- * The file is the only state: a rotation that was interrupted goes on where it stopped.
+ * Rotates the cluster's certificates, by taking a secrets file through the steps of {@link
+ * Keyring#advanced}. Nodes that are two steps apart would reject each other, so each step first
+ * waits until every reachable node uses the current file. The file is the only state, so an
+ * interrupted rotation continues where it stopped.
  */
 public record CertificateRotation(Path secrets, List<Address> seeds, Consumer<String> report) {
   private static final Duration PATIENCE = Duration.ofSeconds(20);

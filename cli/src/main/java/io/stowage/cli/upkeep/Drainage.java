@@ -15,11 +15,14 @@ import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.LongConsumer;
 
-/** Has repair move a worker's files to the others, while jobs go on. */
+/**
+ * Drains a worker: marks it in the catalog, and waits while repair moves its files to other
+ * workers. Jobs go on meanwhile.
+ */
 public record Drainage(Catalog catalog, WorkerId worker) {
   private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
 
-  /** For the next file to leave, however many there are. */
+  /** How long to wait for the next file to be moved. The wait starts again with each file. */
   private static final Duration PATIENCE = Duration.ofMinutes(10);
 
   public void begin() {
@@ -39,7 +42,10 @@ public record Drainage(Catalog catalog, WorkerId worker) {
     catalog.call(new NodeCommand.Drain(worker, false));
   }
 
-  /** Returns once the catalog counts on none of its files, and tells each new low on the way. */
+  /**
+   * Returns once the catalog relies on none of the worker's files. It reports the number of files
+   * left whenever that falls.
+   */
   public void await(LongConsumer onProgress) {
     long fewest = Long.MAX_VALUE;
     Instant deadline = Instant.MAX;

@@ -1,4 +1,7 @@
-/** An operator's errands that take the cluster a while. */
+/**
+ * Maintenance operations that take the cluster some time: draining a worker, and rotating
+ * certificates.
+ */
 @NullMarked
 package io.stowage.cli.upkeep;
 

@@ -24,7 +24,7 @@ final class PrecedenceTest {
   }
 
   @Test
-  void theMakersOfAMissingTableGoFirstButNotItsFinalDrop() {
+  void theWritersOfAMissingTableGoFirstButNotItsFinalDrop() {
     assertThat(
             order(
                 "CREATE TABLE c AS TABLE b; CREATE TABLE b AS TABLE a; CREATE TABLE a (n INTEGER); INSERT INTO a VALUES (1); DROP TABLE a"))

@@ -13,7 +13,7 @@ final class FoundingTest {
   private static final Instant NOW = Instant.parse("2027-01-01T00:00:00Z");
 
   @Test
-  void theRightEndsWhenSpentOrAfterADayUnlessRenewed(@TempDir Path folder) throws IOException {
+  void thePermitEndsWhenUsedOrAfterADayUnlessRenewed(@TempDir Path folder) throws IOException {
     Founding right = new Founding(folder.resolve("secrets"));
     right.grant(NOW);
     assertThat(right.isOpen(NOW)).isTrue();

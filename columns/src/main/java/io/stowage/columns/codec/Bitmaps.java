@@ -1,6 +1,6 @@
 package io.stowage.columns.codec;
 
-/** Flags as one bit each, the first in the lowest bit of the first byte. */
+/** Encodes flags as one bit each, with the first flag in the lowest bit of the first byte. */
 final class Bitmaps {
   private Bitmaps() {}
 
@@ -18,7 +18,7 @@ final class Bitmaps {
     out.advance(length);
   }
 
-  /** Skips a bitmap of so many flags, and returns where it starts. */
+  /** Skips a bitmap of {@code count} flags, and returns the position where it starts. */
   static int skip(int count, BlockReader in) {
     return in.take(Math.ceilDiv(count, Byte.SIZE));
   }

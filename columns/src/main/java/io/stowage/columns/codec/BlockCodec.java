@@ -9,7 +9,8 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
- * Turns batches of one list of types into blocks, and back. Safe to share between threads.
+ * Serializes batches with one list of types into blocks, and deserializes them. Blocks are the
+ * format of exchanges and spill files. Safe to share between threads.
  *
  * <p>A block starts with three little-endian integers: the CRC-32C of all that follows it, its
  * whole length, and its rows. Each column then has its NULLs, if any, and its other values.
@@ -17,7 +18,10 @@ import java.util.zip.CRC32C;
 public final class BlockCodec {
   public static final int HEADER_BYTES = 3 * Integer.BYTES;
 
-  /** A constant column takes no room per row, so only this bounds what a block may unfold to. */
+  /**
+   * A constant column takes no space per row, so only this limit bounds the decoded size of a
+   * block.
+   */
   public static final int MAX_ROWS = 1 << 20;
 
   private static final int LENGTH_AT = Integer.BYTES;
@@ -26,37 +30,46 @@ public final class BlockCodec {
   private final List<DataType> types;
   private final long mostExpandedBytes;
 
-  /** For blocks that the cluster made itself. */
+  /** Creates a codec for blocks that the cluster made itself. */
   public BlockCodec(List<DataType> types) {
     this(types, Long.MAX_VALUE);
   }
 
-  /** For blocks from outside: decoding fails rather than take more memory than this. */
+  /**
+   * Creates a codec for blocks from clients. Decoding fails if it would take more than {@code
+   * mostExpandedBytes} of memory.
+   */
   public BlockCodec(List<DataType> types, long mostExpandedBytes) {
     this.mostExpandedBytes = mostExpandedBytes;
     this.types = List.copyOf(types);
   }
 
-  /** The whole length of the block whose header starts here. Only decoding proves it right. */
+  /**
+   * Reads a block's total length from its header. The value is not verified until the block is
+   * decoded.
+   */
   public static int length(byte[] header, int from) {
     return BlockReader.within(header(header, from, LENGTH_AT), HEADER_BYTES, Integer.MAX_VALUE);
   }
 
-  /** The rows of the block whose header starts here. Only decoding proves it right. */
+  /**
+   * Reads a block's row count from its header. The value is not verified until the block is
+   * decoded.
+   */
   public static int rows(byte[] header, int from) {
     return BlockReader.within(header(header, from, ROWS_AT), 0, MAX_ROWS);
   }
 
-  /** The checksum that the block whose header starts here claims. */
+  /** Reads a block's checksum from its header, without verifying it. */
   public static int checksum(byte[] header, int from) {
     return header(header, from, 0);
   }
 
-  /** One block, for a batch of at most {@link #MAX_ROWS}. */
+  /** Encodes a batch of at most {@link #MAX_ROWS} rows as one block. */
   public byte[] encode(Batch batch) {
     if (batch.rows() > MAX_ROWS || batch.width() != types.size()) {
       throw new IllegalArgumentException(
-          "%d rows of %d columns make no block of %s"
+          "cannot encode %d rows of %d columns as one block of %s"
               .formatted(batch.rows(), batch.width(), types));
     }
     byte[] block = write(batch.columns());
@@ -84,7 +97,7 @@ public final class BlockCodec {
   }
 
   /**
-   * The batch in exactly these bytes, of which it keeps none.
+   * Decodes the block that fills exactly this range. The result does not refer to the array.
    *
    * @throws StowageException {@code DATA_CORRUPTED} if they are anything but a block of these types
    */

@@ -4,7 +4,10 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.limit.WorkLimits;
 
-/** A position in a block, which trusts nothing that it reads. */
+/**
+ * A cursor over the bytes of a block. It checks every length and count, since the block may be
+ * damaged or come from a client.
+ */
 final class BlockReader {
   private final byte[] bytes;
   private final int end;
@@ -37,14 +40,17 @@ final class BlockReader {
     return bytes;
   }
 
-  /** Skips so many bytes, and returns where they start. */
+  /** Skips {@code count} bytes, and returns the position where they start. */
   int take(long count) {
     int start = position;
     position += within(count, 0, end - position);
     return start;
   }
 
-  /** To be called before memory is taken for what the block claims to hold. */
+  /**
+   * Charges {@code count} bytes against the limit on the decoded size. Call it before allocating
+   * them.
+   */
   void expandBy(long count) {
     room -= count;
     if (room < 0) {

@@ -5,13 +5,17 @@ import io.stowage.model.error.StowageException;
 import java.util.Arrays;
 
 /**
- * The growing bytes of a block, and the working arrays of the encoders. Each thread uses the same
- * one for all its blocks: filling an array that is in the cache costs a third of filling a new one.
+ * The output buffer of a block that is being encoded, and the working arrays of the encoders. Each
+ * thread reuses one writer for all its blocks, because filling an array that is in the processor's
+ * cache costs a third of filling a new one.
  */
 final class BlockWriter {
   private static final int MAX_BYTES = Integer.MAX_VALUE - 16;
 
-  /** No pool counts what a thread keeps, so a writer that has grown beyond this is dropped. */
+  /**
+   * No memory pool accounts for a thread's writer, so one that has grown beyond this size is
+   * discarded.
+   */
   private static final int MOST_KEPT_BYTES = 512 << 10;
 
   private static final ThreadLocal<BlockWriter> OF_THREAD =
@@ -26,7 +30,7 @@ final class BlockWriter {
 
   private BlockWriter() {}
 
-  /** This thread's writer, empty. Hand it back by {@link #release}. */
+  /** Returns this thread's writer, emptied. Call {@link #release} when the block is done. */
   static BlockWriter acquire() {
     BlockWriter writer = OF_THREAD.get();
     writer.position = 0;
@@ -40,12 +44,15 @@ final class BlockWriter {
     }
   }
 
-  /** Room for the steps of one frame. */
+  /** A working array for the deltas of one frame. */
   long[] steps() {
     return steps;
   }
 
-  /** Room for a column's numbers. Asking again for as many or fewer gives the same array. */
+  /**
+   * A working array for a column's numbers. Asking again for as many or fewer returns the same
+   * array.
+   */
   long[] numbers(int count) {
     numbers = numbers.length < count ? new long[count] : numbers;
     return numbers;
@@ -65,7 +72,7 @@ final class BlockWriter {
     return position;
   }
 
-  /** The buffer, with room for so many bytes at {@link #position}. */
+  /** Returns the buffer, after making room for {@code count} bytes at {@link #position}. */
   byte[] reserve(long count) {
     long needed = position + count;
     if (needed > MAX_BYTES) {
@@ -86,7 +93,10 @@ final class BlockWriter {
     writeNumber(flag ? 1 : 0);
   }
 
-  /** Seven bits a byte, with the sign moved to the bottom so that small numbers are short. */
+  /**
+   * Writes a zigzag varint: seven bits a byte, with the sign in the lowest bit so that small
+   * numbers are short.
+   */
   void writeNumber(long number) {
     byte[] buffer = reserve(10);
     long rest = number << 1 ^ number >> 63;

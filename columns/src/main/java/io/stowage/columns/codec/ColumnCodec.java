@@ -9,7 +9,9 @@ import io.stowage.columns.vector.WideVector;
 import io.stowage.model.type.DataType;
 import org.jspecify.annotations.Nullable;
 
-/** One column of a block: which rows are NULL, and then the values of the others only. */
+/**
+ * Encodes one column of a block: first which rows are NULL, and then the values of the other rows.
+ */
 final class ColumnCodec {
   private static final int NO_NULLS = 0;
   private static final int SOME_NULLS = 1;
@@ -96,7 +98,10 @@ final class ColumnCodec {
     NumberCodec.write(present, count, out);
   }
 
-  /** Reads {@code count} values to the front, and spreads them out to their rows from the back. */
+  /**
+   * Reads {@code count} values into the front of an array, and then moves them to their rows,
+   * starting from the back.
+   */
   private static long[] readNumbers(
       boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
     long[] values = new long[rows];
@@ -120,7 +125,7 @@ final class ColumnCodec {
     return text.gather(rows, count);
   }
 
-  /** For each row its position among those that are not NULL, or else -1. */
+  /** Maps each row to its position among the rows that are not NULL, or to -1 if it is NULL. */
   private static int[] positionsOf(boolean[] nulls) {
     int[] positions = new int[nulls.length];
     for (int row = 0, count = 0; row < positions.length; row++) {

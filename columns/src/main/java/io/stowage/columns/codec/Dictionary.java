@@ -7,14 +7,20 @@ import io.stowage.model.layout.KeyHash;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The distinct values of some text, in order of appearance, and which of them each row has. */
+/**
+ * The dictionary encoding of a block's text column: its distinct values in order of appearance, and
+ * each row's code.
+ */
 record Dictionary(TextVector values, LongVector codes) {
   private static final int MAX_VALUES = 4096;
 
-  /** If nearly all of so many first rows differ, the rest are not looked at. */
+  /** If nearly all of this many leading rows are distinct, dictionary encoding is given up. */
   private static final int TRIAL_ROWS = 256;
 
-  /** A dictionary, if each value of this text without NULLs occurs twice on average. */
+  /**
+   * Builds a dictionary if each value occurs at least twice on average. The text must have no
+   * NULLs.
+   */
   static Optional<Dictionary> ifRepetitive(TextVector text) {
     int size = text.size();
     Numbering numbering = new Numbering(text, Math.min(size / 2, MAX_VALUES));
@@ -30,7 +36,10 @@ record Dictionary(TextVector values, LongVector codes) {
         new Dictionary(text.gather(numbering.firstRows, numbering.count), LongVector.of(codes)));
   }
 
-  /** A hash table of values. Both it and the memo hold a code plus one, and zero where empty. */
+  /**
+   * Assigns codes to values with a hash table. Both the table and the memo hold a code plus one, so
+   * that zero means empty.
+   */
   private static final class Numbering {
     private final TextVector text;
     private final int[] slots;

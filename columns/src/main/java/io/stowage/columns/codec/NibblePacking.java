@@ -3,13 +3,16 @@ package io.stowage.columns.codec;
 import java.util.Optional;
 
 /**
- * Text of at most sixteen different bytes, at two to the byte. Numbers, dates and hexadecimal ids
- * that are kept as text have few repeats for LZ4 to find, and it is slow to find that out.
+ * Packs text that uses at most sixteen different bytes into four bits a byte. This suits numbers,
+ * dates and hexadecimal ids that are stored as text: they have few repeats for LZ4 to find, and LZ4
+ * is slow on such input.
  */
 final class NibblePacking {
   private static final int SYMBOLS = 16;
 
-  /** Most text shows that it has too many different bytes within so many. */
+  /**
+   * This many bytes are checked first. For most text they already show too many different bytes.
+   */
   private static final int SAMPLE_BYTES = 128;
 
   private NibblePacking() {}

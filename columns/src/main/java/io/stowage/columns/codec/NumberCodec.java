@@ -1,7 +1,8 @@
 package io.stowage.columns.codec;
 
 /**
- * Numbers without NULLs. Two kinds of redundancy are taken out before the rest is bit-packed.
+ * Encodes a column of numbers without NULLs. Two kinds of redundancy are removed before the rest is
+ * bit-packed.
  *
  * <ul>
  *   <li>Runs, as a join leaves in the columns of its "one" side: a bit for each row tells whether
@@ -11,13 +12,18 @@ package io.stowage.columns.codec;
  * </ul>
  */
 final class NumberCodec {
-  /** Fewer values are just packed. */
+  /** Columns with fewer values than this are bit-packed without further analysis. */
   private static final int FEWEST_TO_EXAMINE = 32;
 
-  /** So many values, spread over the column, tell whether it is worth a look at all of them. */
+  /**
+   * This many values, spread over the column, are sampled to decide whether to examine all of them.
+   */
   private static final int SAMPLE = 32;
 
-  /** Runs must promise to save so many bits a row, for the one that their flags cost. */
+  /**
+   * Run-length encoding costs one flag bit a row, so it must be expected to save this many bits a
+   * row.
+   */
   private static final int LEAST_BITS_SAVED_BY_RUNS = 3;
 
   private NumberCodec() {}
@@ -56,7 +62,7 @@ final class NumberCodec {
     int repeats = Bitmaps.skip(count, in);
     byte[] bytes = in.bytes();
     if (count == 0 || Bitmaps.bit(bytes, repeats, 0) == 1) {
-      throw BlockReader.corrupt("its first value repeats nothing");
+      throw BlockReader.corrupt("its first value is marked as a repeat");
     }
     int heads = count - Bitmaps.countSet(bytes, repeats, count);
     readDivided(values, heads, in);
@@ -66,7 +72,10 @@ final class NumberCodec {
     }
   }
 
-  /** Compares the bits that sampled repeats would take, as steps, with the cost of the flags. */
+  /**
+   * Estimates from a sample whether repeated values would take more bits as deltas than the flags
+   * cost.
+   */
   private static boolean runsPay(long[] values, int count) {
     int stride = (count - 1) / (SAMPLE - 1);
     int repeats = 0;

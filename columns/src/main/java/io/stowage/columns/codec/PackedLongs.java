@@ -6,10 +6,11 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * Bit-packs numbers in frames of 512. A frame holds each number's distance from its least, in as
- * many bits as the greatest distance needs. If the steps from one number to the next need fewer, as
- * in a sorted key, those are packed instead. So an outlier or a jump widens only its own frame. All
- * arithmetic wraps, so any longs will do.
+ * Bit-packs numbers in frames of 512, with frame-of-reference or delta encoding. A frame stores
+ * each number's distance from the frame's minimum, in as many bits as the greatest distance needs.
+ * If the deltas between neighbours need fewer bits, as in a sorted key, those are packed instead.
+ * So an outlier or a jump widens only its own frame. All arithmetic wraps around, so any longs can
+ * be encoded.
  */
 final class PackedLongs {
   static final int FRAME = 512;
@@ -17,7 +18,7 @@ final class PackedLongs {
   /** The most bits that one unaligned word is sure to hold. Wider numbers take all 64. */
   private static final int MAX_PACKED_BITS = 56;
 
-  /** So many steps are looked at before all of a frame's are. */
+  /** This many deltas are sampled before all of a frame's deltas are computed. */
   private static final int SAMPLE = 16;
 
   private static final VarHandle WORDS =
@@ -47,7 +48,8 @@ final class PackedLongs {
   }
 
   /**
-   * A frame starts with its bits, negated if it has steps. Its base is told from the last value.
+   * A frame starts with its bit width, which is complemented if it holds deltas. Its base is stored
+   * relative to the previous frame's last value.
    */
   private static void writeFrame(long[] values, int from, int to, long previous, BlockWriter out) {
     Span span = Span.of(values, from, to);

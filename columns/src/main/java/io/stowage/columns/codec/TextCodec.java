@@ -8,19 +8,25 @@ import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Exception;
 import net.jpountz.lz4.LZ4Factory;
 
-/** Text without NULLs: codes if values repeat, then the entries' lengths, then their bytes. */
+/**
+ * Encodes a column of text without NULLs: dictionary codes if values repeat, then the entries'
+ * lengths, then their bytes.
+ */
 final class TextCodec {
   private static final LZ4Factory LZ4 = LZ4Factory.fastestInstance();
 
   private static final int LEAST_BYTES_TO_COMPRESS = 128;
 
-  /** Longer values are not ids, and LZ4 may do far better than to halve them. */
+  /**
+   * Values longer than this on average are not ids, and LZ4 may shrink them far more than the half
+   * that nibble packing saves.
+   */
   private static final int LONGEST_MEAN_TO_PACK = 64;
 
   /** LZ4 refuses input of nearly 2 GB. */
   private static final int MOST_BYTES_TO_COMPRESS = 1 << 30;
 
-  /** No LZ4 block unfolds to more than this many times its length. */
+  /** No LZ4 block decompresses to more than this many times its length. */
   private static final int MAX_EXPANSION = 255;
 
   private TextCodec() {}
@@ -87,7 +93,10 @@ final class TextCodec {
     }
   }
 
-  /** Stores the bytes compressed only if that saves an eighth; the stored length tells which. */
+  /**
+   * Stores the bytes compressed only if that saves an eighth. The reader can tell from the stored
+   * length.
+   */
   private static void compress(byte[] bytes, int from, int length, BlockWriter out) {
     if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
       LZ4Compressor compressor = LZ4.fastCompressor();
@@ -110,7 +119,7 @@ final class TextCodec {
       return Arrays.copyOfRange(in.bytes(), at, at + length);
     }
     if (length > Math.min((long) MAX_EXPANSION * stored, MOST_BYTES_TO_COMPRESS)) {
-      throw BlockReader.corrupt("%d bytes cannot unfold to %d".formatted(stored, length));
+      throw BlockReader.corrupt("%d bytes cannot decompress to %d".formatted(stored, length));
     }
     byte[] bytes = new byte[length];
     try {

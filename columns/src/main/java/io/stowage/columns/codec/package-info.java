@@ -1,4 +1,7 @@
-/** Batches as compact, checksummed blocks, for exchanges and spills. Not a format for tables. */
+/**
+ * Serializes batches as compact, checksummed blocks, for exchanges and spill files. Tables are
+ * stored as Parquet instead.
+ */
 @NullMarked
 package io.stowage.columns.codec;
 

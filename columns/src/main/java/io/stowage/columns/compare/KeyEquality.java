@@ -7,7 +7,10 @@ import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 
-/** Equality of keys as GROUP BY has it: NULL equals NULL. A join drops its NULL keys first. */
+/**
+ * Compares keys for equality as GROUP BY does, where NULL equals NULL. A join must drop its NULL
+ * keys first.
+ */
 public final class KeyEquality {
   private KeyEquality() {}
 

@@ -9,11 +9,15 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Direction;
 
 /**
- * Signed 64-bit numbers that order as one key does, but may tie where keys differ. They mean the
- * same in every batch, so sorting and merging need the keys themselves only on a tie.
+ * Maps sort keys to signed 64-bit prefixes (also known as abbreviated keys). If two prefixes
+ * differ, they order as their keys do; if they are equal, the keys may still differ. Prefixes are
+ * comparable across batches, so sorting and merging read the keys themselves only on a tie.
  */
 public record KeyPrefixes(DataType type, Direction direction) {
-  /** Text keeps seven bytes. The eighth is one more than its length, up to this. */
+  /**
+   * A text's prefix holds its first seven bytes. The eighth byte is the text's length plus one,
+   * capped at this value.
+   */
   private static final int TRUNCATED = Long.BYTES + 1;
 
   public long[] of(Vector key) {

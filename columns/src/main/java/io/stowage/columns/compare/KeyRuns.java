@@ -6,15 +6,15 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 
-/** Finds the stretches of consecutive rows with equal keys. NULL equals NULL. */
+/** Finds the runs of consecutive rows that have equal keys. NULL equals NULL. */
 public final class KeyRuns {
   private KeyRuns() {}
 
   /**
-   * Writes the first row of each stretch, in order and starting with row 0.
+   * Writes the first row of each run, in order and starting with row 0.
    *
-   * @param starts with room for every row
-   * @return the number of stretches
+   * @param starts must have room for every row
+   * @return the number of runs
    */
   public static int starts(Batch keys, int[] starts) {
     boolean[] changes = changes(keys);
@@ -36,9 +36,7 @@ public final class KeyRuns {
     return changes;
   }
 
-  /**
-   * Writes the first row of each stretch, and the stretch of each row. Returns how many there are.
-   */
+  /** Writes the first row of each run, and the run of each row. Returns the number of runs. */
   public static int number(boolean[] changes, int[] starts, int[] stretchOfRow) {
     int count = 0;
     for (int row = 0; row < changes.length; row++) {

@@ -28,12 +28,15 @@ public final class OrderCheck {
     return follows && isSorted(keys);
   }
 
-  /** The most leading keys in which two of the rows so far agree. */
+  /** The greatest number of leading keys in which two of the rows seen so far are equal. */
   public int longestTie() {
     return longestTie;
   }
 
-  /** Goes key by key, each time over the rows that tie with the row before them so far. */
+  /**
+   * Checks one key at a time. Each key is checked only for the rows that tie with their predecessor
+   * on all earlier keys.
+   */
   private boolean isSorted(Batch keys) {
     int count = keys.rows() - 1;
     if (tied.length < count) {
@@ -69,7 +72,10 @@ public final class OrderCheck {
     return kept;
   }
 
-  /** As the other, without a call for each row. A {@code flip} of all ones reverses the order. */
+  /**
+   * A faster variant for longs, without a call for each row. A {@code flip} of all ones reverses
+   * the order.
+   */
   private int keepTies(long[] values, long flip, int count) {
     int[] rows = tied;
     int kept = 0;

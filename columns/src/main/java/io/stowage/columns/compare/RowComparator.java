@@ -1,6 +1,6 @@
 package io.stowage.columns.compare;
 
-/** Orders a row of one batch against a row of another, or of the same. */
+/** Compares a row of one batch with a row of another batch, or of the same one. */
 @FunctionalInterface
 public interface RowComparator {
   int compare(int left, int right);

@@ -6,14 +6,15 @@ import io.stowage.model.type.Direction;
 import java.util.Arrays;
 import java.util.List;
 
-/** An order of rows: one direction for each key column. */
+/** A sort order for rows, given as one direction for each key column. */
 public record RowOrder(List<Direction> directions) {
   public RowOrder {
     directions = List.copyOf(directions);
   }
 
   /**
-   * Compares rows of two batches that start with the key columns. Costs nothing per row to make.
+   * Returns a comparator for the rows of two batches that start with the key columns. Creating it
+   * does no work per row.
    */
   public RowComparator between(Batch left, Batch right) {
     RowComparator[] keys = new RowComparator[directions.size()];

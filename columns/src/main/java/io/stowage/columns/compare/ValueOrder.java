@@ -10,7 +10,7 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
 
-/** The ascending order of values that are not NULL. */
+/** Compares values that are not NULL, in ascending SQL order. */
 public final class ValueOrder {
   private static final VarHandle BIG_ENDIAN =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
@@ -27,7 +27,10 @@ public final class ValueOrder {
     };
   }
 
-  /** A number that orders, and is equal, as the double does in SQL. */
+  /**
+   * Maps a double to a long that compares as the double does in SQL: both zeros are equal, and NaN
+   * is greatest.
+   */
   public static long rank(double value) {
     long bits = Double.doubleToLongBits(value + 0.0);
     return bits ^ (bits >> 63 >>> 1);

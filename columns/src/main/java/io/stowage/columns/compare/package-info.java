@@ -1,4 +1,7 @@
-/** Order and equality of keys, with PostgreSQL's meaning: the C collation, one zero and one NaN. */
+/**
+ * Compares keys for order and equality as PostgreSQL does: text in the C collation, both zeros
+ * equal, and all NaNs equal.
+ */
 @NullMarked
 package io.stowage.columns.compare;
 

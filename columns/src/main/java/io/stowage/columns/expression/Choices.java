@@ -8,11 +8,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Expressions that take each row's value from one of several others. */
+/**
+ * Evaluates CASE, COALESCE, GREATEST and LEAST, which take each row's value from one of several
+ * other expressions.
+ */
 final class Choices {
   private Choices() {}
 
-  /** CASE. There is one more result than there are conditions: the fallback. */
+  /**
+   * Evaluates CASE. There is one more result than there are conditions, and the last one is the
+   * ELSE.
+   */
   static Node firstTrue(List<Condition> conditions, List<Node> results) {
     return scope -> {
       Patchwork patchwork = new Patchwork(scope);
@@ -29,7 +35,7 @@ final class Choices {
     };
   }
 
-  /** COALESCE. */
+  /** Evaluates COALESCE. */
   static Node firstPresent(List<Node> candidates) {
     return scope -> {
       Patchwork patchwork = new Patchwork(scope);
@@ -42,7 +48,9 @@ final class Choices {
     };
   }
 
-  /** GREATEST or LEAST: the value that comes first in a direction with NULLs last. */
+  /**
+   * Evaluates GREATEST or LEAST, as the value that sorts first in a direction that has NULLs last.
+   */
   static Node first(List<Node> candidates, Direction direction) {
     return scope -> {
       long mark = scope.budget().mark();
@@ -64,8 +72,9 @@ final class Choices {
   }
 
   /**
-   * A result made of patches, where a later one covers an earlier. A constant is a patch of one
-   * row, so a CASE over literal texts comes out as a small dictionary.
+   * Assembles one vector from the results of several branches. Where two branches cover a row, the
+   * later one counts. A constant branch adds only one value, so a CASE over literal texts comes out
+   * as a small dictionary.
    */
   private static final class Patchwork {
     private final Scope scope;
@@ -96,7 +105,10 @@ final class Choices {
       length += patch.size();
     }
 
-    /** Leaves in {@code rows} those that came out NULL, and returns how many they are. */
+    /**
+     * Evaluates a branch, leaves in {@code rows} those for which it was NULL, and returns their
+     * number.
+     */
     int computeAndKeepNulls(Node node, int[] rows, int count) {
       compute(node, rows, count);
       Vector patch = patches.getLast();

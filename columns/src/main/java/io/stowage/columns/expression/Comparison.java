@@ -67,7 +67,10 @@ record Comparison(Node left, Node right, int accepted) implements Node, Conditio
     return passed;
   }
 
-  /** The comparisons that accept the scalar accept one range, and the others all but one. */
+  /**
+   * Compares with a constant by one range check. The operators =, &lt;= and &gt;= accept a range of
+   * values, and the others accept everything outside one.
+   */
   private int againstScalar(Scope.Values a, long scalar, int[] rows, int count, int[] kept) {
     int flip = (accepted & EQUAL) == 0 ? -1 : 0;
     long least = ((accepted ^ flip) & LESS) == 0 ? scalar : Long.MIN_VALUE;
@@ -104,12 +107,12 @@ record Comparison(Node left, Node right, int accepted) implements Node, Conditio
     return passed;
   }
 
-  /** 1 or 0 in the lowest bit. */
+  /** Returns a number whose lowest bit says whether the comparison is true. */
   private int accepts(long a, long b) {
     return accepted >> ((a >= b ? 1 : 0) + (a > b ? 1 : 0));
   }
 
-  /** Texts of different lengths are unequal without a look at their bytes. */
+  /** For equality of texts, different lengths decide without comparing any bytes. */
   private RowComparator comparator(Vector a, Vector b) {
     boolean orderless = accepted == EQUAL || accepted == (LESS | GREATER);
     if (orderless && a instanceof TextVector x && b instanceof TextVector y) {

@@ -26,7 +26,10 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** Turns expressions that are evaluated together into nodes and conditions. */
+/**
+ * Compiles expressions that are evaluated together into trees of evaluators. Common subexpressions
+ * are shared between them.
+ */
 final class Compiler {
   private static final Set<ScalarFunction> CALENDAR =
       EnumSet.of(ScalarFunction.ADD_MONTHS, ScalarFunction.EXTRACT, ScalarFunction.DATE_TRUNC);
@@ -49,7 +52,10 @@ final class Compiler {
   private final List<Column> inputs;
   private final EvaluationBudget budget;
 
-  /** Whether a call may be computed ahead for every value that its column can have. */
+  /**
+   * Whether a call may be evaluated through a lookup table over all the values that its column can
+   * have.
+   */
   private final boolean tabulates;
 
   private final Map<Call, Integer> occurrences = new HashMap<>();
@@ -86,7 +92,10 @@ final class Compiler {
     return node;
   }
 
-  /** Selects the rows where a predicate has the wanted truth. A NULL has neither. */
+  /**
+   * Compiles a predicate that selects the rows where it is {@code wanted}. A NULL is neither true
+   * nor false.
+   */
   Condition condition(Expr predicate, boolean wanted) {
     if (predicate instanceof Call call && dictionaryColumn(call).isEmpty()) {
       ScalarFunction function = call.function();
@@ -111,7 +120,9 @@ final class Compiler {
   }
 
   /**
-   * Computes a call as rarely as it can be: once in all, once per entry or day, or once per batch.
+   * Compiles a call so that it is computed as seldom as possible: once if it is constant, once per
+   * dictionary entry or day if it reads one such column, and once per batch if it occurs several
+   * times.
    */
   private Node sparingly(Call call) {
     if (call.columns().findAny().isEmpty()) {
@@ -161,7 +172,7 @@ final class Compiler {
     return Comparison.of(comparand(call, 0), comparand(call, 1), accepted);
   }
 
-  /** One side of a comparison, at the greater of the two sides' scales. */
+  /** Compiles one side of a comparison, rescaled to the greater of the two sides' scales. */
   private Node comparand(Call call, int side) {
     Node node = node(call.argument(side));
     int scale = call.argument(side).type().scale();
@@ -186,7 +197,10 @@ final class Compiler {
     return new InList(node(call.argument(0)), call.argument(0).type(), literals);
   }
 
-  /** A filter may stop at a NULL conjunct, but CASE goes on to the next, and so to its errors. */
+  /**
+   * A filter may stop at a conjunct that is NULL. CASE must evaluate the next conjunct too, and
+   * raise its errors.
+   */
   private Condition whenClause(Expr predicate) {
     boolean connects =
         predicate instanceof Call call
@@ -262,7 +276,10 @@ final class Compiler {
     }
   }
 
-  /** Spares {@code 1 - discount} the rescaling of its 1 in every batch. */
+  /**
+   * Rescales literals at compile time, so that {@code 1 - discount} does not rescale its 1 in every
+   * batch.
+   */
   private static Call withLiteralsAtScale(Call sum) {
     int scale = Math.max(sum.argument(0).type().scale(), sum.argument(1).type().scale());
     UnaryOperator<Expr> rescale =
@@ -281,7 +298,7 @@ final class Compiler {
         || call.function() == ScalarFunction.IS_NOT_NULL;
   }
 
-  /** Whether a row costs little whatever its values are, as it does where there is no text. */
+  /** Whether the call is cheap for any argument values, which holds when no text is involved. */
   private static boolean isCheap(Call call) {
     return !call.type().equals(DataType.TEXT)
         && call.arguments().stream().noneMatch(a -> a.type().equals(DataType.TEXT));

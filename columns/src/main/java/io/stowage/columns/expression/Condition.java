@@ -4,18 +4,22 @@ import io.stowage.columns.vector.LongVector;
 import java.util.Arrays;
 import java.util.List;
 
-/** A compiled predicate that narrows a selection of rows, without a vector of truths. */
+/**
+ * A compiled predicate. It narrows a selection of rows directly, without computing a vector of
+ * booleans.
+ */
 @FunctionalInterface
 interface Condition {
   /**
-   * Keeps those of some ascending rows, at least one, that satisfy this condition.
+   * Keeps the selected rows that satisfy this predicate.
    *
-   * @param kept receives them; it may be {@code rows} itself
-   * @return how many were kept
+   * @param rows the selection, in ascending order and not empty
+   * @param kept receives the rows that pass; it may be {@code rows} itself
+   * @return how many rows were kept
    */
   int select(Scope scope, int[] rows, int count, int[] kept);
 
-  /** Each condition sees only the rows that all before it kept. */
+  /** AND: each predicate is evaluated only for the rows that all earlier ones kept. */
   static Condition all(List<Condition> conditions) {
     return (scope, rows, count, kept) -> {
       int left = conditions.getFirst().select(scope, rows, count, kept);
@@ -26,7 +30,7 @@ interface Condition {
     };
   }
 
-  /** Each condition sees only the rows that none before it kept. */
+  /** OR: each predicate is evaluated only for the rows that no earlier one kept. */
   static Condition any(List<Condition> conditions) {
     return (scope, rows, count, kept) -> {
       int[] open = Arrays.copyOf(rows, count);

@@ -7,9 +7,9 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * AND or OR as a value, in three-valued logic.
+ * Evaluates AND or OR to a vector, in three-valued logic.
  *
- * @param decisive the truth that settles a row: 0 for AND, and 1 for OR
+ * @param decisive the operand value that decides a row's result: 0 for AND, and 1 for OR
  */
 record Connective(List<Node> operands, long decisive) implements Node {
   @Override

@@ -5,8 +5,8 @@ import io.stowage.columns.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An expression without columns. It is computed when a row first reaches it, and not before: {@code
- * CASE WHEN x > 0 THEN 1 / 0 END} is no error while no x is positive.
+ * Evaluates an expression that reads no columns. It is computed when the first row needs it, and
+ * not before, so {@code CASE WHEN x > 0 THEN 1 / 0 END} raises no error while no x is positive.
  */
 final class Constant implements Node {
   private final Node node;

@@ -18,15 +18,18 @@ import java.util.function.IntFunction;
  * overflows that too does the job fail.
  */
 final class EvaluationBudget {
-  /** The room of several rows: once for their text, and once for their other values. */
+  /** The memory that several rows may use for their text, and again for their other values. */
   private static final int BATCH_BYTES = 4 * Batch.TARGET_BYTES;
 
-  /** A single row has room for so many of the longest values: two arguments, say, and a result. */
+  /**
+   * A single row may hold this many values of the maximum length at once, such as two arguments and
+   * a result.
+   */
   private static final int LONGEST_VALUES_AT_ONCE = 3;
 
   private static final int FEWEST_ROWS = 16;
 
-  /** A table of results computed ahead may have so many times the rows of one evaluation. */
+  /** A lookup table may have this many times the rows of one evaluation. */
   private static final int TABLE_FACTOR = 4;
 
   private static final int TABLE_BYTES_PER_ROW = 16;
@@ -36,7 +39,7 @@ final class EvaluationBudget {
   private WorkLimits limits = WorkLimits.current();
   private long room;
 
-  /** Text that is given up when the call that reads it returns. */
+  /** Bytes of text that are released when the call that reads them returns. */
   private long pending;
 
   /** Text that stays until the evaluation ends, because several expressions read it. */
@@ -77,12 +80,12 @@ final class EvaluationBudget {
     }
   }
 
-  /** Whether results may be computed ahead for so many values. */
+  /** Whether a lookup table with this many rows may be computed. */
   boolean allowsTable(long rows) {
     return rows <= (long) TABLE_FACTOR * mostRows();
   }
 
-  /** Whether such results, now computed, may be kept for later batches. */
+  /** Whether a computed lookup table is small enough to keep for later batches. */
   boolean allowsTable(Vector results) {
     return results.retainedBytes() <= (long) TABLE_BYTES_PER_ROW * TABLE_FACTOR * mostRows();
   }
@@ -92,17 +95,17 @@ final class EvaluationBudget {
     return Math.min(room - pending - shared, limits.rowBytes());
   }
 
-  /** A point for {@link #releaseTo}. */
+  /** Returns a mark that can be passed to {@link #releaseTo}. */
   long mark() {
     return pending;
   }
 
-  /** Notes that all results since a mark have been used up. */
+  /** Releases the memory of all results that were charged since a mark. */
   void releaseTo(long mark) {
     pending = mark;
   }
 
-  /** Counts a result, and returns it. */
+  /** Charges a result's memory to the budget, and returns the result. */
   Vector charge(Vector result) {
     if (result instanceof TextVector text) {
       pending += lengthOf(text);
@@ -118,7 +121,7 @@ final class EvaluationBudget {
     pending = mark;
   }
 
-  /** Counts a value that stays for all later evaluations, and returns it. */
+  /** Charges a constant that is kept for all later evaluations, and returns it. */
   Vector keepConstant(Vector value) {
     constants += value instanceof TextVector text ? text.totalLength() : 0;
     if (constants > (long) LONGEST_VALUES_AT_ONCE * limits.rowBytes()) {
@@ -127,7 +130,7 @@ final class EvaluationBudget {
     return value;
   }
 
-  /** Returns a vector that takes no new memory, provided that a kernel could write it out. */
+  /** Checks that an existing vector would fit the budget if a kernel copied it, and returns it. */
   Vector admit(Vector existing) {
     if (existing instanceof TextVector text) {
       requireRoom(lengthOf(text));
@@ -146,7 +149,7 @@ final class EvaluationBudget {
     return Math.max(FEWEST_ROWS, BATCH_BYTES / Long.BYTES / Math.max(nodes, 1));
   }
 
-  /** Rows are added up only where the bound is large enough to matter. */
+  /** Uses a quick upper bound while that is small, and sums the rows' lengths otherwise. */
   private static long lengthOf(TextVector text) {
     long bound = text.lengthBound();
     return bound <= Batch.TARGET_BYTES / 4 && text.size() > 1 ? bound : text.totalLength();

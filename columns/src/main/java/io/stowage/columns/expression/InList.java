@@ -9,7 +9,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 
-/** Whether a value is among some literals, by a hash table of them. */
+/** Evaluates {@code value IN (literals)} with a hash table of the literals. */
 final class InList implements Node {
   private final Node value;
   private final Vector members;
@@ -18,7 +18,10 @@ final class InList implements Node {
   /** Whether the list has a NULL, which turns every miss into NULL. */
   private final boolean open;
 
-  /** A member's row plus one, or zero where empty. So sparse that most misses find a zero. */
+  /**
+   * Each slot holds a member's row plus one, or zero if it is empty. The table is so sparse that
+   * most misses hit an empty slot.
+   */
   private final int[] slots;
 
   InList(Node value, DataType type, List<Value> literals) {

@@ -2,10 +2,10 @@ package io.stowage.columns.expression;
 
 import io.stowage.columns.vector.Vector;
 
-/** A compiled expression. */
+/** A compiled expression, which is evaluated for a batch of rows at a time. */
 @FunctionalInterface
 interface Node {
-  /** One value for each row of the scope, which has at least one. */
+  /** Returns one value for each row of the context, which has at least one row. */
   Vector evaluate(Scope scope);
 
   /** A column of the input. */
@@ -16,7 +16,7 @@ interface Node {
     }
   }
 
-  /** An expression that occurs more than once. */
+  /** An expression that occurs more than once, and whose result is computed once and reused. */
   final class Shared implements Node {
     private final Node node;
 

@@ -9,11 +9,14 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.List;
 
-/** The functions that evaluate all their arguments, and give a NULL one a meaning of their own. */
+/**
+ * Evaluates the functions that compute all their arguments but, unlike strict functions, need not
+ * return NULL when one is NULL.
+ */
 final class NullTolerant {
   private NullTolerant() {}
 
-  /** A condition that is never NULL, as a value. */
+  /** Turns a predicate that is never NULL into a BOOLEAN expression. */
   static Node truthOf(Condition condition) {
     return scope -> {
       int size = scope.rows();

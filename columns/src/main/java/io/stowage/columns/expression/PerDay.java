@@ -5,19 +5,22 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
 
 /**
- * An expression of one DATE column, computed once for each day of a range. As in {@link PerEntry},
- * that waits until it at most doubles the work done, and an error leaves the rows to be computed
- * one by one.
+ * Evaluates an expression of one DATE column through a lookup table, with one result for each day
+ * of a range. As in {@link PerEntry}, the table is built only once that at most doubles the work
+ * done so far. If any day raises an error, the rows are evaluated directly.
  */
 final class PerDay implements Node {
   private static final int MOST_DAYS = 1 << 15;
 
-  /** A range is widened by this part of itself at each end, since the next batch will differ. */
+  /**
+   * The range is widened by its length divided by this at each end, since the next batch will have
+   * other dates.
+   */
   private static final int MARGIN = 8;
 
   private final int position;
 
-  /** Takes the column as its only input. */
+  /** The expression, compiled with the DATE column as its only input. */
   private final Node node;
 
   private long rowsSinceTry;
@@ -40,7 +43,7 @@ final class PerDay implements Node {
         : node.evaluate(scope.over(Batch.of(dates.size(), dates)));
   }
 
-  /** Finds each date's row of the results, if all have one. */
+  /** Finds each date's row in the lookup table. Returns false if some date is outside it. */
   private boolean locate(LongVector dates, int[] rows) {
     long[] values = dates.values();
     int days = results.size() - 1;

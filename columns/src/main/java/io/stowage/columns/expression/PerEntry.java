@@ -7,11 +7,12 @@ import io.stowage.columns.vector.Vector;
 import org.jspecify.annotations.Nullable;
 
 /**
- * An expression of one text column, computed once for each entry of that column's dictionary.
+ * Evaluates an expression of one text column once for each entry of the column's dictionary, and
+ * looks the rows' results up.
  *
- * <p>That happens when the dictionary has served as many rows as it has entries, so it at most
- * doubles the work done until then. If any entry raises an error, rows are computed one by one
- * instead, since perhaps no row uses that entry.
+ * <p>The lookup table is built when the dictionary has been used for as many rows as it has
+ * entries, so it at most doubles the work done until then. If any entry raises an error, the rows
+ * are evaluated directly instead, because it may be an entry that no row uses.
  */
 final class PerEntry implements Node {
   /** Bounds the memory that the remembered results take. */
@@ -19,7 +20,7 @@ final class PerEntry implements Node {
 
   private final int position;
 
-  /** Takes the column as its only input. */
+  /** The expression, compiled with the text column as its only input. */
   private final Node node;
 
   private @Nullable TextEntries dictionary;
@@ -41,7 +42,10 @@ final class PerEntry implements Node {
         : values.vector;
   }
 
-  /** The values of all the scope's rows, where they lie. */
+  /**
+   * Returns the values for all rows of the context, as positions in the lookup table if there is
+   * one.
+   */
   Scope.Values lookUp(Scope scope) {
     TextVector text = (TextVector) scope.input().column(position);
     int[] codes = text.codes();

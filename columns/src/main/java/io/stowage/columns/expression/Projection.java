@@ -32,20 +32,20 @@ public final class Projection {
     }
   }
 
-  /** For batches whose columns are exactly {@code inputs}. */
+  /** Compiles expressions for batches whose columns are exactly {@code inputs}. */
   public static Projection compile(List<? extends Expr> expressions, List<Column> inputs) {
     return new Projection(expressions, inputs);
   }
 
-  /** As {@link #apply(Batch, int)}, from the first row. */
+  /** Evaluates the expressions from the first row on: see {@link #apply(Batch, int)}. */
   public Batch apply(Batch input) {
     return apply(input, 0);
   }
 
   /**
-   * One column for each expression; those that only pass an input on stay lazy. It covers the
-   * input's rows from {@code from} on, as far as their results fit in memory together. That is at
-   * least one row, and ordinarily all of them.
+   * Returns one column for each expression. Expressions that only pass an input column on stay
+   * lazy. The result covers the input's rows from {@code from} on, as many as fit in memory
+   * together. That is at least one row, and ordinarily all of them.
    */
   public Batch apply(Batch input, int from) {
     if (input.rows() == 0 || computed.isEmpty()) {

@@ -21,7 +21,7 @@ public final class RowFilter {
     condition = new Compiler(List.of(predicate), inputs, budget).condition(predicate, true);
   }
 
-  /** For batches whose columns are {@code inputs}. */
+  /** Compiles a predicate for batches whose columns are {@code inputs}. */
   public static RowFilter compile(Expr predicate, List<Column> inputs) {
     return new RowFilter(predicate, inputs);
   }
@@ -35,7 +35,10 @@ public final class RowFilter {
     return select(input, Selections.all(input.rows()), input.rows(), rows);
   }
 
-  /** Keeps those of some ascending rows, at least one, that pass. Returns how many they are. */
+  /**
+   * Narrows a selection in place to the rows that pass, and returns their number. The selection
+   * must be ascending and not empty.
+   */
   public int narrow(Batch input, int[] rows, int count) {
     if (passed.length < count) {
       passed = new int[count];
@@ -45,7 +48,7 @@ public final class RowFilter {
     return kept;
   }
 
-  /** The rows that pass, lazily. */
+  /** Returns the rows that pass, without copying them yet. */
   public Batch apply(Batch input) {
     if (scratch.length < input.rows()) {
       scratch = new int[input.rows()];
@@ -54,7 +57,7 @@ public final class RowFilter {
     return count == input.rows() ? input : input.select(scratch, count);
   }
 
-  /** How far a step got among the rows to be tried, and how many have passed so far. */
+  /** How many rows of the selection have been evaluated, and how many of them passed. */
   private record Progress(int tried, int kept) {}
 
   private int select(Batch input, int[] rows, int count, int[] kept) {

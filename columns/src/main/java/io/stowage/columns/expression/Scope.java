@@ -8,7 +8,10 @@ import java.util.IdentityHashMap;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The rows that an expression is evaluated for, and the shared results known for them. */
+/**
+ * The rows that an expression is evaluated for, and the results of common subexpressions that are
+ * already known for them.
+ */
 final class Scope {
   private final Batch input;
   private final EvaluationBudget budget;
@@ -46,7 +49,7 @@ final class Scope {
     return budget;
   }
 
-  /** Unrelated rows, under the same budget. */
+  /** Returns a context for unrelated rows, under the same memory budget. */
   Scope over(Batch other) {
     return new Scope(other, budget);
   }
@@ -55,12 +58,17 @@ final class Scope {
     return input.rows();
   }
 
-  /** Some ascending rows. They must not change while the new scope is in use. */
+  /**
+   * Returns a context for an ascending selection of these rows. The array must not change while it
+   * is in use.
+   */
   Scope narrow(int[] rows, int count) {
     return count == rows() ? this : new Scope(input.select(rows, count), budget, this, rows);
   }
 
-  /** A node's values for some rows. What needs no computing is read where it lies. */
+  /**
+   * Evaluates an expression for a selection of rows. Input columns and constants are not copied.
+   */
   Values values(Node node, int[] rows, int count) {
     return node instanceof Node.Input || node instanceof Constant
         ? new Values(node.evaluate(this), rows)
@@ -68,8 +76,8 @@ final class Scope {
   }
 
   /**
-   * Computes a node ahead for all the values that its only input may have. There is no result if it
-   * would be too large to keep, or if some value raises an error.
+   * Evaluates an expression for all the values that its only input may have. Returns null if the
+   * result is too large to keep, or if some value raises an error.
    */
   @Nullable Vector tryTable(Node node, Vector every) {
     long mark = budget.mark();
@@ -83,7 +91,7 @@ final class Scope {
     }
   }
 
-  /** Evaluates a node, unless that has been done for these rows or for more. */
+  /** Evaluates an expression, unless its result is cached for these rows or a superset of them. */
   Vector once(Node node) {
     long mark = budget.mark();
     Vector vector = recall(node).orElseGet(() -> node.evaluate(this));

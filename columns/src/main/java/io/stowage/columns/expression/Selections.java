@@ -6,23 +6,26 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Ascending row numbers, held at the start of an array. */
+/** Operations on selection vectors, which are ascending row numbers at the start of an array. */
 public final class Selections {
   private static final int[] COUNTING = IntStream.range(0, 4 * Batch.TARGET_ROWS).toArray();
 
   private Selections() {}
 
-  /** Every row. The array is shared: do not write to it. */
+  /** Selects every row. The array is shared, so the caller must not write to it. */
   public static int[] all(int count) {
     return count <= COUNTING.length ? COUNTING : IntStream.range(0, count).toArray();
   }
 
-  /** Every row, in an array of the caller's own. */
+  /** Selects every row, in a new array that the caller may change. */
   static int[] copyOfAll(int count) {
     return Arrays.copyOf(all(count), count);
   }
 
-  /** Writes the rows without some of them, possibly in place, and returns how many remain. */
+  /**
+   * Writes the selection minus the removed rows, possibly in place, and returns how many rows
+   * remain.
+   */
   static int subtract(int[] rows, int count, int[] removed, int removedCount, int[] remaining) {
     if (count == removedCount) {
       return 0;

@@ -8,15 +8,19 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import java.util.List;
 
-/** Calls a kernel for the rows where no argument is NULL. */
+/**
+ * Evaluates a strict function: the result is NULL where any argument is NULL, and a kernel computes
+ * the other rows.
+ */
 final class StrictCall implements Node {
   private final Kernel kernel;
   private final List<Node> arguments;
   private final DataType type;
 
   /**
-   * Whether to let the kernel compute the arbitrary values under NULLs too, which is cheaper than
-   * leaving them out. It ends at the first error, which may have come from one of those.
+   * Whether the kernel also computes the NULL rows, from the arbitrary values stored there, which
+   * is cheaper than filtering them out. This is switched off at the first error, since one of those
+   * values may have caused it.
    */
   private boolean speculating;
 

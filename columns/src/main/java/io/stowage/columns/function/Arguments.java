@@ -7,7 +7,7 @@ import io.stowage.columns.vector.TextBuilder;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
 
-/** The arguments of a call, for one or more rows. None is NULL. */
+/** The argument vectors that are passed to a kernel. They have one or more rows, and no NULLs. */
 public final class Arguments {
   private final Vector[] vectors;
 

@@ -16,9 +16,9 @@ import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueText;
 import java.util.Optional;
 
-/** CAST, between every two types that PostgreSQL converts. */
+/** The kernels for CAST, between every two types that PostgreSQL converts. */
 final class Casts {
-  /** So many digits cannot overflow a long. */
+  /** A number with this many digits cannot overflow a long. */
   private static final int SAFE_DIGITS = 18;
 
   private Casts() {}

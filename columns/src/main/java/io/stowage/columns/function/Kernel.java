@@ -2,7 +2,9 @@ package io.stowage.columns.function;
 
 import io.stowage.columns.vector.Vector;
 
-/** Computes a function for one or more rows. It may keep state, so it belongs to one thread. */
+/**
+ * Computes a scalar function for one or more rows. It may keep state, so it belongs to one thread.
+ */
 @FunctionalInterface
 public interface Kernel {
   Vector apply(Arguments arguments);

@@ -22,11 +22,11 @@ import io.stowage.model.type.DataType;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 
-/** The table of strict functions. */
+/** Maps each strict scalar function to its kernel. A new function is registered here. */
 public final class Kernels {
   private Kernels() {}
 
-  /** A new kernel for a call that is strict, and not a comparison. */
+  /** Creates the kernel for a call that is strict and is not a comparison. */
   public static Kernel of(Call call) {
     return switch (call.function()) {
       case NOT -> whole(truth -> truth ^ 1);
@@ -135,7 +135,7 @@ public final class Kernels {
     };
   }
 
-  /** For a literal field name, and then a DATE or TIMESTAMP. */
+  /** A kernel whose arguments are a literal field name and then a DATE or TIMESTAMP. */
   private static Kernel byField(Function<String, LongUnaryOperator> lookUp) {
     return in -> {
       LongUnaryOperator field = lookUp.apply(in.texts(0).string(0));

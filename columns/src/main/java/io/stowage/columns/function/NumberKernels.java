@@ -14,7 +14,7 @@ import java.util.function.DoubleUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
 
-/** The shapes of kernels over numbers. */
+/** Builds kernels from operations on numbers. */
 final class NumberKernels {
   private NumberKernels() {}
 
@@ -52,7 +52,10 @@ final class NumberKernels {
             in.rows(), i -> Reals.round(in.doubles(0)[i], in.longs(1)[i], rounding));
   }
 
-  /** As in C: the count wraps at the width of a machine integer, and bits that leave are lost. */
+  /**
+   * Shifts as C does: the count wraps at the width of a machine integer, and bits that are shifted
+   * out are lost.
+   */
   static Kernel shift(DataType type, LongBinaryOperator shift) {
     int countMask = type.equals(DataType.BIGINT) ? Long.SIZE - 1 : Integer.SIZE - 1;
     int unused = Long.SIZE - Byte.SIZE * type.width();

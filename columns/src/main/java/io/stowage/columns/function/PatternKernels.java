@@ -57,7 +57,10 @@ final class PatternKernels {
     return TextKernels.giving((in, row) -> Utf8.of(patterns.at(in, row).format(in.longs(0)[row])));
   }
 
-  /** Knows its text by the entries that held it, so a constant is never even looked at again. */
+  /**
+   * Caches the last compiled pattern. It recognizes the pattern by its entry, so a constant
+   * pattern's bytes are never compared again.
+   */
   private static final class LastPattern<T> {
     private final int optionsArgument;
     private final BiFunction<String, String, T> compiler;
@@ -88,7 +91,7 @@ final class PatternKernels {
     private int entry;
     String text = "";
 
-    /** Moves on to this row's text, and tells whether that is the same as before. */
+    /** Remembers this row's text, and returns whether it equals the previous one. */
     boolean stays(TextVector vector, int row) {
       if (vector.entries() == entries && vector.entry(row) == entry) {
         return true;

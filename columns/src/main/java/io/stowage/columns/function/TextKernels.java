@@ -6,11 +6,14 @@ import io.stowage.columns.text.Utf8;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextBuilder;
 
-/** The shapes of kernels that go row by row, and the text functions that need several steps. */
+/**
+ * Builds kernels from functions of one row, and implements the text functions that need several
+ * steps.
+ */
 final class TextKernels {
   private TextKernels() {}
 
-  /** Computes one row's whole number or truth. */
+  /** Computes one row's integer or BOOLEAN result. */
   interface Counter {
     long count(Arguments in, int row);
   }
@@ -20,7 +23,7 @@ final class TextKernels {
     Utf8 give(Arguments in, int row);
   }
 
-  /** Writes one row's text in pieces. */
+  /** Appends one row's text to a builder, in any number of parts. */
   interface Writer {
     void write(Arguments in, int row, TextBuilder out);
   }

@@ -1,4 +1,7 @@
-/** Binds each strict scalar function to a kernel, which never has to think of NULL arguments. */
+/**
+ * Binds each strict scalar function to a kernel, a loop over vectors that never has to handle NULL
+ * arguments.
+ */
 @NullMarked
 package io.stowage.columns.function;
 

@@ -9,7 +9,10 @@ import io.stowage.columns.vector.WideVector;
 import io.stowage.model.layout.KeyHash;
 import java.util.Arrays;
 
-/** {@link KeyHash} over vectors, bit for bit. */
+/**
+ * Computes {@link KeyHash} for whole vectors. The results are identical to hashing each row by
+ * itself.
+ */
 public final class RowHashes {
   private RowHashes() {}
 
@@ -43,7 +46,10 @@ public final class RowHashes {
     }
   }
 
-  /** Each row's word, which is arbitrary at a NULL. Nobody may change the array. */
+  /**
+   * Returns the 64-bit word that each row adds to its hash, which is arbitrary for a NULL. The
+   * caller must not change the array.
+   */
   public static long[] words(Vector key) {
     return switch (key) {
       case LongVector longs -> longs.values();

@@ -1,4 +1,4 @@
-/** The routing hash of whole batches of keys. */
+/** Computes the routing hash for whole batches of keys. */
 @NullMarked
 package io.stowage.columns.hash;
 

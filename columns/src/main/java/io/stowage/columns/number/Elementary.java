@@ -4,8 +4,8 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
 /**
- * Powers, logarithms and angles with PostgreSQL's domains. They use StrictMath, so that a task
- * gives the same bits on every machine that runs it.
+ * Powers, logarithms and trigonometric functions, with PostgreSQL's domain checks. They use
+ * StrictMath, so that a task computes the same bits on every machine.
  */
 public final class Elementary {
   private Elementary() {}
@@ -43,12 +43,12 @@ public final class Elementary {
     return StrictMath.log10(positive(value));
   }
 
-  /** The argument of a sine, cosine or tangent. */
+  /** Checks and returns the argument of a sine, cosine or tangent. */
   public static double angle(double value) {
     return atMost(Double.MAX_VALUE, value);
   }
 
-  /** The argument of an arcsine or arccosine. */
+  /** Checks and returns the argument of an arcsine or arccosine. */
   public static double ratio(double value) {
     return atMost(1, value);
   }

@@ -15,11 +15,15 @@ import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 
 /**
- * Integers or DECIMALs, which differ only in scale and range. Each operation computes the exact
- * result, rounds it once to the result type's scale, and checks it against that type's range.
+ * Exact arithmetic on a vector of integers or DECIMALs, which differ only in scale and range. Each
+ * operation computes the exact result, rounds it once to the result type's scale, and checks it
+ * against that type's range.
  */
 public record Exacts(Vector unscaled, int scale) {
-  /** Up to here both a long and a power of ten are exact doubles, so one division rounds right. */
+  /**
+   * Up to this magnitude a long is an exact double. So is a power of ten, and one division
+   * therefore rounds correctly.
+   */
   private static final long MAX_EXACT_DOUBLE = 1L << 53;
 
   /** Rounding to more places than this, either way, is like rounding to this many. */
@@ -111,8 +115,8 @@ public record Exacts(Vector unscaled, int scale) {
   }
 
   /**
-   * These values at a greater scale, for comparing only. One that outgrows every DECIMAL becomes
-   * some number beyond them all.
+   * Rescales the values to a greater scale, for comparisons only. A value that would overflow every
+   * DECIMAL is clamped to one just outside their range.
    */
   public Vector comparableAt(int greaterScale) {
     return atScale(greaterScale)
@@ -128,7 +132,10 @@ public record Exacts(Vector unscaled, int scale) {
             });
   }
 
-  /** The slow way, for what does not fit 128 bits on the way to its result. */
+  /**
+   * Computes row by row in BigDecimal, for operations whose intermediate values do not fit 128
+   * bits.
+   */
   static Vector generate(int size, DataType type, IntFunction<BigDecimal> valueOfRow) {
     WideBuilder builder = new WideBuilder(size);
     for (int i = 0; i < size; i++) {

@@ -9,11 +9,14 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import java.util.Locale;
 
-/** The range of each numeric type, and the errors of leaving it. */
+/** Checks that results fit their numeric type, and creates the errors for those that do not. */
 final class Limits {
   private Limits() {}
 
-  /** These unscaled values, if all fit an integer or DECIMAL type. */
+  /**
+   * Returns the unscaled values if all of them fit an integer or DECIMAL type, and throws
+   * otherwise.
+   */
   static Vector require(Vector values, DataType type) {
     Vector narrowest = values instanceof WideVector wide ? wide.narrow() : values;
     boolean fits =

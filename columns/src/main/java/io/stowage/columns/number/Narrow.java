@@ -5,7 +5,8 @@ import io.stowage.columns.vector.Vector;
 import java.util.Optional;
 
 /**
- * Loops over 64-bit numbers. Each gives nothing if any row overflows, and has no branch per row.
+ * Arithmetic loops over 64-bit integers, without a branch per row. Each returns an empty result if
+ * any row overflows.
  */
 final class Narrow {
   private Narrow() {}
@@ -82,7 +83,10 @@ final class Narrow {
     return LongVector.of(remainders);
   }
 
-  /** The limits must lie on either side of zero, and not be the least long. */
+  /**
+   * Whether all values are within the limits. These must be on either side of zero, and neither may
+   * be {@code Long.MIN_VALUE}.
+   */
   static boolean within(long[] values, int size, long least, long most) {
     long outside = 0;
     for (int i = 0; i < size; i++) {
@@ -92,7 +96,7 @@ final class Narrow {
     return outside >= 0;
   }
 
-  /** No magnitude exceeds two to this power. */
+  /** Returns an exponent such that no value's magnitude exceeds two to that power. */
   private static int bits(long[] values, int size) {
     long any = 0;
     for (int i = 0; i < size; i++) {

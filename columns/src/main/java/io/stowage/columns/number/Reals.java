@@ -83,7 +83,9 @@ public final class Reals {
     return Limits.require(LongVector.generate(size, cast), type);
   }
 
-  /** A result, unless it is infinite while its argument was not. */
+  /**
+   * Returns the result, or throws an overflow error if it is infinite while its argument was not.
+   */
   static double finite(double result, double argument) {
     if (Double.isInfinite(result) && !Double.isInfinite(argument)) {
       throw outOfRange("overflow");

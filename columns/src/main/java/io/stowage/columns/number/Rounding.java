@@ -2,7 +2,7 @@ package io.stowage.columns.number;
 
 import java.math.RoundingMode;
 
-/** What becomes of a quotient's fraction. */
+/** How the fraction of a quotient is rounded. */
 public enum Rounding {
   HALF_AWAY(RoundingMode.HALF_UP),
   TOWARD_ZERO(RoundingMode.DOWN),

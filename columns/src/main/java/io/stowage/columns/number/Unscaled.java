@@ -11,13 +11,13 @@ import java.math.BigInteger;
 import java.util.Optional;
 
 /**
- * Arithmetic on whole numbers in 64 bits, or else in 128. Where neither will do it gives nothing,
- * and the caller turns to BigDecimal.
+ * Arithmetic on unscaled DECIMAL values, in 64 bits if possible and otherwise in 128. If that
+ * overflows too, the result is empty and the caller falls back to BigDecimal.
  */
 final class Unscaled {
   static final int LONG_DIGITS = 18;
 
-  /** Ten to the power of each row's number. */
+  /** Row {@code n} holds ten to the power of {@code n}. */
   static final WideVector POWERS = powers();
 
   private Unscaled() {}
@@ -68,7 +68,7 @@ final class Unscaled {
         .flatMap(multiple -> subtract(a, multiple));
   }
 
-  /** Moves the decimal point so many digits to the right, or if negative to the left. */
+  /** Multiplies by ten to the power of {@code digits}, which may be negative. */
   static Optional<Vector> shift(Vector values, int digits, Rounding rounding) {
     if (digits == 0) {
       return Optional.of(values);

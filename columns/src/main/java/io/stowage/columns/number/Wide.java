@@ -4,7 +4,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.WideVector;
 import java.util.Optional;
 
-/** Loops over 128-bit numbers. Each gives nothing if any row overflows. */
+/** Arithmetic loops over 128-bit integers. Each returns an empty result if any row overflows. */
 final class Wide {
   private static final long HALF_MASK = 0xFFFF_FFFFL;
 
@@ -40,7 +40,7 @@ final class Wide {
     return differences.unless(overflow < 0);
   }
 
-  /** Two 64-bit factors, whose product always fits. */
+  /** Multiplies 64-bit factors, whose product always fits. */
   static Vector multiply(long[] a, long[] b, int size) {
     Wide products = new Wide(size);
     for (int i = 0; i < size; i++) {
@@ -56,7 +56,7 @@ final class Wide {
       long bHigh = magnitudeHigh(b, i);
       long aLow = magnitudeLow(a, i);
       long bLow = magnitudeLow(b, i);
-      // At most one factor may have a high word. It meets the other's low word.
+      // At most one factor may have a high word, which is multiplied by the other's low word.
       long big = aHigh | bHigh;
       long small = aHigh != 0 ? bLow : aLow;
       long carried = Math.unsignedMultiplyHigh(aLow, bLow);
@@ -104,7 +104,10 @@ final class Wide {
     return first << 32 | digit(remainder, rest & HALF_MASK, normalized);
   }
 
-  /** Guesses from the divisor's top half, which overshoots by two at most. */
+  /**
+   * Computes one quotient digit. The first estimate uses only the divisor's top half, and is too
+   * large by at most two.
+   */
   private static long digit(long top, long next, long divisor) {
     long guess = Long.divideUnsigned(top, divisor >>> 32);
     long rest = top - guess * (divisor >>> 32);

@@ -1,11 +1,12 @@
 package io.stowage.columns.route;
 
 /**
- * Ascending numbers, possibly repeated, with a table over the span from the first to the last. A
- * search is needed only for a value in a bucket that several of them cut.
+ * Finds a value's position among ascending partition bounds, which may repeat. The range from the
+ * first bound to the last is divided into equal buckets, and a table gives the bounds in each. A
+ * binary search is needed only in a bucket that holds several bounds.
  */
 final class Boundaries {
-  /** With 2^5 buckets for each boundary, few values land in a bucket that is cut. */
+  /** With 2^5 buckets for each bound, few values fall into a bucket that holds one. */
   private static final int SPARE_BITS = 5;
 
   private static final int MAX_BITS = 15;
@@ -15,10 +16,13 @@ final class Boundaries {
   private final long end;
   private final int shift;
 
-  /** The number of boundaries in earlier buckets; then the number of all. */
+  /**
+   * For each bucket, the number of bounds in earlier buckets. The last element is the number of all
+   * bounds.
+   */
   private final int[] before;
 
-  /** There must be at least one. */
+  /** There must be at least one bound. */
   Boundaries(long[] boundaries) {
     this.boundaries = boundaries;
     origin = boundaries[0];
@@ -61,7 +65,10 @@ final class Boundaries {
     return low;
   }
 
-  /** One or zero, without a branch: among few partitions no processor could predict it. */
+  /**
+   * Returns one or zero without a branch, which the processor could not predict when there are few
+   * partitions.
+   */
   private static int isLess(long a, long b) {
     long difference = a - b;
     return (int) ((difference ^ ((a ^ b) & (difference ^ a))) >>> 63);

@@ -9,7 +9,7 @@ import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
 import java.util.List;
 
-/** Looks each row's hash up among the bounds. */
+/** Routes each row by looking the hash of its keys up among the scheme's bounds. */
 final class HashRouter implements Router {
   private final Boundaries bounds;
 

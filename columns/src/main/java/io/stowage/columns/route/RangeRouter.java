@@ -13,7 +13,10 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** Searches the bounds by the first key's prefix, and compares whole keys only on a tie. */
+/**
+ * Routes each row by the range that its keys are in. It searches by the first key's prefix, and
+ * compares whole keys only on a tie.
+ */
 final class RangeRouter implements Router {
   private final List<Direction> directions;
   private final KeyPrefixes firstKey;

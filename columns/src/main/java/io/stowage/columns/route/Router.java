@@ -4,7 +4,10 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 
-/** {@link Scheme#partitionOf} for whole batches. Immutable, and safe to share between threads. */
+/**
+ * Computes {@link Scheme#partitionOf} for whole batches. Immutable, and safe to share between
+ * threads.
+ */
 public interface Router {
   static Router of(Scheme scheme) {
     if (scheme.isOpen()) {

@@ -13,7 +13,7 @@ public final class Split {
     this.starts = starts;
   }
 
-  /** Groups rows by what {@link Router#partitions} said, of so many partitions. */
+  /** Groups rows by the partitions that {@link Router#partitions} assigned to them. */
   public static Split of(int[] partitionOfRow, int partitions) {
     int[] starts = new int[partitions + 1];
     for (int partition : partitionOfRow) {
@@ -47,7 +47,7 @@ public final class Split {
     return end(partition) - start(partition);
   }
 
-  /** One partition's rows of the batch that was routed, lazily. */
+  /** Returns one partition's rows of the batch that was routed, without copying them yet. */
   public Batch select(Batch batch, int partition) {
     int count = count(partition);
     return count == rows.length

@@ -1,4 +1,4 @@
-/** Which partition each row of a batch belongs to. */
+/** Finds the partition that each row of a batch belongs to. */
 @NullMarked
 package io.stowage.columns.route;
 

@@ -16,10 +16,13 @@ import java.util.List;
  * twice, and a prefix, a suffix or an infix costs one comparison or one search.
  */
 public final class LikePattern {
-  /** Each wildcard becomes some objects, which take a hundred times its one byte. */
+  /** Limits memory: the objects for one wildcard take about a hundred bytes. */
   private static final int MOST_WILDCARDS = 10_000;
 
-  /** The JVM's search cannot be cancelled, and may read the clue again at every position. */
+  /**
+   * The JVM's substring search cannot be cancelled, and may compare the whole literal at every
+   * position, so the literal is kept short.
+   */
   private static final int LONGEST_CLUE = 32;
 
   private final Segment[] segments;
@@ -82,8 +85,9 @@ public final class LikePattern {
   }
 
   /**
-   * Matches every row. If the rows lie end to end, only those are tried in which one search of the
-   * whole buffer finds the clue; the JVM does that with vector instructions.
+   * Matches every row. If the rows are contiguous in their buffer, the whole buffer is searched for
+   * the pattern's longest literal, which the JVM does with vector instructions. Only the rows that
+   * contain it are then matched in full.
    */
   public LongVector matchAll(TextVector text) {
     if (clue.isEmpty() || text.codes() != null) {
@@ -123,7 +127,10 @@ public final class LikePattern {
     return new StowageException(SqlState.INVALID_ESCAPE_SEQUENCE, message);
   }
 
-  /** Literals, possibly empty, with any one character between each and the next. */
+  /**
+   * The part of a pattern between two {@code %}: literals, possibly empty, that are separated by
+   * {@code _}.
+   */
   private static final class Segment {
     private final Utf8[] literals;
     private final int characters;
@@ -133,7 +140,7 @@ public final class LikePattern {
       characters = literals.stream().mapToInt(Utf8::characters).sum() + literals.size() - 1;
     }
 
-    /** Or -1. */
+    /** Returns the end of a match that begins at {@code start}, or -1 if there is none. */
     int endOfMatchAt(Utf8 text, int start) {
       if (characters == 0) {
         return start;
@@ -141,7 +148,7 @@ public final class LikePattern {
       return text.hasAt(start, literals[0]) ? endOfRest(text, start) : -1;
     }
 
-    /** Or -1. */
+    /** Returns the end of the first match at or after {@code from}, or -1 if there is none. */
     int endOfFirstMatch(Utf8 text, int from) {
       int start = text.find(literals[0], from);
       while (start >= 0) {
@@ -167,7 +174,9 @@ public final class LikePattern {
       return start >= from && endOfMatchAt(text, start) == text.to;
     }
 
-    /** Goes on from a start at which the first literal is known to match. */
+    /**
+     * Matches the rest of the segment, from a position where its first literal is known to match.
+     */
     private int endOfRest(Utf8 text, int start) {
       int at = start + literals[0].octets();
       for (int i = 1; i < literals.length; i++) {

@@ -28,7 +28,10 @@ public final class Regex {
   /** A match keeps the position of every group for every instruction. */
   private static final int MOST_POSITIONS = 1 << 20;
 
-  /** A match of more steps than this, about a millisecond, looks for a cancellation as it goes. */
+  /**
+   * A match that may take more steps than this, about a millisecond, checks for cancellation as it
+   * runs.
+   */
   private static final int LONG_MATCH = 100_000;
 
   private final Pattern pattern;
@@ -138,7 +141,8 @@ public final class Regex {
   }
 
   /**
-   * The library recurses along a run of optional parts. A worker's threads have the stack for that.
+   * The library recurses along a sequence of optional parts. A worker's threads have enough stack
+   * for that.
    */
   private static boolean find(Matcher match, int from) {
     WorkLimits.checkCancelled();
@@ -164,7 +168,7 @@ public final class Regex {
         "the regular expression is too complex; use a shorter one, or smaller counts");
   }
 
-  /** Lets a match be cancelled, by looking whenever the library reads a character. */
+  /** Makes a match cancellable, by checking whenever the library reads a character. */
   private record CancellableText(String text) implements CharSequence {
     @Override
     public char charAt(int index) {

@@ -9,7 +9,7 @@ import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HexFormat;
 
-/** Functions that make new text. Those that take a builder add to its unfinished row. */
+/** SQL functions that compute new text. Those that take a builder append to its unfinished row. */
 public final class Rewriting {
 
   private static final int CASE_BIT = 'a' - 'A';
@@ -38,7 +38,10 @@ public final class Rewriting {
     return new Utf8(bytes, 0, bytes.length);
   }
 
-  /** Writes what {@code text} lacks of the length, cut from repeats of the fill. */
+  /**
+   * Writes the padding that brings {@code text} to {@code length} characters, made of repeats of
+   * {@code fill}.
+   */
   public static void padding(Utf8 text, long length, Utf8 fill, TextBuilder out) {
     long missing = Math.max(length, 0) - text.characters();
     int unit = fill.characters();
@@ -122,7 +125,10 @@ public final class Rewriting {
     return TextVector.flat(bytes, offsets, null, flat.size());
   }
 
-  /** A word at a time. An addition carries into a byte's top bit from a given value on. */
+  /**
+   * Processes eight bytes at a time. Adding a constant sets a byte's top bit exactly if the byte is
+   * at least a given value.
+   */
   private static void flipCase(byte[] bytes, char first) {
     long fromFirst = Utf8.LOW_BITS * (0x80 - first);
     long pastLast = Utf8.LOW_BITS * (0x80 - first - 26);

@@ -3,7 +3,7 @@ package io.stowage.columns.text;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** Functions that give a part of their text. */
+/** SQL functions that return a part of their text, or find one. */
 public final class Slicing {
   private Slicing() {}
 
@@ -19,12 +19,12 @@ public final class Slicing {
     return substring(text, start).take(start >= 1 ? length : Math.max(length + start, 1) - 1);
   }
 
-  /** A negative count leaves out so many characters at the other end. */
+  /** A negative count leaves out that many characters at the end. */
   public static Utf8 left(Utf8 text, long count) {
     return text.take(count >= 0 ? count : text.characters() + count);
   }
 
-  /** As {@link #left}. */
+  /** A negative count leaves out that many characters at the start. */
   public static Utf8 right(Utf8 text, long count) {
     return text.drop(count >= 0 ? text.characters() - count : -Math.max(count, -Long.MAX_VALUE));
   }

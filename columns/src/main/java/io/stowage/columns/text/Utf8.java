@@ -9,14 +9,17 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.nio.charset.StandardCharsets;
 
-/** A view of one value's bytes. Counts are in characters, and positions in bytes of the buffer. */
+/**
+ * A view of one text value's UTF-8 bytes. Counts are in characters, and positions are byte offsets
+ * in the buffer.
+ */
 public final class Utf8 {
   static final VarHandle WORDS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   static final long LOW_BITS = 0x0101_0101_0101_0101L;
   static final long HIGH_BITS = 0x8080_8080_8080_8080L;
 
-  /** A step of a loop that reads more bytes than this looks for a cancellation first. */
+  /** A loop iteration that reads more bytes than this checks for cancellation first. */
   private static final int LONG_STEP = 256;
 
   final byte[] bytes;
@@ -83,7 +86,7 @@ public final class Utf8 {
     return new Utf8(bytes, start, end);
   }
 
-  /** The position so many characters on, or the end. */
+  /** Returns the position {@code count} characters later, or the end if there are fewer. */
   int after(int position, long count) {
     int at = position;
     long left = count;
@@ -148,7 +151,8 @@ public final class Utf8 {
   }
 
   /**
-   * A search, or a loop of searches, can take the product of two lengths, and so hours for one row.
+   * Checks for cancellation before a long read. A search can take time proportional to the product
+   * of two lengths, which may be hours for one row.
    */
   static void beforeReading(int count) {
     if (count > LONG_STEP) {

@@ -1,4 +1,4 @@
-/** Functions of text, worked on its UTF-8 bytes under the C collation. */
+/** Text functions, which work directly on UTF-8 bytes under the C collation. */
 @NullMarked
 package io.stowage.columns.text;
 

@@ -1,8 +1,9 @@
 package io.stowage.columns.time;
 
 /**
- * Days to dates and back, without objects. Years are astronomical: 1 BC is year 0. The arithmetic
- * counts years from March, so that the leap day comes last, in eras of 400 years.
+ * Converts between day numbers and calendar dates without allocating objects. Years are
+ * astronomical: 1 BC is year 0. The arithmetic starts years in March, so that the leap day comes
+ * last, and works in eras of 400 years.
  */
 public final class Civil {
   private static final int DAYS_PER_ERA = 146_097;
@@ -51,7 +52,10 @@ public final class Civil {
     return month == 12 ? 31 : (int) (day(year, month + 1, 1) - day(year, month, 1));
   }
 
-  /** The year, above a byte each for month and day. */
+  /**
+   * Returns the date packed into a long: the day in the lowest byte, the month in the next, and the
+   * year above them.
+   */
   private static long fields(long day) {
     long quarterDays = 4 * (day + EPOCH) + 3;
     long inCentury = quarterDays % DAYS_PER_ERA | 3;

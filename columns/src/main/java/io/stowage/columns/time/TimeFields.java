@@ -9,7 +9,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.function.LongUnaryOperator;
 
-/** The fields that EXTRACT and DATE_TRUNC name. */
+/** Computes the fields of dates and timestamps for EXTRACT and DATE_TRUNC. */
 public final class TimeFields {
   private TimeFields() {}
 
@@ -86,7 +86,7 @@ public final class TimeFields {
     return Civil.day(year - Math.floorMod(year - origin, years), 1, 1);
   }
 
-  /** People count from 1 AD straight back to 1 BC. */
+  /** Converts an astronomical year to the usual numbering, in which 1 BC directly precedes 1 AD. */
   private static long withoutZero(long astronomical) {
     return astronomical > 0 ? astronomical : astronomical - 1;
   }

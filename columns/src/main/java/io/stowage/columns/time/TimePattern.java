@@ -14,7 +14,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** A pattern of TO_CHAR for TIMESTAMPs. */
+/** Formats TIMESTAMPs by a TO_CHAR pattern. */
 public final class TimePattern {
   /** Quoted text, a keyword with its modifiers, or any other character. */
   private static final Pattern TOKEN =

@@ -13,17 +13,20 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * Some rows, as one vector for each column; there may be no columns. Immutable, and safe to share
- * between threads.
+ * A set of rows, stored as one vector for each column. It may have no columns. Immutable, and safe
+ * to share between threads.
  *
  * <p>Selecting rows is lazy: a column is gathered when first read, so one that nobody reads costs
  * nothing. Such a batch keeps its source alive: {@link #compact} it before keeping it.
  */
 public final class Batch {
-  /** What producers aim for. Consumers must take batches of any size. */
+  /** The number of rows that producers aim for. Consumers must accept batches of any size. */
   public static final int TARGET_ROWS = 4096;
 
-  /** What a batch of several rows may take once it is written out: see {@link BatchSlices}. */
+  /**
+   * The most bytes that a batch of several rows should take once its values are expanded: see
+   * {@link BatchSlices}.
+   */
   public static final int TARGET_BYTES = 1 << 20;
 
   private final int rows;
@@ -51,7 +54,7 @@ public final class Batch {
     return new Batch(rows, columns);
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public static Batch ofRows(List<DataType> types, List<List<Value>> rows) {
     BatchBuilder builder = new BatchBuilder(types, rows.size());
     rows.forEach(builder::append);
@@ -107,17 +110,21 @@ public final class Batch {
     return new Batch(rows, projected);
   }
 
-  /** This batch's columns and then the other's, still lazy. */
+  /** Returns this batch's columns followed by the other's, still lazy. */
   public Batch beside(Batch other) {
     if (other.rows != rows) {
-      throw new IllegalArgumentException("%d rows beside %d".formatted(other.rows, rows));
+      throw new IllegalArgumentException(
+          "cannot combine the columns of batches with %d and %d rows".formatted(other.rows, rows));
     }
     LazyColumn[] both = Arrays.copyOf(columns, width() + other.width());
     System.arraycopy(other.columns, 0, both, width(), other.width());
     return new Batch(rows, both);
   }
 
-  /** The first {@code count} of {@code chosen}, in any order. The caller may reuse the array. */
+  /**
+   * Selects the rows in the first {@code count} elements of {@code chosen}, which may be in any
+   * order. The caller may reuse the array.
+   */
   public Batch select(int[] chosen, int count) {
     return selectOwned(Arrays.copyOf(chosen, count), false);
   }
@@ -142,9 +149,9 @@ public final class Batch {
   }
 
   /**
-   * For each of the first rows, false if it plainly repeats the row before: a join has selected the
-   * same source row again, say. Nothing is gathered and no text is read, so equal rows may be
-   * missed.
+   * For each of the first {@code count} rows, returns false if it is known to repeat the previous
+   * row, for example because a join selected the same source row again. Nothing is gathered and no
+   * text is read, so equal rows may be missed.
    */
   public boolean[] mayChange(int count) {
     boolean[] changes = new boolean[count];
@@ -176,9 +183,9 @@ public final class Batch {
   }
 
   /**
-   * At least what the rows would take if every value were written out, with no dictionary and no
-   * sharing. It is exact if that is above {@link #TARGET_BYTES}; an ordinary batch is sized without
-   * a look at each row. Nothing is gathered.
+   * An upper bound on the size of the rows if every value were stored separately, with no
+   * dictionary and no sharing. It is exact if it is above {@link #TARGET_BYTES}; an ordinary batch
+   * is sized without reading each row. Nothing is gathered.
    */
   public long expandedBytes() {
     long fixed = (long) rows * fixedBytesPerRow();
@@ -206,7 +213,7 @@ public final class Batch {
     return lengths;
   }
 
-  /** What the rows weigh in the fixed measure behind the byte bound. */
+  /** The size of the rows in the fixed, uncompressed measure that shuffled bytes are counted in. */
   public Measure measure(List<DataType> types) {
     long bytes = (long) rows * Measure.ROW_BYTES;
     for (int c = 0; c < columns.length; c++) {
@@ -215,12 +222,12 @@ public final class Batch {
     return new Measure(rows, bytes);
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public List<Value> row(int row, List<DataType> types) {
     return IntStream.range(0, width()).mapToObj(c -> column(c).value(row, types.get(c))).toList();
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public List<List<Value>> toRows(List<DataType> types) {
     return IntStream.range(0, rows).mapToObj(row -> row(row, types)).toList();
   }

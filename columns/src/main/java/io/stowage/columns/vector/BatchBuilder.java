@@ -24,7 +24,7 @@ public final class BatchBuilder {
     return rows;
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public void append(List<Value> row) {
     for (int c = 0; c < columns.length; c++) {
       columns[c].append(row.get(c));
@@ -67,7 +67,10 @@ public final class BatchBuilder {
     return batch;
   }
 
-  /** Starts again in the same arrays. What was built before must not be read any more. */
+  /**
+   * Empties the builder and reuses its arrays. Batches that were built before must not be read any
+   * more.
+   */
   public void clear() {
     for (VectorBuilder column : columns) {
       column.clear();

@@ -33,7 +33,7 @@ public final class BatchSlices implements Iterator<Batch> {
   }
 
   /**
-   * Cuts a batch by what its rows will grow to.
+   * Splits a batch by the size that its rows will have after an operator has extended them.
    *
    * @param sized has a row for each of the batch's, and is measured in its place
    * @param extraBytesPerRow is added to the size of each row
@@ -59,7 +59,10 @@ public final class BatchSlices implements Iterator<Batch> {
     return batch.slice(from, ends[returned++]);
   }
 
-  /** The slices are about equal, so that a batch just over the target leaves no tiny rest. */
+  /**
+   * Makes slices of about equal size, so that a batch just over the target leaves no tiny
+   * remainder.
+   */
   private static int[] ends(Batch sized, long extraBytesPerRow) {
     long[] text = sized.textLengths();
     WorkLimits limits = WorkLimits.current();

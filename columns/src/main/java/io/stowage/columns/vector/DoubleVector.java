@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.IntToDoubleFunction;
 import org.jspecify.annotations.Nullable;
 
-/** DOUBLEs. */
+/** A vector of DOUBLEs. */
 public final class DoubleVector extends Vector {
   private final double[] values;
 
@@ -21,7 +21,10 @@ public final class DoubleVector extends Vector {
     return new DoubleVector(values, null, values.length);
   }
 
-  /** Costs a call for each row, so the hottest kernels have loops of their own. */
+  /**
+   * Builds a vector with one call for each row. The hottest kernels avoid that cost with their own
+   * loops.
+   */
   public static DoubleVector generate(int size, IntToDoubleFunction valueOfRow) {
     double[] values = new double[size];
     Arrays.setAll(values, valueOfRow);

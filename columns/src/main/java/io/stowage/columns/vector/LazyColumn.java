@@ -88,7 +88,7 @@ final class LazyColumn {
     Changes.mark(source.nulls(), changes);
   }
 
-  /** Values of a fixed width are weighed without being gathered. */
+  /** Returns the column's measured size. Values of a fixed width are not gathered for that. */
   long weight(DataType type) {
     if (rows == null || padded || source instanceof TextVector) {
       return vector().weight(type);
@@ -105,7 +105,7 @@ final class LazyColumn {
     };
   }
 
-  /** At least the length of all its text, found without gathering it. */
+  /** An upper bound on the total length of its text, found without gathering it. */
   long textBound() {
     if (!(source instanceof TextVector text)) {
       return 0;

@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /** BOOLEANs (0 or 1), integers, DATEs, TIMESTAMPs, and unscaled DECIMALs that fit 64 bits. */
 public final class LongVector extends Vector {
   /**
-   * The values of every vector of only NULLs. A partial aggregate pads each row with many of them.
+   * The values array that all vectors of only NULLs share. A partial aggregate pads each row with
+   * many NULLs.
    */
   private static final long[] UNREAD = new long[Nulls.SHARED_ROWS];
 
@@ -27,7 +28,10 @@ public final class LongVector extends Vector {
     return new LongVector(values, null, values.length);
   }
 
-  /** Costs a call for each row, so the hottest kernels have loops of their own. */
+  /**
+   * Builds a vector with one call for each row. The hottest kernels avoid that cost with their own
+   * loops.
+   */
   public static LongVector generate(int size, IntToLongFunction valueOfRow) {
     long[] values = new long[size];
     Arrays.setAll(values, valueOfRow);

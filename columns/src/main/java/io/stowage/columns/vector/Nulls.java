@@ -3,7 +3,7 @@ package io.stowage.columns.vector;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Operations on a vector's NULL flags, where no array means no NULLs. */
+/** Operations on a vector's NULL flags. A missing array means that there are no NULLs. */
 public final class Nulls {
   /** Vectors of only NULLs share their arrays, up to this size. */
   static final int SHARED_ROWS = 2 * Batch.TARGET_ROWS;
@@ -13,12 +13,12 @@ public final class Nulls {
 
   private Nulls() {}
 
-  /** At least so many set flags, which nobody may change. */
+  /** Returns at least {@code size} flags that are all set. The caller must not change them. */
   public static boolean[] all(int size) {
     return size <= SHARED_ROWS ? ALL : filled(size);
   }
 
-  /** The flags, or nothing if none is set. */
+  /** Returns the flags, or null if none is set. */
   public static boolean @Nullable [] ifAny(boolean @Nullable [] nulls, int size) {
     return nulls == null || matches(nulls, size, NONE) ? null : nulls;
   }
@@ -33,7 +33,7 @@ public final class Nulls {
     return nulls == ALL;
   }
 
-  /** Compares by the JVM's own routine, which takes dozens of flags at a time. */
+  /** Uses the JVM's array comparison, which checks dozens of flags at a time. */
   private static boolean matches(boolean[] nulls, int size, boolean[] uniform) {
     for (int from = 0; from < size; from += uniform.length) {
       int count = Math.min(size - from, uniform.length);
@@ -50,7 +50,9 @@ public final class Nulls {
     return nulls;
   }
 
-  /** NULL where either is. The result may be one of the arguments. */
+  /**
+   * Returns flags that are set where either argument's are. The result may be one of the arguments.
+   */
   public static boolean @Nullable [] either(
       boolean @Nullable [] a, boolean @Nullable [] b, int size) {
     if (a == null || b == null) {

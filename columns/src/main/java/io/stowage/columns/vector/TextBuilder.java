@@ -6,10 +6,10 @@ import java.util.Arrays;
 
 /** Builds a {@link TextVector} with its own copy of each row's bytes. */
 public final class TextBuilder extends VectorBuilder {
-  /** How many bytes may be set aside for rows that have not come yet. */
+  /** The most bytes that are allocated in advance for rows that have not been appended yet. */
   private static final int LONGEST_GUESS = 1 << 18;
 
-  /** Likewise, as a multiple of the bytes that have come. */
+  /** A second limit on that allocation, as a multiple of the bytes appended so far. */
   private static final int BOLDEST_GUESS = 16;
 
   private final long byteLimit;
@@ -53,7 +53,7 @@ public final class TextBuilder extends VectorBuilder {
     used += length;
   }
 
-  /** Adds bytes to the unfinished row so many times. */
+  /** Appends the same bytes to the unfinished row {@code times} times. */
   public void extendRepeatedly(byte[] source, int from, int to, long times) {
     long total = (long) (to - from) * Math.clamp(times, 0, Integer.MAX_VALUE);
     if (total == 0) {
@@ -137,7 +137,7 @@ public final class TextBuilder extends VectorBuilder {
     }
   }
 
-  /** Lengths first, so that the bytes are copied by a loop that checks for nothing. */
+  /** Computes the offsets first, so that the loop that copies the bytes needs no checks. */
   @Override
   void copyRows(Vector source, int[] rows, int from, int count) {
     TextVector text = (TextVector) source;

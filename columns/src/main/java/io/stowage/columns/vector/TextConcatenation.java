@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Objects;
 
 /**
- * Puts texts end to end. If their dictionaries are small it is those that are put together, so that
- * whoever reads the result can still work once for each entry.
+ * Concatenates text vectors. If their dictionaries are small, the result is dictionary-encoded too,
+ * so that its readers can still work once per entry.
  */
 final class TextConcatenation {
   private static final int FEWEST_ROWS_PER_ENTRY = 2;

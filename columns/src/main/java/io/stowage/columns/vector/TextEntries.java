@@ -5,9 +5,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Byte strings laid end to end: entry {@code e} runs from {@code offsets[e]} to {@code offsets[e +
- * 1]}. Entries may repeat. Vectors that share a dictionary share this very object, so what has been
- * computed for each entry can be remembered by its identity.
+ * Byte strings that are stored contiguously: entry {@code e} runs from {@code offsets[e]} to {@code
+ * offsets[e + 1]}. Entries may repeat. Vectors that share a dictionary share the same instance, so
+ * results computed per entry can be cached by its identity.
  */
 public final class TextEntries {
   static final TextEntries ONE_EMPTY = new TextEntries(new byte[0], new int[2], 1);

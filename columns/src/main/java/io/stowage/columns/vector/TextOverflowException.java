@@ -1,8 +1,8 @@
 package io.stowage.columns.vector;
 
 /**
- * Says that text would outgrow the room that it was given, before the memory is taken. Whoever set
- * the limit catches this, and tries fewer rows or reports the error.
+ * Thrown when text would exceed its memory limit, before the memory is allocated. The code that set
+ * the limit catches it, and tries fewer rows or reports an error.
  */
 public final class TextOverflowException extends RuntimeException {
   private static final long serialVersionUID = 1;

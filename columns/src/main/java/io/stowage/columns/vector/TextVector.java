@@ -8,8 +8,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * TEXT as UTF-8, or BYTES. Each row, a NULL one too, names an entry: by its code, or without codes
- * the entry of its own number. So dictionary pages and gathers copy no bytes.
+ * A vector of TEXT (as UTF-8) or BYTES. Each row, even a NULL one, refers to an entry. If the
+ * vector has codes, row {@code i} refers to entry {@code codes[i]}, and otherwise to entry {@code
+ * i}. So reading a dictionary page or gathering rows copies no bytes.
  */
 public final class TextVector extends Vector {
   private final TextEntries entries;
@@ -70,7 +71,7 @@ public final class TextVector extends Vector {
     return codes == null || nulls() != null ? lengthOfPresent() : lengthOf(offsets, codes, size());
   }
 
-  /** At least {@link #totalLength}, found without a look at each row. */
+  /** An upper bound on {@link #totalLength}, found without reading each row. */
   public long lengthBound() {
     return codes == null
         ? (long) entries.offsets()[size()] - entries.offsets()[0]

@@ -6,11 +6,11 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One column of a batch. A vector knows its physical form only; its {@link DataType} is known from
- * where it stands.
+ * One column of a batch. A vector knows only its physical representation; the plan knows its {@link
+ * DataType}.
  *
- * <p>Vectors are immutable by agreement: they take and show their arrays without copying, and
- * nobody writes to those. An array may be longer than the vector. What it holds at a NULL row is
+ * <p>Vectors are immutable by convention: they take and expose their arrays without copying, and
+ * nobody may write to those. An array may be longer than the vector. Its content at a NULL row is
  * arbitrary, but safe to read.
  */
 public abstract sealed class Vector permits LongVector, DoubleVector, WideVector, TextVector {
@@ -30,7 +30,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
     return of(type, List.of(value)).repeat(0, size);
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public static Vector of(DataType type, List<Value> values) {
     VectorBuilder builder = VectorBuilder.of(type, values.size());
     values.forEach(builder::append);
@@ -76,7 +76,10 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
     return nulls != null && nulls[row];
   }
 
-  /** Whether every row is known to be NULL without a look at them. False proves nothing. */
+  /**
+   * Whether every row is known to be NULL without reading the flags. A vector may have only NULLs
+   * even if this is false.
+   */
   public final boolean isAllNull() {
     return Nulls.areShared(nulls);
   }
@@ -85,7 +88,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
     return Nulls.count(nulls, size);
   }
 
-  /** The same values under other NULLs. */
+  /** Returns the same values with other NULL flags. */
   public abstract Vector withNulls(boolean @Nullable [] replacement);
 
   /** The first {@code count} of {@code rows}, which may repeat and come in any order. */
@@ -118,19 +121,19 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
   /** The heap that this vector keeps alive, whether or not others share it. */
   public abstract long retainedBytes();
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public final Value value(int row, DataType type) {
     return isNull(row) ? Value.NULL : presentValue(row, type);
   }
 
-  /** What the values weigh in the fixed measure of {@link DataType#width()}. */
+  /** The size of the values in the fixed measure of {@link DataType#width()}. */
   public long weight(DataType type) {
     return (long) (size - nullCount()) * type.width();
   }
 
   abstract Value presentValue(int row, DataType type);
 
-  /** A vector of this form with arbitrary values. */
+  /** Returns a vector of the same class with arbitrary values. */
   abstract Vector blank(int count);
 
   /** Object headers and the NULLs. */

@@ -40,7 +40,7 @@ public abstract sealed class VectorBuilder
     nullFlags()[size++] = true;
   }
 
-  /** For edges and tests: boxed values are slow. */
+  /** For tests and for small inputs only, because boxed values are slow. */
   public final void append(Value value) {
     if (value instanceof Value.Null) {
       appendNull();
@@ -86,7 +86,10 @@ public abstract sealed class VectorBuilder
   /** The rows so far, without copying. Appending may go on, and does not change the result. */
   public abstract Vector build();
 
-  /** Starts again in the same arrays. What was built before must not be read any more. */
+  /**
+   * Empties the builder and reuses its arrays. Vectors that were built before must not be read any
+   * more.
+   */
   public void clear() {
     if (nulls != null) {
       Arrays.fill(nulls, 0, size, false);

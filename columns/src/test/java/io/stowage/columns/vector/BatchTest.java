@@ -89,7 +89,7 @@ class BatchTest {
   }
 
   @Test
-  void textsWithSmallDictionariesKeepThemWhenPutTogether() {
+  void concatenationKeepsSmallDictionaries() {
     List<DataType> types = List.of(DataType.TEXT);
     List<Batch> parts = new ArrayList<>();
     List<List<Value>> expected = new ArrayList<>();
@@ -105,7 +105,7 @@ class BatchTest {
   }
 
   @Test
-  void weighsRowsAndValuesButNotNulls() {
+  void measuredSizeCountsRowsAndValuesButNotNulls() {
     List<DataType> types = List.of(DataType.INTEGER, DataType.TEXT);
     Batch batch =
         Batch.ofRows(
@@ -118,7 +118,7 @@ class BatchTest {
   }
 
   @Test
-  void compactingLetsGoOfALargeSource() {
+  void compactingReleasesALargeSource() {
     List<Value> values = Collections.nCopies(10_000, new Value.Text("a fairly long value"));
     Batch one = Batch.of(10_000, Vector.of(DataType.TEXT, values)).select(new int[] {5}, 1);
     assertThat(one.retainedBytes()).isGreaterThan(190_000);

@@ -2,9 +2,14 @@ package io.stowage.storage.encoding;
 
 import java.util.Arrays;
 
-/** Numbers of a fixed width, laid end to end from the lowest bit up, in groups of eight. */
+/**
+ * Packs numbers of a fixed bit width contiguously, from the lowest bit up, in groups of eight as
+ * Parquet requires.
+ */
 public final class BitPacking {
-  /** One load of a word, from any bit of a byte, brings in this many bits for certain. */
+  /**
+   * Loading one word yields at least this many bits, whichever bit of a byte the value starts at.
+   */
   static final int MAX_WIDTH = 56;
 
   private BitPacking() {}

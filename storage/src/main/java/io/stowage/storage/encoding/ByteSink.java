@@ -14,12 +14,15 @@ public final class ByteSink {
     this(56);
   }
 
-  /** With room for so many bytes to begin with. */
+  /** Creates a sink with an initial capacity in bytes. */
   public ByteSink(int capacity) {
     bytes = new byte[capacity + Long.BYTES];
   }
 
-  /** The first {@link #size} bytes count. Any write may replace the array. */
+  /**
+   * The backing array, of which the first {@link #size} bytes are valid. Any write may replace the
+   * array.
+   */
   public byte[] array() {
     return bytes;
   }
@@ -37,8 +40,8 @@ public final class ByteSink {
   }
 
   /**
-   * Adds {@code count} bytes for the caller to fill, and returns where they start. A word's worth
-   * after them may be scribbled on.
+   * Appends {@code count} bytes for the caller to fill, and returns where they start. The caller
+   * may also overwrite the eight bytes after them.
    */
   public int claim(int count) {
     if (count > bytes.length - Long.BYTES - size) {
@@ -78,7 +81,7 @@ public final class ByteSink {
     put(source, 0, source.length);
   }
 
-  /** Unsigned, seven bits to a byte. */
+  /** Writes an unsigned number with seven bits in each byte. */
   public void putVarint(long value) {
     long rest = value;
     for (; (rest & ~0x7FL) != 0; rest >>>= 7) {
@@ -91,7 +94,7 @@ public final class ByteSink {
     putVarint(value << 1 ^ value >> 63);
   }
 
-  /** A length, then the bytes. */
+  /** Writes the length, and then the bytes. */
   public void putSized(byte[] source) {
     putVarint(source.length);
     put(source);

@@ -3,7 +3,10 @@ package io.stowage.storage.encoding;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
-/** Reads what a {@link ByteSink} wrote. Its bytes have passed a checksum, so it checks nothing. */
+/**
+ * Reads what a {@link ByteSink} wrote. The bytes have already passed a checksum, so nothing is
+ * validated here.
+ */
 public final class ByteSource {
   /** Decoders load whole words, so the array must go on this far beyond the last byte read. */
   public static final int SLACK = Long.BYTES;

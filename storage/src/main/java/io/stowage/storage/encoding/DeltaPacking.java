@@ -2,7 +2,10 @@ package io.stowage.storage.encoding;
 
 import java.util.Arrays;
 
-/** DELTA_BINARY_PACKED: the differences between neighbours, less their minimum, bit-packed. */
+/**
+ * Parquet's DELTA_BINARY_PACKED encoding: the differences between neighbouring values, less their
+ * minimum, are bit-packed.
+ */
 public final class DeltaPacking {
   private static final int MINIBLOCK = 128;
   private static final int MINIBLOCKS = 4;
@@ -13,8 +16,8 @@ public final class DeltaPacking {
   private DeltaPacking() {}
 
   /**
-   * Encodes values of a type of {@code typeBits} bits. Gives up, leaving {@code out} as it was, if
-   * they jump so far that packing could save next to nothing.
+   * Encodes values of a type of {@code typeBits} bits. Returns false and leaves {@code out}
+   * unchanged if the deltas are so large that packing would save almost nothing.
    */
   public static boolean encode(
       long[] values, int count, int typeBits, long[] deltas, ByteSink out) {

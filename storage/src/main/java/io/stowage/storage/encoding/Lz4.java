@@ -4,7 +4,7 @@ import net.jpountz.lz4.LZ4Compressor;
 import net.jpountz.lz4.LZ4Factory;
 import net.jpountz.lz4.LZ4SafeDecompressor;
 
-/** LZ4_RAW: one LZ4 block, with no frame. */
+/** Parquet's LZ4_RAW compression, which is one LZ4 block without a frame. */
 public final class Lz4 {
   private static final LZ4Compressor COMPRESSOR = LZ4Factory.fastestInstance().fastCompressor();
   private static final LZ4SafeDecompressor DECOMPRESSOR =

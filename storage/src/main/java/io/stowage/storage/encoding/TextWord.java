@@ -1,11 +1,14 @@
 package io.stowage.storage.encoding;
 
 /**
- * A quick 64-bit digest of a text, for dictionaries and sketches. Nothing is routed by it. It masks
- * and overlaps its loads, since a branch on each text's length would mostly be mispredicted.
+ * A fast 64-bit hash of a text, for dictionaries and sketches. It is never used for routing. It
+ * masks and overlaps its loads instead of branching on the text's length, which would mostly be
+ * mispredicted.
  */
 public final class TextWord {
-  /** A text of up to this length is known by two {@linkplain #head heads} and its length. */
+  /**
+   * A text of up to this length is fully described by two {@linkplain #head heads} and its length.
+   */
   public static final int SHORT = 2 * Long.BYTES;
 
   private static final int STRIDE = 6 * Long.BYTES;

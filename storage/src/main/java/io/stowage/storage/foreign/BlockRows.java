@@ -22,8 +22,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads blocks that a client made. A block can hold what no value of its types can be, so each
- * column is held to the rules that its text would have met.
+ * Reads rows that a client sent as binary blocks. A block can hold values that are illegal for
+ * their type, so each column gets the checks that parsing it from text would have made.
  */
 public final class BlockRows implements ForeignRows {
   /**
@@ -37,7 +37,7 @@ public final class BlockRows implements ForeignRows {
   private final BlockCodec codec;
   private int position;
 
-  /** The blocks lie end to end. */
+  /** {@code bytes} holds whole blocks, one after another. */
   public BlockRows(byte[] bytes, List<Field> fields) {
     this.bytes = bytes;
     this.fields = List.copyOf(fields);
@@ -102,7 +102,10 @@ public final class BlockRows implements ForeignRows {
     Arrays.setAll(values, row -> Double.isNaN(values[row]) ? Double.NaN : values[row]);
   }
 
-  /** A type's values are one range, so it is enough that the least and the greatest are in it. */
+  /**
+   * The legal values of a type form one range, so it is enough to check the minimum and the
+   * maximum.
+   */
   private static void checkEnds(Vector column, DataType type) {
     RowComparator order = ValueOrder.between(column, column);
     int least = -1;

@@ -10,8 +10,8 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /**
- * A type that a column of text may turn out to have, the narrowest first. Each takes less than its
- * type's parser does, which would let a DATE drop a time of day.
+ * The types that a CSV column may be inferred to have, the narrowest first. Each accepts less than
+ * its type's parser does: the parser would, for example, let a DATE drop a time of day.
  */
 enum Candidate {
   BOOLEAN(DataType.BOOLEAN, "true|false|t|f"),
@@ -45,13 +45,16 @@ enum Candidate {
     return type;
   }
 
-  /** Those that suit all of a column's cells; none if the column has only NULLs. */
+  /**
+   * Returns the types that match all of a column's cells, or an empty result if the column has only
+   * NULLs.
+   */
   static Optional<Set<Candidate>> suiting(Cells cells, int column, int width) {
     EnumSet<Candidate> left = EnumSet.allOf(Candidate.class);
     Candidate narrowest = null;
     for (int cell = column; cell < cells.rows() * width; cell += width) {
-      // After one value each that is left takes in those before it, so the narrowest speaks for
-      // all.
+      // After one value, each remaining type accepts all that the narrower ones do, so it is enough
+      // to test the narrowest.
       if (!cells.isNull(cell) && (narrowest == null || !narrowest.plainlySuits(cells, cell))) {
         String text = cells.string(cell);
         left.removeIf(candidate -> !candidate.suits(text));
@@ -64,7 +67,9 @@ enum Candidate {
     return narrowest == null ? Optional.empty() : Optional.of(left);
   }
 
-  /** The narrowest that suits all the texts; none if there are none. */
+  /**
+   * Returns the narrowest type that matches all the texts, if there are any texts and such a type.
+   */
   static Optional<Candidate> narrowestFor(Set<String> texts) {
     return EnumSet.allOf(Candidate.class).stream()
         .filter(candidate -> !texts.isEmpty() && texts.stream().allMatch(candidate::suits))

@@ -8,8 +8,8 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
 /**
- * Some rows, split but not yet parsed. The cells' bytes lie end to end, without their quotes, and
- * are not yet known to be UTF-8.
+ * Rows of text input that have been split into cells, but not yet parsed. The cells' bytes are
+ * stored contiguously, without their quotes, and have not been validated as UTF-8.
  */
 final class Cells {
   /**
@@ -40,12 +40,12 @@ final class Cells {
     this.lines = new long[rows];
   }
 
-  /** None, with room for a little more than these. */
+  /** Returns an empty instance with a little more capacity than this one has used. */
   Cells successor() {
     return new Cells(bytes.size() + bytes.size() / 8, count + 16, rows + 1);
   }
 
-  /** Takes the bytes of the open cell. */
+  /** The sink that the bytes of the current cell are appended to. */
   ByteSink sink() {
     return bytes;
   }

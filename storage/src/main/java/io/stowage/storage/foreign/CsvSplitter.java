@@ -10,8 +10,8 @@ import java.util.BitSet;
 import java.util.List;
 
 /**
- * Splits CSV as COPY does, which no library does: a quote opens or closes a quoted stretch anywhere
- * in a cell, and whether a cell had one decides if it can be NULL.
+ * Splits CSV exactly as PostgreSQL's COPY does, which no library offers: a quote opens or closes a
+ * quoted section anywhere in a cell, and whether a cell had a quote decides if it can be NULL.
  */
 final class CsvSplitter implements LineSplitter {
   private final RowBytes bytes;
@@ -51,7 +51,7 @@ final class CsvSplitter implements LineSplitter {
     return quoted ? forceNull.get(position) : !forceNotNull.get(position);
   }
 
-  /** Returns whether the row has another. */
+  /** Reads one cell, and returns whether the row has another. */
   private boolean readCell(ByteSink cell) throws IOException {
     quoted = false;
     while (true) {

@@ -61,7 +61,10 @@ final class EscapedSplitter implements LineSplitter {
     }
   }
 
-  /** Each char stands for one byte meanwhile, since an escape may give a part of a character. */
+  /**
+   * Works on a string with one char per byte, because an escape may give only a part of a UTF-8
+   * character.
+   */
   private static void unescape(ByteSink cell, int start) {
     String raw = new String(cell.array(), start, cell.size() - start, StandardCharsets.ISO_8859_1);
     cell.truncate(start);

@@ -62,7 +62,7 @@ public enum FileFormat {
     return CSV;
   }
 
-  /** A character for each byte. */
+  /** Returns the start of the file, with one character for each byte. */
   private static String headOf(Path file) {
     try (InputStream in = Files.newInputStream(file)) {
       return new String(in.readNBytes(HEAD_BYTES), ISO_8859_1);

@@ -65,7 +65,7 @@ public final class FolderColumns {
     return columns.isEmpty();
   }
 
-  /** The rows of one of the files, with the columns of its folders. */
+  /** Extends a reader of one of the files with the columns that the file's folders name. */
   public ForeignRows addTo(ForeignRows rows, Path file) {
     return new Extended(rows, file);
   }
@@ -113,7 +113,10 @@ public final class FolderColumns {
         .orElse(DataType.TEXT);
   }
 
-  /** The versions 1.1 and 1.10 are not numbers, and the status F is not a truth value. */
+  /**
+   * Whether parsing keeps all information. The versions 1.1 and 1.10 are not numbers, and the
+   * status F is not a BOOLEAN.
+   */
   private static boolean losesNothing(DataType type, Set<String> texts) {
     return texts.stream().map(text -> ValueText.parse(type, text)).distinct().count()
             == texts.size()

@@ -12,7 +12,10 @@ import io.stowage.model.type.Value;
 import java.math.BigInteger;
 import java.util.function.Function;
 
-/** The type that a column of a foreign Parquet file gets here, and how its values get there. */
+/**
+ * Maps a column of an external Parquet file to one of our types, and to a function that converts
+ * its values.
+ */
 record ForeignColumn(DataType type, Function<ColumnReader, Vector> conversion) {
   private static final int UNSIGNED_LONG_DIGITS = 20;
 
@@ -91,7 +94,10 @@ record ForeignColumn(DataType type, Function<ColumnReader, Vector> conversion) {
         });
   }
 
-  /** Nothing in Parquet keeps a writer within the range that it declares. */
+  /**
+   * Checks each value, because Parquet does not force a writer to stay within the range that it
+   * declares.
+   */
   private static ForeignColumn bounded(DataType type, long least, long greatest) {
     return new ForeignColumn(
         type,

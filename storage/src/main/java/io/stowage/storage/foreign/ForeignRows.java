@@ -8,14 +8,17 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Rows from outside, as batches. Bad input is a {@link StowageException} that says where it is. */
+/**
+ * Reads rows from an external format as batches. Bad input throws a {@link StowageException} that
+ * says where it is.
+ */
 public interface ForeignRows extends AutoCloseable {
   List<Field> fields();
 
   /** The next rows, at least one, or null at the end. */
   @Nullable Batch next();
 
-  /** All the rest. */
+  /** Streams all remaining batches. */
   default Stream<Batch> batches() {
     return Stream.generate(() -> Optional.ofNullable(next()))
         .takeWhile(Optional::isPresent)

@@ -24,7 +24,7 @@ import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Copies the batch that one of Hardwood's readers stands at into a vector. */
+/** Converts the current batch of a Hardwood column reader into a vector. */
 final class ForeignValues {
   private static final long JULIAN_DAY_OF_EPOCH = 2_440_588;
 

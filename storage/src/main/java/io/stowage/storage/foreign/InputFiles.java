@@ -12,13 +12,15 @@ import java.util.Map;
 import java.util.stream.Stream;
 
 /**
- * Files of one format, found under the paths that a user gave.
+ * The files to import, which all have one format, found under the paths that a user gave.
  *
  * @param paths at least one, and none without bytes. A folder's files are in the order of their
  *     names.
  */
 public record InputFiles(FileFormat format, List<Path> paths) {
-  /** In these tables a log says which files count, and the others hold deleted rows. */
+  /**
+   * Table formats in which a log says which files are current. Their other files hold deleted rows.
+   */
   private static final Map<String, String> TABLE_LOGS =
       Map.of("_delta_log", "Delta Lake", ".hoodie", "Hudi");
 

@@ -13,6 +13,6 @@ sealed interface LineSplitter permits CsvSplitter, EscapedSplitter {
     };
   }
 
-  /** Adds the cells of the row that has been begun; false if it is the mark that ends the data. */
+  /** Adds the cells of the current row. Returns false if the row is the end-of-data marker. */
   boolean split(Cells cells) throws IOException;
 }

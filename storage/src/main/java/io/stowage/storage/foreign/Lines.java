@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one named input, whose errors all say which line they come from. */
+/** Reads one named text input as rows of cells. Every error names the line that it comes from. */
 final class Lines implements AutoCloseable {
   private final String source;
   private final InputStream input;
@@ -20,7 +20,10 @@ final class Lines implements AutoCloseable {
   private long linesBefore;
   private boolean ended;
 
-  /** Waits until the rows before it have been handed on, since one of them may be wrong too. */
+  /**
+   * An error that is held back until the rows before it have been returned, because one of them may
+   * have an error too.
+   */
   private @Nullable StowageException failure;
 
   Lines(String source, InputStream input, Dialect dialect, List<String> names) {
@@ -35,7 +38,10 @@ final class Lines implements AutoCloseable {
     linesBefore = firstLine - 1;
   }
 
-  /** One row of any width, with an empty text for NULL; or no cells at the end. */
+  /**
+   * Reads one row of any width, with an empty text for NULL. Returns an empty list at the end of
+   * the input.
+   */
   List<String> header() {
     Cells cells = new Cells();
     return IntStream.range(0, split(cells) ? cells.openWidth() : 0)
@@ -61,7 +67,7 @@ final class Lines implements AutoCloseable {
     return cells.rows() == 0 ? null : cells;
   }
 
-  /** The bytes of the rows so far. */
+  /** The number of bytes in the rows that have been read so far. */
   long offset() {
     return ended ? bytes.rowOffset() : bytes.offset();
   }
@@ -91,7 +97,7 @@ final class Lines implements AutoCloseable {
     return linesBefore + bytes.rowLine();
   }
 
-  /** Safe from any thread. */
+  /** Adds a cell's line and column to an error. It may be called from any thread. */
   StowageException blame(Cells cells, int cell, StowageException cause) {
     int width = names.size();
     return blame(

@@ -19,7 +19,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Reads anybody's Parquet file with flat columns, through Hardwood. */
+/** Reads a Parquet file with flat columns from any writer, using the Hardwood library. */
 public final class ParquetRows implements ForeignRows {
   private final Path path;
   private final ParquetFileReader file;
@@ -92,7 +92,7 @@ public final class ParquetRows implements ForeignRows {
     return Batch.of(batch.getRecordCount(), vectors);
   }
 
-  /** Hardwood meets a damaged file with exceptions of many kinds. */
+  /** Hardwood reports a damaged file with exceptions of many kinds. */
   private static StowageException blame(Path path, Exception cause) {
     if (cause instanceof StowageException ours) {
       return new StowageException(ours.state(), path + ": " + ours.getMessage(), ours);

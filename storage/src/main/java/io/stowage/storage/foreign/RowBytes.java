@@ -6,7 +6,7 @@ import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
 import java.io.InputStream;
 
-/** The bytes of an input, with a limit to those of a row and a count of lines. */
+/** A buffered text input that counts lines and limits the length of a row. */
 final class RowBytes {
   static final int END = -1;
 
@@ -29,7 +29,7 @@ final class RowBytes {
     this.input = input;
   }
 
-  /** Whether there is another row. */
+  /** Starts the next row, and returns whether there is one. */
   boolean startRow() throws IOException {
     rowLine = line;
     rowOffset = offset();
@@ -61,7 +61,10 @@ final class RowBytes {
     return taken == '\n' || taken == '\r' || taken == END;
   }
 
-  /** Copies some bytes that are no marks, and takes the one after them, which mostly is. */
+  /**
+   * Copies ordinary bytes up to the next special one or the end of the buffer, and then takes and
+   * returns one more byte.
+   */
   int takeAfterPlain(Marks marks, ByteSink out) throws IOException {
     int end = marks.find(buffer, position, limit);
     out.put(buffer, position, end - position);

@@ -29,7 +29,10 @@ public final class TextRows implements ForeignRows {
     this.beforeHeader = dialect.header();
   }
 
-  /** Reads a stream, which it closes in the end. Errors name it as {@code source}. */
+  /**
+   * Creates a reader of a stream, which it closes when it is closed. Errors name the stream as
+   * {@code source}.
+   */
   public static TextRows of(String source, InputStream input, Dialect dialect, List<Field> fields) {
     List<String> names = fields.stream().map(Field::name).toList();
     return new TextRows(new Lines(source, input, dialect, names), dialect, fields);

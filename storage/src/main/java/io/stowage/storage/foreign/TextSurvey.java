@@ -24,13 +24,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * What text files that come without a schema hold. Every row is read, since a guess from the first
- * few would fail the import at the first surprise. So the records are known to suit the fields, and
- * an error names its file and line.
+ * Infers the schema of CSV files. It reads every row, because a guess from the first few would make
+ * the import fail at the first value that does not fit. So all rows are known to match the fields,
+ * and an error can name its file and line.
  *
- * @param fields each of the narrowest type that suits all its values, or else TEXT. Without a
- *     header they are column1, column2 and so on.
- * @param records one for each file
+ * @param fields each has the narrowest type that matches all its values, or else TEXT. Without a
+ *     header they are named column1, column2 and so on.
+ * @param records the range of bytes that holds rows, for each file
  */
 public record TextSurvey(List<Field> fields, List<Records> records) {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
@@ -38,7 +38,9 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
   private static final Pattern PLAIN_NAME = Pattern.compile("[\\p{L}_][\\p{L}\\p{N}_ .()%/#-]*");
   private static final Pattern END_MARK = Pattern.compile("(?:\\\\\\.\\R?\\R?)?");
 
-  /** Splitting, which takes one thread, cannot keep more than this many busy. */
+  /**
+   * The input is split into cells by one thread, which cannot keep more than this many others busy.
+   */
   private static final int JUDGES = 4;
 
   /** The bytes of a file that are rows: no byte order mark, header or end mark. */
@@ -73,7 +75,7 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
     return new TextSurvey(fields, records);
   }
 
-  /** A header without rows is more often a row itself, or a file of another format. */
+  /** A header without any rows is more often a data row, or a file of another format. */
   private static void requirePlainNames(Path file, List<String> names) {
     if (!names.stream().allMatch(PLAIN_NAME.asMatchPredicate())) {
       throw new StowageException(
@@ -98,7 +100,7 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
     }
   }
 
-  /** Narrows, for each column that has had a value, the candidates that suit all of them. */
+  /** Reads a file, and narrows each column's candidate types to those that match all its values. */
   private static Records observe(
       Path file, Dialect dialect, List<String> names, Map<Integer, Set<Candidate>> suitable) {
     int start = startOf(file);
@@ -118,7 +120,7 @@ public record TextSurvey(List<Field> fields, List<Records> records) {
     }
   }
 
-  /** COPY would ignore, without a word, whatever follows an end mark. */
+  /** COPY would silently ignore whatever follows an end-of-data marker. */
   private static void requireNothingAfter(Records records) {
     try (InputStream rest = streamOf(records.file(), records.to())) {
       if (!END_MARK.matcher(new String(rest.readNBytes(64), UTF_8)).matches()) {

@@ -7,11 +7,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 
 /**
- * Reads values that are written as PostgreSQL itself writes them, straight from their bytes. All
- * other text, and so every error, is left to {@link ValueText}.
+ * A fast path that parses values directly from their bytes, if they are written the way PostgreSQL
+ * itself writes them. All other text, and so every error, is left to {@link ValueText}.
  */
 final class UsualForms {
-  /** No usual text stands for this number. */
+  /**
+   * Returned for text that the fast path does not parse. No text that it does parse has this value.
+   */
   static final long UNUSUAL = Long.MIN_VALUE;
 
   private static final int MOST_DIGITS = 18;
@@ -23,7 +25,7 @@ final class UsualForms {
 
   private UsualForms() {}
 
-  /** The value as a vector holds it, or the bits of a DOUBLE; or else {@link #UNUSUAL}. */
+  /** Returns the value as a vector stores it, or the bits of a DOUBLE, or else {@link #UNUSUAL}. */
   static long read(DataType type, byte[] bytes, int from, int to) {
     return switch (type.kind()) {
       case BOOLEAN -> truth(bytes, from, to);
@@ -61,7 +63,10 @@ final class UsualForms {
     return Math.abs(value) <= greatest ? value : UNUSUAL;
   }
 
-  /** A minus if any, digits, and perhaps a point with from one to {@code scale} more. */
+  /**
+   * Parses an optional minus, digits, and optionally a point with from one to {@code scale} more
+   * digits.
+   */
   private static long unscaled(byte[] bytes, int from, int to, int scale) {
     int start = from < to && bytes[from] == '-' ? from + 1 : from;
     long value = 0;
@@ -83,7 +88,10 @@ final class UsualForms {
     return (start == from ? value : -value) * TENS[scale - places];
   }
 
-  /** The quotient of two doubles that are exact is rounded correctly. */
+  /**
+   * Divides the digits by a power of ten. Both are exact doubles, so the quotient is rounded
+   * correctly.
+   */
   private static long real(byte[] bytes, int from, int to) {
     int point = to - 1;
     while (point > from && bytes[point] != '.') {
@@ -119,7 +127,10 @@ final class UsualForms {
     return micros < 0 ? UNUSUAL : TimeUnit.DAYS.toMicros(day) + micros;
   }
 
-  /** From the space or T before the hour on; negative if it is not usual. */
+  /**
+   * Parses a time from the space or T before the hour. Returns a negative number if it has another
+   * form.
+   */
   private static long timeOfDay(byte[] bytes, int from, int to) {
     int hour = field(bytes[from] == 'T' ? 'T' : ' ', bytes, from, 23);
     int minute = field(':', bytes, from + 3, 59);
@@ -131,7 +142,7 @@ final class UsualForms {
         : -1;
   }
 
-  /** A separator and then two digits; negative if it is anything else. */
+  /** Parses a separator and then two digits. Returns a negative number for anything else. */
   private static int field(char separator, byte[] bytes, int at, int greatest) {
     int value = pair(bytes, at + 1);
     return bytes[at] == separator && value <= greatest ? value : -1;

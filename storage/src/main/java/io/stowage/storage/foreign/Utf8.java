@@ -9,7 +9,10 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 
-/** Keeps out bytes that are not text, since everything inside relies on valid UTF-8. */
+/**
+ * Validates text that comes from outside. The rest of the system relies on valid UTF-8 without zero
+ * bytes.
+ */
 final class Utf8 {
   private Utf8() {}
 
@@ -45,7 +48,8 @@ final class Utf8 {
     if (isAscii(bytes, from, to)) {
       return;
     }
-    // Making a string is much quicker than making a decoder, and shows where one would object.
+    // Decoding to a string is much faster than creating a strict decoder, and a replacement
+    // character shows where that decoder might fail.
     String text = new String(bytes, from, to - from, StandardCharsets.UTF_8);
     if (text.indexOf('\0') >= 0) {
       throw invalid(": 0x00");

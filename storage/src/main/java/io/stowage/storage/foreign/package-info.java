@@ -1,5 +1,6 @@
 /**
- * Other people's formats: CSV, COPY's text and any Parquet coming in, and plain Parquet going out.
+ * External formats: importing CSV, COPY's text format and any writer's Parquet, and exporting plain
+ * Parquet.
  */
 @NullMarked
 package io.stowage.storage.foreign;

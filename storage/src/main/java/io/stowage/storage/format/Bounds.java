@@ -6,7 +6,8 @@ import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
 
 /**
- * What some rows hold in one field. Values are bounded in SQL's order, so a NaN is the maximum.
+ * The NULL count, minimum and maximum of one field in a page or row group. Values are compared in
+ * SQL's order, so a NaN is the maximum.
  *
  * @param values how many rows are not NULL
  * @param min NULL, as is {@code max}, if there are no values or a bound would be too long to keep

@@ -4,7 +4,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** One field's pages in one row group. The n-th page of every field holds the same rows. */
+/**
+ * Describes a column chunk, which is one field's pages in one row group. The n-th page of every
+ * field holds the same rows.
+ */
 public record Chunk(Optional<Page> dictionary, List<Page> pages) {
   public Bounds bounds() {
     return pages.stream().map(Page::bounds).reduce(Bounds.EMPTY, Bounds::plus);

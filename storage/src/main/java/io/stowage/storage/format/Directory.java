@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The chunks of one row group, stored right after them. Only the fields that a scan asks for are
- * parsed.
+ * The descriptions of one row group's column chunks, which are stored right after the chunks. Only
+ * the fields that a scan asks for are parsed.
  */
 public final class Directory {
   private final List<DataType> types;

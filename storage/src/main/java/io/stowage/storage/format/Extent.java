@@ -4,7 +4,7 @@ import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
 import java.util.zip.CRC32;
 
-/** Some bytes of a file, with their CRC-32, which is the checksum that Parquet gives pages. */
+/** A range of a file's bytes with its CRC-32, which is the checksum that Parquet uses for pages. */
 public record Extent(long position, int length, int checksum) {
   public static int checksumOf(byte[] bytes, int from, int length) {
     CRC32 checksum = new CRC32();

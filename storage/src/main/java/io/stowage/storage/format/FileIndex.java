@@ -11,8 +11,9 @@ import java.util.List;
 import java.util.zip.CRC32;
 
 /**
- * Our reader's way into a file. It lies just before Parquet's footer, where other readers ignore
- * it, and with the directories it puts every byte that we decode under a checksum:
+ * The index that our reader uses instead of Parquet's footer. It is stored just before that footer,
+ * where other readers ignore it. Together with the row groups' directories it puts every byte that
+ * we decode under a checksum:
  *
  * <pre>
  * PAR1
@@ -25,7 +26,9 @@ public record FileIndex(Stamp stamp, List<RowGroup> groups) {
   /** "PAR1", which starts and ends a file. */
   public static final int MAGIC = 0x31524150;
 
-  /** The length of either pair of numbers: the one after the index, or the one after the footer. */
+  /**
+   * The length of the two integers that follow the index, and of the two that follow the footer.
+   */
   public static final int SEAL_BYTES = 2 * Integer.BYTES;
 
   /** No index or footer is longer, so a damaged length cannot exhaust the memory of a reader. */
@@ -37,7 +40,7 @@ public record FileIndex(Stamp stamp, List<RowGroup> groups) {
     return groups.stream().mapToLong(RowGroup::rows).sum();
   }
 
-  /** The end of a file: this index, and the {@code footer} that Parquet prescribes. */
+  /** Encodes the end of a file: this index, and then the standard Parquet {@code footer}. */
   public byte[] tail(byte[] footer) {
     ByteSink out = new ByteSink();
     out.putByte(VERSION);
@@ -53,7 +56,10 @@ public record FileIndex(Stamp stamp, List<RowGroup> groups) {
     return out.toArray();
   }
 
-  /** The checksum of the tail {@code bytes[from, to)}, which keeps it at {@code hole}. */
+  /**
+   * Computes the checksum of {@code bytes[from, to)}, leaving out the four bytes at {@code hole}
+   * where it is stored.
+   */
   public static int checksumOf(byte[] bytes, int from, int hole, int to) {
     CRC32 checksum = new CRC32();
     checksum.update(bytes, from, hole - from);

@@ -6,8 +6,8 @@ import io.stowage.storage.encoding.ByteSource;
 import java.util.List;
 
 /**
- * All that is needed to skip or decode a page. Parquet's page header says much the same, but no
- * checksum covers it, so our reader never looks at it.
+ * Describes a page well enough to skip or decode it. Parquet's page header says much the same, but
+ * no checksum covers it, so our reader never reads it.
  *
  * @param body definition levels, which are never compressed, and then the values
  * @param expandedBytes the length of the values if they are compressed; otherwise zero

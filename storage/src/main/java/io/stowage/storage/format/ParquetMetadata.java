@@ -26,7 +26,7 @@ import org.apache.parquet.format.Statistics;
 import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 
-/** The page headers and the footer that make one of our files standard Parquet. */
+/** Writes the page headers and the footer that make our files standard Parquet. */
 public final class ParquetMetadata {
   private static final int FORMAT_VERSION = 2;
 
@@ -140,7 +140,7 @@ public final class ParquetMetadata {
     return statistics;
   }
 
-  /** Parquet wants a bound of zero to take in both zeros. */
+  /** Parquet requires a minimum or maximum of zero to cover both -0.0 and 0.0. */
   private static Value withZero(Value bound, double zero) {
     return bound instanceof Value.Real(double real) && real == 0 ? new Value.Real(zero) : bound;
   }

@@ -17,7 +17,7 @@ import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.Type;
 
-/** Our types in Parquet's words. */
+/** Converts our fields and types to a Parquet schema. */
 final class ParquetSchema {
   private ParquetSchema() {}
 

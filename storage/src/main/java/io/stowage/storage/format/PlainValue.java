@@ -9,13 +9,14 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** One value in the bytes that Parquet's statistics use. */
+/** Encodes and decodes one value in the form that Parquet's statistics use. */
 final class PlainValue {
   private PlainValue() {}
 
   static byte[] encode(DataType type, Value value) {
     return switch (value) {
-      case Value.Null _ -> throw new IllegalArgumentException("NULL bounds nothing");
+      case Value.Null _ ->
+          throw new IllegalArgumentException("NULL cannot be a minimum or maximum");
       case Value.Whole(long whole) -> littleEndian(whole, widthOf(type));
       case Value.Real(double real) -> littleEndian(Double.doubleToLongBits(real), Long.BYTES);
       case Value.Exact(BigDecimal exact) -> encodeDecimal(type, exact.unscaledValue());

@@ -6,7 +6,9 @@ import io.stowage.storage.encoding.ByteSource;
 import java.util.Arrays;
 import java.util.List;
 
-/** A stretch of a file's rows, with the bounds of each field, and where its directory lies. */
+/**
+ * Describes a row group: its row count, each field's statistics, and the position of its directory.
+ */
 public record RowGroup(int rows, List<Bounds> fields, Extent directory) {
   void write(List<DataType> types, ByteSink out) {
     out.putVarint(rows);

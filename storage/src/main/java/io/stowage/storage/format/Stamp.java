@@ -20,12 +20,14 @@ import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /**
- * What a file's writer checked of every row, in words that anyone can read in the footer. It names
- * neither the partition count nor the layout version, since files outlive a re-split.
+ * The layout that a file's writer verified for every row. It is stored in the file, also as
+ * readable text in the footer, and a scan compares it with what the plan expects. It has neither
+ * the partition count nor the layout version, because files are kept when a partition is split.
  *
- * @param file the file's id, so that no file can pass for another
- * @param routing the function, its version and its key fields; empty if rows were not routed
- * @param order each step ends in a semicolon, so that a weaker order is a prefix
+ * @param file the file's id, so that one file cannot be mistaken for another
+ * @param routing the routing function, its version and its key fields; empty if rows were not
+ *     routed
+ * @param order the sort keys, each followed by a semicolon, so that a weaker order is a prefix
  */
 public record Stamp(
     String file, List<DataType> types, String routing, String interval, String order) {
@@ -43,7 +45,9 @@ public record Stamp(
           DataType.Kind.TIMESTAMP,
           DataType.Kind.BYTES);
 
-  /** The stamp that all files of a table share; {@link #on} makes it one file's. */
+  /**
+   * The part of the stamp that all files of a table share. {@link #on} completes it for one file.
+   */
   public static Stamp of(Stage.Shape shape) {
     List<DataType> types = shape.fields().stream().map(Field::type).toList();
     String order =
@@ -64,7 +68,7 @@ public record Stamp(
         order);
   }
 
-  /** Whether a file with this stamp keeps every promise of {@code expected}. */
+  /** Whether a file with this stamp has all the properties in {@code expected}. */
   public boolean satisfies(Stamp expected) {
     boolean routed =
         expected.routing.isEmpty()
@@ -93,7 +97,7 @@ public record Stamp(
         .collect(Collectors.joining(", "));
   }
 
-  /** Stored files depend on these words, so they rest on no one else's way of printing. */
+  /** This text is stored in files, so it must not depend on how other classes print values. */
   private static String describe(Value value) {
     return switch (value) {
       case Value.Null _ -> "NULL";

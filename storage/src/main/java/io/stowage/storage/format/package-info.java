@@ -1,4 +1,7 @@
-/** What a file says of itself: its stamp, its index and directories, and Parquet's own footer. */
+/**
+ * The metadata in a data file: its layout stamp, its index and directories, and Parquet's own
+ * footer.
+ */
 @NullMarked
 package io.stowage.storage.format;
 

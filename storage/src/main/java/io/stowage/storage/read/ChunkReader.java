@@ -13,9 +13,9 @@ import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Reads one field's pages of one row group, in any order, and nothing before it is asked to. */
+/** Reads one field's pages of one row group, in any order and only on demand. */
 final class ChunkReader {
-  /** About the heap that the place and the bounds of a page take. */
+  /** The approximate heap size of one page's descriptor. */
   private static final int PAGE_ENTRY_BYTES = 192;
 
   private final Form form;

@@ -8,7 +8,7 @@ import io.stowage.storage.format.Bounds;
 import java.util.List;
 import java.util.function.Function;
 
-/** One conjunct of a scan's filter. */
+/** One conjunct of a scan's filter, pushed down into the scan. */
 record Conjunct(Expr expression, List<Column> inputs, RowFilter filter) implements Sieve {
   static Sieve of(Expr expression) {
     List<Column> inputs = expression.columns().distinct().toList();

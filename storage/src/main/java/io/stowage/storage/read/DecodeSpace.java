@@ -7,9 +7,9 @@ import io.stowage.columns.vector.Vector;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
-/** Working arrays that all the pages of one scan share. */
+/** Working arrays that are reused for decoding all the pages of one scan. */
 final class DecodeSpace {
-  /** A page of a wide table needs no more at once than its filter has columns. */
+  /** Even for a wide table, a page needs no more arrays at once than its filter has columns. */
   private static final int MOST_SPARES = 8;
 
   private final Deque<long[]> spareLongs = new ArrayDeque<>();
@@ -18,7 +18,7 @@ final class DecodeSpace {
   private long[] lengths = new long[0];
   private int[] selection = new int[0];
 
-  /** An array for a vector to keep, with anything in it. */
+  /** Returns an array that a vector may keep. Its content is arbitrary. */
   long[] newLongs(int rows) {
     long[] spare = spareLongs.pollFirst();
     return spare != null && spare.length >= rows ? spare : new long[rows];
@@ -30,7 +30,10 @@ final class DecodeSpace {
     return spare != null && spare.length >= rows ? spare : new int[rows];
   }
 
-  /** Takes back a page that nobody reads any more. Its array is still in the processor's cache. */
+  /**
+   * Keeps the array of a decoded page that nobody reads any more. It is likely still in the
+   * processor's cache.
+   */
   void recycle(Vector page) {
     if (page instanceof LongVector longs && spareLongs.size() < MOST_SPARES) {
       spareLongs.push(longs.values());
@@ -55,7 +58,7 @@ final class DecodeSpace {
     return lengths;
   }
 
-  /** The numbers of so many rows, in an array that may be written to. */
+  /** Returns a selection of all {@code count} rows, in an array that the caller may change. */
   int[] everyRow(int count) {
     selection = selection.length < count ? new int[count] : selection;
     System.arraycopy(Selections.all(count), 0, selection, 0, count);

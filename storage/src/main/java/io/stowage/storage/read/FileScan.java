@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** The rows of one file that pass a filter, in the file's order. Nothing is read ahead of need. */
+/**
+ * Returns the rows of one file that pass a filter, in the file's order. Pages are decoded only on
+ * demand.
+ */
 public final class FileScan implements AutoCloseable {
   /** A file up to this size is read whole, since that costs less than a read for each field. */
   private static final int SMALL_FILE_BYTES = 1 << 16;
@@ -31,7 +34,9 @@ public final class FileScan implements AutoCloseable {
   private final List<Window> windows;
   private @Nullable GroupScan current;
 
-  /** What is left of the row group when the scan has no columns, and only counts. */
+  /**
+   * The rows left in the current row group, for a scan that has no columns and only counts rows.
+   */
   private int blankRows;
 
   private long scannedRows;
@@ -113,12 +118,15 @@ public final class FileScan implements AutoCloseable {
         : null;
   }
 
-  /** The rows so far that their bounds did not rule out. */
+  /** The number of rows so far that min/max statistics did not rule out. */
   public long scannedRows() {
     return scannedRows;
   }
 
-  /** Buffers and dictionaries: at most a page and a dictionary for each column. */
+  /**
+   * The memory held by buffers and dictionaries, which is at most a page and a dictionary for each
+   * column.
+   */
   public long retainedBytes() {
     long buffers = metadata.retainedBytes();
     for (Window window : windows) {

@@ -9,12 +9,14 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Scans one row group, page by page. Each sieve is first put to a page's bounds, and a column is
- * decoded only when a sieve needs it or some row has passed them all.
+ * Scans one row group, page by page. Each predicate is first tested against the page's min/max
+ * statistics. A column is decoded only when a predicate needs it, or when some row has passed all
+ * predicates.
  */
 final class GroupScan {
   /**
-   * If at most one row in so many passes, they are copied out, and the pages' arrays used again.
+   * If at most one row in this many passes, the passing rows are copied out and the pages' arrays
+   * are reused.
    */
   private static final int SPARSE = 2;
 

@@ -12,12 +12,12 @@ import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
-/** The indexes of the files that were scanned last, up to a limit on their size. */
+/** A least-recently-used cache of file indexes, limited by their size in memory. */
 final class IndexCache {
   /** Guesses the length of a file's tail, so that one read mostly finds all of it. */
   private static final int TAIL_BYTES = 1 << 13;
 
-  /** About the heap that one field's bounds take in one row group. */
+  /** The approximate heap size of one field's statistics in one row group. */
   private static final int BOUNDS_BYTES = 128;
 
   private static final int STRING_BYTES = 40;
@@ -55,7 +55,7 @@ final class IndexCache {
     }
   }
 
-  /** About the heap that an index takes. */
+  /** The approximate heap size of an index. */
   static long weightOf(FileIndex index) {
     long bytes = (index.groups().size() + 1L) * (index.stamp().types().size() + 2) * BOUNDS_BYTES;
     for (RowGroup group : index.groups()) {
@@ -90,7 +90,10 @@ final class IndexCache {
     return parsed;
   }
 
-  /** Where the footer or index starts whose seal ends at {@code end}. No checksum vouches yet. */
+  /**
+   * Finds the start of the footer or index whose trailer ends at {@code end}. The stored length has
+   * not passed a checksum yet, so it is validated.
+   */
   private static long startOfPart(OpenFile file, Window window, long end) {
     long seal = end - FileIndex.SEAL_BYTES;
     int length = seal < 0 ? -1 : window.fetch(seal, Integer.BYTES, end).takeInt();

@@ -11,7 +11,10 @@ import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /**
- * What a condition may come to for rows within some bounds. It may say too much, never too little.
+ * The results that a condition may have for rows within some min/max statistics. It is
+ * conservative: it may allow a result that no row has, but never excludes one that a row has. For
+ * example, if a page has x from 5 to 9 and no NULLs, {@code x > 3} can only be true, {@code x > 9}
+ * only false, and {@code x = 7} either.
  */
 record Outcomes(boolean mayBeTrue, boolean mayBeFalse, boolean mayBeNull) {
   private static final Outcomes ANY = new Outcomes(true, true, true);
@@ -76,7 +79,10 @@ record Outcomes(boolean mayBeTrue, boolean mayBeFalse, boolean mayBeNull) {
     return comparison(a, b, low <= 0 && high >= 0, low != 0 || high != 0);
   }
 
-  /** The two answers count only if both sides have known bounds. */
+  /**
+   * {@code mayHold} and {@code mayFail} are used only if both sides have a known minimum and
+   * maximum.
+   */
   private static Outcomes comparison(Bounds a, Bounds b, boolean mayHold, boolean mayFail) {
     boolean meet = a.values() > 0 && b.values() > 0;
     boolean unknown = !a.isKnown() || !b.isKnown();

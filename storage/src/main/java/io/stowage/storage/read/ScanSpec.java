@@ -16,7 +16,10 @@ import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** What to read from a table's files, prepared once for all of them. For one thread. */
+/**
+ * A scan's columns and compiled predicates, prepared once for all the files that it reads. It
+ * belongs to one thread.
+ */
 public final class ScanSpec {
   private final Scan scan;
   private final Stamp stamp;
@@ -47,7 +50,7 @@ public final class ScanSpec {
     return scan;
   }
 
-  /** In the order in which they must be tried. */
+  /** The predicates, in the order in which they must be evaluated. */
   List<Sieve> sieves() {
     return sieves;
   }
@@ -65,7 +68,10 @@ public final class ScanSpec {
     return space;
   }
 
-  /** Refuses a file that is intact, but is not what the plan relies on. */
+  /**
+   * Rejects a file that is intact, but does not have the layout or row count that the plan relies
+   * on.
+   */
   void check(DataFile file, FileIndex index) {
     Stamp expected = stamp.on(file.id(), file.interval());
     if (!index.stamp().satisfies(expected) || index.rows() != file.rows()) {

@@ -7,24 +7,31 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * A test that a scan puts to its rows before it decodes the columns that the test does not need.
- * Each conjunct of a scan's filter is one, and a running task may add what it has learnt.
+ * A predicate that a scan evaluates before it decodes the columns that the predicate does not need.
+ * Each conjunct of a scan's filter is one, and a running task may add runtime filters.
  */
 public interface Sieve {
-  /** The scan's columns that it looks at; at least one, unless it is a conjunct. */
+  /** The scan's columns that it reads. Only a conjunct of the scan's own filter may read none. */
   List<Column> inputs();
 
-  /** False only if no row within these bounds can pass: a row group or page is then skipped. */
+  /**
+   * Returns false only if no row within these statistics can pass. The row group or page is then
+   * skipped.
+   */
   boolean mayPass(Function<Column, Bounds> bounds);
 
-  /** True only if {@link #narrow} need not be asked about the rows within these bounds. */
+  /**
+   * Returns true only if {@link #narrow} need not be called for the rows within these statistics.
+   */
   boolean allPass(Function<Column, Bounds> bounds);
 
   /**
-   * Keeps those of some ascending rows that pass, and returns how many they are.
+   * Narrows a selection in place to the rows that pass, and returns their number.
    *
-   * @param page with a column for each of {@link #inputs}. Its arrays may serve the next page.
-   * @param rows the first {@code count}, at least one, are past the sieves before this one
+   * @param page has a column for each of {@link #inputs}. Its arrays may be reused for the next
+   *     page.
+   * @param rows the first {@code count}, at least one and ascending, have passed the earlier
+   *     predicates
    */
   int narrow(Batch page, int[] rows, int count);
 }

@@ -17,8 +17,9 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decodes a page's values straight into a vector's arrays. Parquet stores nothing for a NULL, so
- * the values are decoded to the front and then spread out, from the back, to their rows.
+ * Decodes a page's values directly into a vector's arrays. Parquet stores nothing for a NULL, so
+ * the values are decoded into the front of an array and then moved to their rows, starting from the
+ * back.
  */
 final class ValueDecoder {
   private final DecodeSpace space;

@@ -5,7 +5,7 @@ import io.stowage.storage.format.Extent;
 import io.stowage.storage.store.OpenFile;
 import java.nio.ByteBuffer;
 
-/** A stretch of a file in memory, which moves on when asked for bytes that it lacks. */
+/** Buffers one range of a file, and reads another range when asked for bytes outside it. */
 final class Window {
   private final OpenFile file;
   private final int readAhead;
@@ -19,8 +19,8 @@ final class Window {
   }
 
   /**
-   * The {@code count} bytes at {@code position}, valid until the next call. If they must be read,
-   * some more come with them, but none from {@code limit} on.
+   * Returns the {@code count} bytes at {@code position}, which stay valid until the next call. If
+   * they are not buffered, it also reads ahead, but not beyond {@code limit}.
    */
   ByteSource fetch(long position, int count, long limit) {
     if (position < start || position + count > start + length) {

@@ -1,4 +1,6 @@
-/** Scans our own files, decoding only what a filter may let through. */
+/**
+ * Scans the data files of tables, and decodes only the pages and columns that may pass the filter.
+ */
 @NullMarked
 package io.stowage.storage.read;
 

@@ -11,7 +11,7 @@ import io.stowage.model.stage.DistinctSketch;
 import io.stowage.storage.encoding.TextWord;
 import java.util.Arrays;
 
-/** Fills a {@link DistinctSketch}. */
+/** Builds a {@link DistinctSketch} from a field's values. */
 final class DistinctValues {
   private static final int LOG_BUCKETS = DistinctSketch.LOG_BUCKETS;
   private static final int BUCKETS = DistinctSketch.BUCKETS;
@@ -63,8 +63,8 @@ final class DistinctValues {
   }
 
   /**
-   * Not the routing hash, whose high bits are alike in all the rows of a partition. A loop of its
-   * own lets the compiler use vector instructions.
+   * Mixes with its own hash function, because the routing hash has the same high bits for all the
+   * rows of a partition. A separate loop lets the compiler use vector instructions.
    */
   private static void mix(long[] words, int count) {
     for (int i = 0; i < count; i++) {

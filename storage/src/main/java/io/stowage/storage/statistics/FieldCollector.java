@@ -10,11 +10,11 @@ import io.stowage.storage.format.Bounds;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Sums up one field over all the files that a task writes. */
+/** Collects one field's statistics over all the files that a task writes. */
 public final class FieldCollector implements FieldObserver {
   /**
-   * Later fields have no sample, and report no sketch. Each task would keep 20 KB, and send 1 KB,
-   * for each.
+   * Fields beyond this number get no sample and report no sketch. For each, every task would hold
+   * 20 KB and send 1 KB.
    */
   private static final int DETAILED_FIELDS = 128;
 
@@ -53,7 +53,7 @@ public final class FieldCollector implements FieldObserver {
     distinct.add(values);
   }
 
-  /** Takes note of what {@link FieldSummary#tied} tells. */
+  /** Records that two rows were equal up to this sort field: see {@link FieldSummary#tied}. */
   public void tied() {
     tied = true;
   }

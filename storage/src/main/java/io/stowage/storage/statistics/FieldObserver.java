@@ -3,7 +3,10 @@ package io.stowage.storage.statistics;
 import io.stowage.columns.vector.Vector;
 import io.stowage.storage.format.Bounds;
 
-/** Is shown a field's values as they are encoded, when most of the work on them is already done. */
+/**
+ * Observes a field's values while they are encoded, so that statistics can reuse the encoder's
+ * work.
+ */
 public interface FieldObserver {
   FieldObserver NONE =
       new FieldObserver() {
@@ -14,9 +17,12 @@ public interface FieldObserver {
         public void candidates(Vector values) {}
       };
 
-  /** The rows of a page that are not NULL. */
+  /** Receives the values of a page that are not NULL, and their minimum and maximum. */
   void page(Vector present, Bounds bounds);
 
-  /** Values that may be new. Each of the field's values is shown here at least once. */
+  /**
+   * Receives values that may not have been seen before. Each distinct value of the field is passed
+   * at least once.
+   */
   void candidates(Vector values);
 }

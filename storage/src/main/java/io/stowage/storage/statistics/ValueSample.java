@@ -11,13 +11,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 
-/** A bounded sample of a field's rows, taken at random gaps that double whenever it fills up. */
+/**
+ * Finds a field's most frequent values from a sample of bounded size. Rows are sampled at random
+ * gaps, which double whenever the sample fills up.
+ */
 final class ValueSample {
   private static final int CAPACITY = 256;
   private static final int FIRST_GAP = 16;
   private static final int MAX_HEAVY = 4;
 
-  /** A value is heavy if it has one sampled row in this many, and {@link #LEAST_HITS} of them. */
+  /**
+   * A value is heavy if at least one sampled row in this many has it, and at least {@link
+   * #LEAST_HITS} rows do.
+   */
   private static final int HEAVY_SHARE = 20;
 
   private static final int LEAST_HITS = 4;

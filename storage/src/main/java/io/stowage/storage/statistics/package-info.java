@@ -1,4 +1,4 @@
-/** What the optimizer wants to know of a field, gathered while it is written. */
+/** Collects the optimizer's statistics for each field while a table is written. */
 @NullMarked
 package io.stowage.storage.statistics;
 

@@ -6,7 +6,10 @@ import io.stowage.model.table.FileId;
 import java.io.IOException;
 import org.jspecify.annotations.Nullable;
 
-/** This worker's copy of a file is missing or is not what was written. Another copy may serve. */
+/**
+ * Thrown when this worker's replica of a file is missing or corrupt. Another replica may still be
+ * intact.
+ */
 public final class DamagedFileException extends StowageException {
   private final transient FileId file;
 

@@ -6,7 +6,7 @@ import java.io.IOException;
 import java.nio.channels.ClosedChannelException;
 import java.util.regex.Pattern;
 
-/** Gives the disk's failures their SQL states. */
+/** Translates I/O exceptions into errors with an SQLSTATE. */
 public final class DiskErrors {
   /** Java reports no error number, only the system's message for it. */
   private static final Pattern FULL =

@@ -9,8 +9,8 @@ import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 
 /**
- * A file under a temporary name. It takes its real name only after its bytes are on disk, so a
- * power cut cannot leave a real name on half a file.
+ * A file under a temporary name. It gets its final name only after its bytes are on disk, so a
+ * power cut cannot leave a partial file under a final name.
  */
 final class Draft {
   static final String SUFFIX = ".draft";

@@ -29,17 +29,17 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /**
- * A worker's immutable files, in one folder. Safe for many threads.
+ * Stores a worker's immutable data files in one folder. Safe for many threads.
  *
- * <p>A file can be read as soon as it is complete, so that copies can leave while it is being
- * synced. It gets its name, and survives a restart, only by {@link #sync}.
+ * <p>A file can be read as soon as it is complete, so that it can be replicated while it is being
+ * synced. Only {@link #sync} gives it its final name and makes it survive a restart.
  */
 public final class FileStore {
   private static final String SUFFIX = ".parquet";
   private static final Pattern NAME = Pattern.compile("(-?\\d+)-(-?\\d+)-(\\d+)\\" + SUFFIX);
   private static final int VERIFY_BYTES = 1 << 18;
 
-  /** Syncs that wait side by side share the file system's commits. */
+  /** Files are synced in parallel, so that they share the file system's journal commits. */
   private static final int SYNC_THREADS = 8;
 
   private final Path folder;
@@ -91,12 +91,12 @@ public final class FileStore {
     }
   }
 
-  /** Starts to take in a copy, which replaces a damaged one if there is one. */
+  /** Starts to receive a replica, which replaces a damaged one if there is one. */
   public IncomingCopy receive(DataFile file) {
     return new IncomingCopy(file, create(file.id()));
   }
 
-  /** Two drafts of one file have the same bytes, so the first will do. */
+  /** Two unsynced replicas of one file have the same bytes, so the first is kept. */
   private void add(Draft draft) {
     if (unsynced.putIfAbsent(draft.id(), draft) != null) {
       draft.discard();
@@ -158,7 +158,7 @@ public final class FileStore {
     }
   }
 
-  /** Looks under the draft's name first, since a sync may rename the file at any moment. */
+  /** Tries the temporary name first, since a sync may rename the file at any moment. */
   private FileChannel channelOf(FileId id) {
     Draft draft = unsynced.get(id);
     return Stream.concat(Stream.ofNullable(draft).map(Draft::path), Stream.of(pathOf(id)))

@@ -2,7 +2,7 @@ package io.stowage.storage.store;
 
 import java.util.concurrent.atomic.AtomicLong;
 
-/** Lets callers that arrive during one sync share the next. */
+/** Batches fsync calls: all callers that arrive during one sync share the next one. */
 final class GroupSync {
   private final Runnable sync;
   private final AtomicLong requests = new AtomicLong();

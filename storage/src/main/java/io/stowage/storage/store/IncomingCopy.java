@@ -5,7 +5,10 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import java.nio.ByteBuffer;
 
-/** A copy of a file on its way in. Closing it before {@link #complete} leaves nothing behind. */
+/**
+ * Writes a replica that is being received from another worker. Closing it before {@link #complete}
+ * leaves nothing behind.
+ */
 public final class IncomingCopy implements AutoCloseable {
   private final DataFile expected;
   private final NewFile target;
@@ -22,7 +25,7 @@ public final class IncomingCopy implements AutoCloseable {
     target.write(piece);
   }
 
-  /** Adds the copy to the store if its size and checksum are right. It is not yet synced. */
+  /** Adds the replica to the store if its size and checksum are right. It is not yet synced. */
   public void complete() {
     if (target.size() != expected.size()) {
       throw rejected("%d of its %d bytes".formatted(target.size(), expected.size()));

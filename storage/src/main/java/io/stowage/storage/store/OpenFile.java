@@ -37,7 +37,7 @@ public final class OpenFile implements AutoCloseable {
     }
   }
 
-  /** The error to throw on {@code evidence} that the bytes read are not those written. */
+  /** Creates the error for a corrupt file, where {@code evidence} says what is wrong with it. */
   public DamagedFileException corrupt(String evidence) {
     return DamagedFileException.corrupt(file.id(), evidence);
   }
@@ -53,7 +53,7 @@ public final class OpenFile implements AutoCloseable {
     }
   }
 
-  /** An interrupt closes the channel, and says nothing about the file. */
+  /** An interrupt closes the channel, which does not mean that the file is damaged. */
   private StowageException failure(IOException cause) {
     return cause instanceof ClosedChannelException
         ? DiskErrors.of("read file " + file.id(), cause)

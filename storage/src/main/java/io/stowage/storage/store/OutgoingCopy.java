@@ -3,7 +3,10 @@ package io.stowage.storage.store;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
-/** A stored file on its way out, in pieces. The last piece comes only if the whole is intact. */
+/**
+ * Reads a stored file in chunks, to send it to another worker. The last chunk is returned only if
+ * the whole file's checksum is right.
+ */
 public final class OutgoingCopy implements AutoCloseable {
   private final OpenFile source;
   private final CRC32C checksum = new CRC32C();

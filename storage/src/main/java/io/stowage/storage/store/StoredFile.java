@@ -3,6 +3,6 @@ package io.stowage.storage.store;
 import io.stowage.model.table.FileId;
 
 /**
- * One line of a store's inventory. A file that is not {@code synced} will not survive a restart.
+ * One entry of a store's inventory. A file that is not {@code synced} will not survive a restart.
  */
 public record StoredFile(FileId id, boolean synced) {}

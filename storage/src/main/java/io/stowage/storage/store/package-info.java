@@ -1,4 +1,7 @@
-/** A worker's folder of immutable files: whole or absent, and durable once synced. */
+/**
+ * A worker's folder of immutable files. A file is either complete or absent, and is durable once it
+ * is synced.
+ */
 @NullMarked
 package io.stowage.storage.store;
 

@@ -17,7 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
-/** Encodes one field's pages, and holds them until their row group is complete. */
+/** Encodes one field's pages, and buffers them until their row group is complete. */
 final class ChunkWriter {
   /** The heap that a page takes besides its body. */
   private static final int PAGE_OVERHEAD = 256;
@@ -25,7 +25,7 @@ final class ChunkWriter {
   private static final int LEAST_COMPRESSED_BYTES = 256;
   private static final double WORST_RATIO = 0.6;
 
-  /** After a page that does not compress, so many are not even tried. */
+  /** After a page that does not compress well, compression is skipped for this many pages. */
   private static final int PAGES_BETWEEN_TRIES = 15;
 
   private final DataType type;
@@ -39,7 +39,7 @@ final class ChunkWriter {
   private int pagesUntilTry;
   private long heldBytes;
 
-  /** A page that has no position yet. */
+  /** An encoded page that has no position in the file yet. */
   private record Held(Page page, ByteBuffer body) {}
 
   ChunkWriter(DataType type, FieldObserver observer, Scratch scratch) {
@@ -70,7 +70,10 @@ final class ChunkWriter {
     heldBytes += page.body().capacity() + PAGE_OVERHEAD;
   }
 
-  /** Encodes by the dictionary if that pays, and then returns values with the same extremes. */
+  /**
+   * Encodes the page with the dictionary if that saves space, and then returns a vector with the
+   * same minimum and maximum.
+   */
   private Optional<Vector> encodeCodes(Vector present) {
     if (dictionary.isEmpty() || !dictionaryPays || present.size() == 0) {
       return Optional.empty();
@@ -84,7 +87,7 @@ final class ChunkWriter {
     return Optional.of(dictionary.get().reduce(present, codes));
   }
 
-  /** Compresses the values if that saves enough to be worth undoing at every scan. */
+  /** Compresses the values if the saving is worth decompressing them in every scan. */
   private boolean compresses(Page.Coding coding) {
     int raw = scratch.values.size();
     boolean packed = form == Form.BOOLEAN || (form != Form.TEXT && coding == Page.Coding.DELTA);

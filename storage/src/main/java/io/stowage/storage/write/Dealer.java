@@ -17,7 +17,7 @@ import java.util.Queue;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 
-/** Says which of a task's destinations each row goes to. */
+/** Distributes the rows that a task writes among its destinations. */
 sealed interface Dealer {
   static Dealer of(Spread spread, List<Destination> destinations) {
     return switch (spread) {
@@ -26,10 +26,16 @@ sealed interface Dealer {
     };
   }
 
-  /** Hands on each destination's rows, in their order, with the destination's position. */
+  /**
+   * Passes each destination's rows, in their order, to a consumer, together with the destination's
+   * position.
+   */
   void deal(Batch batch, ObjIntConsumer<Batch> destination);
 
-  /** Routes every row, even to a sole destination: a plan's claim is not taken on trust. */
+  /**
+   * Routes rows by their keys. It does so even if there is only one destination, to verify the
+   * plan's claim about them.
+   */
   final class ByRouting implements Dealer {
     private static final int NOWHERE = -1;
 
@@ -82,11 +88,11 @@ sealed interface Dealer {
   }
 
   /**
-   * Gives rows to the destination that has the fewest. The first batches are cut up, so that a
-   * small table fills every partition; later ones go whole, once that hardly upsets the balance.
+   * Gives rows to the destination that has the fewest. The first batches are split, so that a small
+   * table fills every partition. Later batches stay whole, once that hardly upsets the balance.
    */
   final class ToEmptiest implements Dealer {
-    /** A destination may grow at once by this part of what it has. */
+    /** In one step, a destination may grow by its size divided by this. */
     private static final int GROWTH_DIVISOR = 16;
 
     private final long[] rows;

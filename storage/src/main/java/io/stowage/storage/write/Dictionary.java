@@ -6,15 +6,15 @@ import java.util.Arrays;
 import java.util.Optional;
 
 /**
- * The distinct values of one chunk, for as long as a dictionary pays: an open hash table from a
- * value's word to its code.
+ * Builds the dictionary of one column chunk, for as long as dictionary encoding saves space. It is
+ * an open-addressing hash table from a 64-bit word of each value to its code.
  */
 abstract sealed class Dictionary permits DoubleDictionary, TextDictionary {
   static final int FULL = -1;
 
   private static final int MAX_ENTRIES = 1 << 14;
 
-  /** A column whose first so many values all differ is not worth hashing any further. */
+  /** If this many leading values are all distinct, dictionary encoding is given up. */
   private static final int TRIAL_ROWS = 256;
 
   private int[] slots = new int[128];
@@ -22,7 +22,10 @@ abstract sealed class Dictionary permits DoubleDictionary, TextDictionary {
   private int size;
   private int kept;
 
-  /** The dictionary for a form that can gain from one. Integers pack as tightly without. */
+  /**
+   * Returns an encoder for the types that gain from a dictionary. Integers are packed as tightly
+   * without one.
+   */
   static Optional<Dictionary> of(Form form) {
     return switch (form) {
       case DOUBLE -> Optional.of(new DoubleDictionary());
@@ -32,8 +35,8 @@ abstract sealed class Dictionary permits DoubleDictionary, TextDictionary {
   }
 
   /**
-   * Finds the code of each value of a vector without NULLs. If that does not pay, the entries stay
-   * as they were before, and no more pages may be tried.
+   * Finds the code of each value of a vector without NULLs. If that would not save space, it
+   * returns false and keeps the entries as they were. No more pages may be tried after that.
    */
   final boolean tryEncode(Vector present, long[] codes) {
     int count = present.size();
@@ -55,7 +58,10 @@ abstract sealed class Dictionary permits DoubleDictionary, TextDictionary {
   /** The entries that pages use, in the order of their codes. */
   abstract Vector values();
 
-  /** The values of the page just encoded, in a form that is quick to find the extremes of. */
+  /**
+   * Returns the values of the page just encoded, in a form whose minimum and maximum are quick to
+   * find.
+   */
   abstract Vector reduce(Vector present, long[] codes);
 
   /** Encodes the rows from {@code from} up to {@code to}; false if the dictionary is full. */

@@ -4,7 +4,10 @@ import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Vector;
 import java.util.Arrays;
 
-/** Tells doubles apart by their bits, so that both zeros survive. */
+/**
+ * A dictionary encoder for DOUBLEs. It compares their bits, so that -0.0 and 0.0 are both
+ * preserved.
+ */
 final class DoubleDictionary extends Dictionary {
   @Override
   boolean encode(Vector present, int from, int to, long[] codes) {

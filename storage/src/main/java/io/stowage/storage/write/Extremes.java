@@ -81,7 +81,9 @@ final class Extremes {
         : high[a] < high[b];
   }
 
-  /** Most texts are told from both ends by their first eight bytes. */
+  /**
+   * For most texts, the first eight bytes show that they are neither the minimum nor the maximum.
+   */
   private static Vector ofTexts(TextVector text) {
     int min = 0;
     int max = 0;

@@ -13,7 +13,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** One file that is being written: a sorted run for one destination. */
+/**
+ * Writes one file, which is a sorted run for one destination, and verifies the order of its rows.
+ */
 final class OpenRun implements AutoCloseable {
   private final FileId id;
   private final Destination destination;
@@ -48,7 +50,7 @@ final class OpenRun implements AutoCloseable {
     rows += batch.rows();
   }
 
-  /** The most leading sort fields in which two of its rows agree. */
+  /** The longest prefix of the sort fields in which two of the file's rows are equal. */
   IntStream tiedFields() {
     return Arrays.stream(sortFields).limit(order.longestTie());
   }

@@ -4,7 +4,10 @@ import io.stowage.storage.encoding.ByteSink;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 
-/** Appends to a file in pieces of a fair size, however small or large the parts are. */
+/**
+ * Buffers appends to a file, so that the writes have a reasonable size however small or large the
+ * parts are.
+ */
 final class Output {
   private static final int PIECE_BYTES = 1 << 17;
 

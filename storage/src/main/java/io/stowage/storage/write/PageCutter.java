@@ -9,11 +9,16 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Cuts and joins batches into pages of a fair size. Those that have one pass without a copy. */
+/**
+ * Splits and combines batches into pages of a reasonable size. A batch that already has such a size
+ * is not copied.
+ */
 final class PageCutter {
   private static final int PAGE_ROWS = Batch.TARGET_ROWS;
 
-  /** Only a page of one row takes more than this, in all its fields together, once it is read. */
+  /**
+   * The most that a decoded page may take in all its fields together, unless it has only one row.
+   */
   private static final int PAGE_BYTES = Batch.TARGET_BYTES;
 
   private final List<DataType> types;
@@ -62,7 +67,10 @@ final class PageCutter {
     return pending == null ? 0 : pending.retainedBytes();
   }
 
-  /** Exactly, since an estimate that is too high would leave small pages in the file for good. */
+  /**
+   * Computes the exact size, because an estimate that is too high would leave small pages in the
+   * file permanently.
+   */
   private static long bytesOf(Batch batch) {
     long bytes = 0;
     for (int c = 0; c < batch.width(); c++) {

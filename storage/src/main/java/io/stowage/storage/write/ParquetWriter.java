@@ -26,7 +26,7 @@ public final class ParquetWriter {
   private static final int GROUP_ROWS = 1 << 17;
   private static final int GROUP_BYTES = 8 << 20;
 
-  /** About the heap that the footer and the index keep for each chunk. */
+  /** The approximate heap size of the footer's and the index's entries for one column chunk. */
   private static final int CHUNK_METADATA_BYTES = 512;
 
   private final Stamp stamp;
@@ -55,7 +55,7 @@ public final class ParquetWriter {
   }
 
   /**
-   * A writer of a file that belongs to no table and promises no layout.
+   * Creates a writer of a file that belongs to no table and has no layout.
    *
    * @param file takes the file's bytes in order, and may not keep a buffer
    */

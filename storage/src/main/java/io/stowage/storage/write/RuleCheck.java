@@ -8,7 +8,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import java.util.List;
 
-/** Holds rows against NOT NULL and VARCHAR(n). */
+/** Checks rows against the NOT NULL and VARCHAR(n) constraints of their fields. */
 final class RuleCheck {
   private RuleCheck() {}
 

@@ -4,7 +4,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.DeltaPacking;
 
-/** Working space for encoding a page, shared by all the files of one writing thread. */
+/** Working buffers for encoding a page, shared by all the files that one thread writes. */
 final class Scratch {
   final ByteSink levels = new ByteSink();
   final ByteSink values = new ByteSink();

@@ -27,7 +27,7 @@ import java.util.TreeMap;
  * For one thread.
  */
 public final class TableWriter implements AutoCloseable {
-  /** What all open files may hold together, between batches. */
+  /** The memory that all open files may hold together, between batches. */
   public static final long MEMORY_LIMIT = 32 << 20;
 
   /** A table may have more partitions than this, but one job cannot fill many more. */
@@ -145,8 +145,8 @@ public final class TableWriter implements AutoCloseable {
   }
 
   /**
-   * The tasks of a job do not talk, so each is held to its share of the limit, with room for
-   * chance.
+   * The tasks of a job do not communicate, so each enforces its share of the limit, with a margin
+   * for random variation.
    */
   private void requireFewPartitions() {
     long share =

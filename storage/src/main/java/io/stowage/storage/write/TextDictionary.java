@@ -8,11 +8,17 @@ import io.stowage.storage.encoding.TextWord;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** Rows that arrive as codes are looked up once for each entry, not once for each row. */
+/**
+ * A dictionary encoder for text. Rows that are already dictionary-encoded are looked up once per
+ * entry, not once per row.
+ */
 final class TextDictionary extends Dictionary {
   private static final int MAX_BYTES = 1 << 18;
 
-  /** A translation is worth clearing if it is at most this many times as long as a page. */
+  /**
+   * A table that translates the input's codes is used only if it is at most this many times as long
+   * as the page.
+   */
   private static final int MAX_ENTRIES_PER_ROW = 8;
 
   private final ByteSink bytes = new ByteSink();
@@ -105,7 +111,7 @@ final class TextDictionary extends Dictionary {
     return TextVector.flat(bytes.array(), offsets, null, entries());
   }
 
-  /** Each entry that the page uses, once. */
+  /** Returns each entry that the page uses, once. */
   @Override
   Vector reduce(Vector present, long[] codes) {
     boolean[] used = new boolean[entries()];

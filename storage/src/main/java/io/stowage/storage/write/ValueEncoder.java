@@ -12,7 +12,7 @@ import io.stowage.storage.encoding.Words;
 import io.stowage.storage.format.Form;
 import io.stowage.storage.format.Page;
 
-/** Encodes a page's values without a dictionary, into the scratch space. There are no NULLs. */
+/** Encodes a page's values, which have no NULLs, into the working buffers without a dictionary. */
 final class ValueEncoder {
   private ValueEncoder() {}
 
@@ -60,7 +60,9 @@ final class ValueEncoder {
     return false;
   }
 
-  /** The lengths, then all the bytes in one piece, which is the form that a vector has. */
+  /**
+   * Writes the lengths and then all the bytes contiguously, which is how a vector stores them too.
+   */
   private static boolean packTexts(TextVector text, Scratch scratch) {
     int count = text.size();
     long[] lengths = scratch.numbers(count);

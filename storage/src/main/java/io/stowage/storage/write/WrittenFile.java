@@ -3,5 +3,8 @@ package io.stowage.storage.write;
 import io.stowage.model.stage.Destination;
 import io.stowage.model.table.DataFile;
 
-/** A complete file that nobody has synced yet, so it has no holders, and where it should go. */
+/**
+ * A complete file and the destination that it should be replicated to. It is not synced yet, so it
+ * has no holders.
+ */
 public record WrittenFile(DataFile file, Destination destination) {}

@@ -98,7 +98,7 @@ class TextRowsTest {
   }
 
   @Test
-  void aSurveySeesLateSurprisesAndFindsWhereTheRowsLie() throws IOException {
+  void inferenceReadsEveryRowAndFindsTheByteRangeOfTheRows() throws IOException {
     String rows = "1,1,1,\r\n".repeat(10_000) + "2,2.5,02,3\r\n";
     Path file =
         Files.writeString(folder.resolve("late.csv"), "\uFEFFa,b,c,d\r\n" + rows + "\\.\r\n");

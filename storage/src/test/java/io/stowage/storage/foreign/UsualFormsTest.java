@@ -50,7 +50,7 @@ class UsualFormsTest {
 
   /** Each text is a good one with a few characters changed, added or removed. */
   @Test
-  void whateverIsReadQuicklyIsReadAsByTheGeneralWay() {
+  void theFastPathAgreesWithTheGeneralParser() {
     Random random = new Random(1);
     Set<DataType.Kind> read = EnumSet.noneOf(DataType.Kind.class);
     for (int i = 0; i < 200_000; i++) {

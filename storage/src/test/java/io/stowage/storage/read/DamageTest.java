@@ -79,7 +79,7 @@ class DamageTest {
   }
 
   @Test
-  void oneFileCannotPassForAnother() throws IOException {
+  void aFileWithAnotherFilesBytesIsDetected() throws IOException {
     DataFile twin = store.write(TYPES, List.of(rows));
     assertThat(twin.size()).isEqualTo(file.size());
     Files.copy(store.synced(twin), path, StandardCopyOption.REPLACE_EXISTING);

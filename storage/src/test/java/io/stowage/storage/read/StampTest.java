@@ -44,7 +44,7 @@ class StampTest {
   }
 
   @Test
-  void aFileOutlivesAReSplitAndServesAWeakerClaim() {
+  void aFileStaysValidAfterASplitAndForAWeakerLayout() {
     assertThat(store.read(hashed(0, 2, FIRST, SECOND), file)).hasSize(2);
     assertThat(store.read(hashed(0, 1, FIRST), file)).hasSize(2);
     assertThat(store.read(TestStore.shape(TYPES), file)).hasSize(2);

@@ -104,7 +104,7 @@ class TableWriterTest {
   }
 
   @Test
-  void batchesOfAnUnpartitionedTableAreDealtOut() {
+  void batchesOfAnUnpartitionedTableAreSpreadEvenly() {
     Written written =
         store.writeAll(
             TestStore.shape(TYPES),

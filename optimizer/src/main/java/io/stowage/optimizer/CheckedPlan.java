@@ -8,7 +8,7 @@ import java.util.List;
  * A plan that the checker has accepted.
  *
  * @param assumptions the table versions that it relies on
- * @param recipes how many the search tried
+ * @param recipes how many alternatives the search costed
  * @param budgetExhausted whether the search stopped before it had seen every join order
  */
 public record CheckedPlan(

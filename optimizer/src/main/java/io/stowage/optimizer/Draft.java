@@ -14,11 +14,11 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A job between two searches.
+ * The logical form of a job, together with the decisions that earlier planning passes have fixed.
  *
- * @param held the logical plan of every held output, each after those that it reads
- * @param finished the plans that have run, and so cannot change
- * @param wishes the layout that the readers of each other held output would like
+ * @param held the logical plan of every materialized subplan, each after those that it reads
+ * @param finished the physical plans that have already run, and so cannot change
+ * @param wishes for each other materialized subplan, the properties that its readers prefer
  */
 record Draft(
     SequencedMap<Integer, LogicalPlan> held,

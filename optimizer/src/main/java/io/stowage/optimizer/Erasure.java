@@ -18,7 +18,10 @@ import io.stowage.model.plan.TopNPerGroup;
 import java.util.List;
 import java.util.Optional;
 
-/** The logical plan that a physical one computes, with its joins in the order that was chosen. */
+/**
+ * Converts a physical plan back to the logical plan that it computes, keeping the chosen join
+ * order. Re-planning starts from the result.
+ */
 final class Erasure {
   private Erasure() {}
 
@@ -38,7 +41,7 @@ final class Erasure {
     return operator.map(logical -> new LogicalPlan(logical, inputs)).orElseGet(inputs::getFirst);
   }
 
-  /** An aggregate still reads states only if its partial one has run already. */
+  /** An aggregate keeps its partial states only if the partial aggregate has already run. */
   private static Aggregate over(LogicalPlan input, Aggregate aggregate) {
     return new Aggregate(
         aggregate.keys(),

@@ -26,10 +26,15 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * Keys that hold too many of an exchange's rows for one task.
+ * Splits a join or an aggregate in two when some key values have too many rows for one task.
  *
- * @param held the finished output that a join or an aggregate reads through that exchange
- * @param keys some of that operator's keys, as the held output has them
+ * <p>For example, if customer 7 has a third of the orders, {@code orders JOIN customers} becomes
+ * the UNION ALL of two joins: one of both inputs filtered to customer 7, and one of all other rows.
+ * The search then broadcasts the single customer row to the first join, so those orders do not move
+ * at all.
+ *
+ * @param held the finished output that the join or aggregate reads through an exchange
+ * @param keys some of that operator's keys, as columns of the finished output
  * @param hashes the hot values, as the {@link KeyHash} of those columns
  */
 public record HotKeys(int held, List<Column> keys, List<Long> hashes) {
@@ -39,9 +44,9 @@ public record HotKeys(int held, List<Column> keys, List<Long> hashes) {
   }
 
   /**
-   * A result in two parts.
+   * A result that is split into the rows of the hot keys and all other rows.
    *
-   * @param partedBy lists of its columns, each of which tells the part that a row is in
+   * @param partedBy lists of its columns, each of which determines the half that a row is in
    */
   private record Halves(LogicalPlan rest, LogicalPlan hot, List<List<Column>> partedBy) {
     Halves under(LogicalOperator operator) {
@@ -66,10 +71,10 @@ public record HotKeys(int held, List<Column> keys, List<Long> hashes) {
   }
 
   /**
-   * Splits the operator in two, one for the hot keys and one for the rest, and with it the
-   * aggregates above that group by the same keys. No new mechanism is needed then. The hot rows
-   * have few partners and make few groups, so the search leaves them where they are; and together
-   * the two operators have exactly the inputs that the one had.
+   * Splits the operator in two, one for the hot keys and one for the rest, and likewise the
+   * aggregates above it that group by the same keys. The hot rows have few join partners and form
+   * few groups, so the ordinary search leaves them where they are. Together the two operators have
+   * exactly the inputs of the original, so the byte bound is unchanged.
    */
   Draft split(Draft draft) {
     SequencedMap<Integer, LogicalPlan> plans = new LinkedHashMap<>();

@@ -9,7 +9,10 @@ import io.stowage.optimizer.check.PlanChecker;
 import io.stowage.optimizer.search.Budget;
 import java.util.List;
 
-/** Plans jobs against one state of the catalog. */
+/**
+ * The entry point of the optimizer: turns a logical query into a checked physical plan, against one
+ * state of the catalog. {@code docs/optimizer.md} follows one query through it.
+ */
 public final class Optimizer {
   private final Tables tables;
   private final Cluster cluster;
@@ -32,12 +35,15 @@ public final class Optimizer {
     return checked(withJoinsAsWritten(ordered, Progress.NONE, budget), budget);
   }
 
-  /** Plans again what has not run yet. The logical plan stays, and so does the byte bound. */
+  /**
+   * Re-plans the parts of a job that have not run yet. The logical plan does not change, so neither
+   * does the byte bound.
+   */
   public JobPlan replan(JobPlan plan, Progress progress) {
     return replan(Draft.of(plan, progress.measured().keySet()), progress);
   }
 
-  /** Likewise, with the reader of a skewed input split in two. */
+  /** Re-plans as above, after splitting the operator that reads a skewed input. */
   public JobPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
     return replan(hot.split(Draft.of(plan, progress.measured().keySet())), progress);
   }
@@ -49,8 +55,8 @@ public final class Optimizer {
   }
 
   /**
-   * The join order, and so the naive plan, depends on the catalog alone: not on a session's
-   * settings, nor on how often the job has gone stale.
+   * The settings under which the join order is chosen. The join order defines the naive plan, so it
+   * must not depend on a session's settings or on how often the job has been retried.
    */
   private Settings settingsForJoinOrder() {
     Planner planner = settings.planner() == Planner.NAIVE ? Planner.AWARE : settings.planner();

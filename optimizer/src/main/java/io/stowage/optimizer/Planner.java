@@ -4,8 +4,11 @@ package io.stowage.optimizer;
 public enum Planner {
   /** Reuses the layouts that tables have. */
   AWARE,
-  /** The same search, not told the stored layouts: the fair baseline. */
+  /** The same search without knowledge of stored layouts. It is the baseline for benchmarks. */
   BLIND,
-  /** Aware's join order, with every input of every operator moved: the bound on shuffled bytes. */
+  /**
+   * Uses the join order of {@link #AWARE}, but repartitions every input of every operator. It
+   * defines the bound on shuffled bytes.
+   */
   NAIVE
 }

@@ -26,7 +26,7 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.function.Function;
 
-/** One search of a whole job, under one planner. */
+/** One pass of the search over a whole job, with its own memo. */
 final class Planning {
   private final Draft draft;
   private final Progress progress;
@@ -64,7 +64,8 @@ final class Planning {
   }
 
   /**
-   * Plans the readers of each shared subplan before the subplan itself, to hear their wishes.
+   * Chooses a distribution and order for each shared subplan. It plans the readers first, to learn
+   * which properties they prefer.
    *
    * @param reorder whether join orders are chosen too
    */
@@ -103,7 +104,8 @@ final class Planning {
   }
 
   /**
-   * Plans each held output before its readers, so that they rely only on what it really delivers.
+   * Builds the physical plan. Each materialized subplan is planned before its readers, so that they
+   * rely only on what it really delivers.
    */
   Outcome build(boolean reorder) {
     SequencedMap<Integer, PhysicalPlan> held = new LinkedHashMap<>();
@@ -141,11 +143,13 @@ final class Planning {
     return true;
   }
 
-  /** The best plan that grants a wish, or else the best. */
+  /** The best plan that has the preferred properties, or the best plan of all if none has them. */
   private Candidate best(Group group, Required wish) {
     return Search.best(Goal.inPlace(group, wish), rules, budget)
         .or(() -> Search.best(Goal.anyhow(group), rules, budget))
         .orElseThrow(
-            () -> new IllegalStateException("no plan, though any input can be repartitioned"));
+            () ->
+                new IllegalStateException(
+                    "the search found no plan, although repartitioning every input always gives one"));
   }
 }

@@ -10,12 +10,13 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What a running job has learned.
+ * What a running job has learned, as input to re-planning.
  *
- * @param measured the size of each held output that is finished
- * @param unbroadcastable those that the byte bound or the workers' memory forbids to broadcast
+ * @param measured the size of each finished materialized output
+ * @param unbroadcastable the outputs that the byte bound or the workers' memory forbids to
+ *     broadcast
  * @param unreplicated the replicated tables that some worker turned out to lack
- * @param bounds the scheme chosen, from a sample, in place of the job's open one
+ * @param bounds the range scheme, chosen from a sample, that replaces the job's open scheme
  */
 public record Progress(
     Map<Integer, Measure> measured,
@@ -31,8 +32,9 @@ public record Progress(
   }
 
   /**
-   * The tables as the rest of the job must take them: an unreplicated one is one partition like any
-   * other. Only the search sees them so, since a finished stage may have used the copies it found.
+   * The tables as the rest of the job must treat them: a replicated table that some worker lacks
+   * becomes an ordinary table of one partition. Only the search sees this view. The checker does
+   * not, because a finished stage may already have relied on the replicas.
    */
   Tables view(Tables tables) {
     return name ->

@@ -5,9 +5,9 @@ import io.stowage.optimizer.cost.Widths;
 /**
  * How to plan one job.
  *
- * @param trustContents whether the plan may rely on what the rows are, and so go stale with any
- *     write
- * @param budget how many recipes the search may try for a large job
+ * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
+ *     write to those tables then makes the plan stale.
+ * @param budget how many alternatives the search may cost for a large job
  */
 public record Settings(
     Planner planner, boolean broadcast, boolean trustContents, Widths widths, long budget) {

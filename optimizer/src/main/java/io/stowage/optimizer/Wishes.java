@@ -14,13 +14,16 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Settles on one layout for each shared subplan. Trying every combination of its readers' wishes is
- * exponential, so they vote.
+ * Chooses one distribution and order for each shared subplan. Trying every combination of its
+ * readers' preferences would take exponential time, so the readers vote.
  */
 final class Wishes {
   private final Map<Integer, List<Required>> byHeld = new HashMap<>();
 
-  /** Takes note of what a plan's scans of held outputs were asked for. */
+  /**
+   * Counts one vote for the properties that each scan of a shared subplan in this plan was asked
+   * for.
+   */
   void hear(Candidate plan, Memo memo) {
     plan.nodes()
         .forEach(

@@ -1,6 +1,5 @@
 /**
- * From a logical query to a checked physical plan, and again for what remains of it once parts have
- * run.
+ * Turns a logical query into a checked physical plan, and re-plans the rest of a job while it runs.
  */
 @NullMarked
 package io.stowage.optimizer;

@@ -34,7 +34,7 @@ final class PlanTest {
 
   /** Each case is a wrong answer that some other optimizer has given. */
   @TestFactory
-  Stream<DynamicTest> keepsWhatMustStay() throws IOException {
+  Stream<DynamicTest> keepsNecessaryExchangesAndSorts() throws IOException {
     return cases("must-stay.txt");
   }
 

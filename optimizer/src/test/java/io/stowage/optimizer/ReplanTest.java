@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 class ReplanTest {
   @Test
-  void aFinishedStageKeepsTheCopiesThatALaterOneLacks() {
+  void aMissingReplicaAffectsOnlyStagesThatHaveNotRun() {
     Optimizer optimizer = Fixture.optimizer(Settings.DEFAULT);
     String sql =
         """

@@ -119,7 +119,8 @@ final class SearchTest {
   }
 
   /**
-   * Follows every recipe of every join order to its end, remembering nothing and bounding nothing.
+   * An exhaustive search that costs every alternative of every join order, without memoization or
+   * pruning.
    */
   private static final class Exhaustive {
     private final Memo memo;

@@ -1,8 +1,8 @@
 package io.stowage.model.access;
 
 /**
- * What a login needs to know of a user, all from one moment.
+ * Everything that a login needs to know about a user, read from one state of the catalog.
  *
- * @param maxSessions at each coordinator; it does not bind a superuser
+ * @param maxSessions the most sessions at each coordinator; superusers are exempt
  */
 public record Account(Principal user, Verifier password, boolean superuser, long maxSessions) {}

@@ -3,14 +3,20 @@ package io.stowage.model.access;
 import java.util.List;
 import java.util.Optional;
 
-/** A statement that the catalog carries out by itself, in one step. */
+/**
+ * A statement about users, rights or job cancellation, which the catalog executes atomically
+ * without workers.
+ */
 public sealed interface Decree {
   /** A user without a password cannot log in. */
   record CreateUser(
       String name, Optional<Verifier> password, boolean superuser, List<UserLimit.Setting> limits)
       implements Decree {}
 
-  /** Changes what is given. The password is read only if {@code setsPassword}. */
+  /**
+   * Changes only the attributes that are present. The password is used only if {@code
+   * setsPassword}.
+   */
   record AlterUser(
       String name,
       boolean setsPassword,
@@ -30,9 +36,9 @@ public sealed interface Decree {
   record CancelJob(long id) implements Decree {}
 
   /**
-   * Each of these privileges, on each table, for each grantee.
+   * Every listed privilege, on every listed table, for every listed grantee.
    *
-   * @param tables none for all tables, those yet to be made included
+   * @param tables empty to mean all tables, including those created later
    */
   record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {}
 }

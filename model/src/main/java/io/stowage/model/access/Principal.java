@@ -1,7 +1,7 @@
 package io.stowage.model.access;
 
 /**
- * One user, as distinct from others who had the name before or get it later.
+ * Identifies one user, as distinct from an earlier or later user of the same name.
  *
  * @param since the id of the job that created the user
  */

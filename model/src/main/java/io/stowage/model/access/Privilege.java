@@ -10,11 +10,12 @@ public enum Privilege {
   CANCEL;
 
   /**
-   * Anybody may see and cancel their own jobs. Privileges on this table are for everyone else's.
+   * Every user may see and cancel their own jobs. Privileges on this table apply to other users'
+   * jobs.
    */
   public static final String JOBS = "system.jobs";
 
-  /** Those that there are on a table; without one, on all tables. */
+  /** The privileges that can be granted on a table, or on all tables if none is named. */
   public static List<Privilege> on(Optional<String> table) {
     return List.of(SELECT, table.equals(Optional.of(JOBS)) ? CANCEL : INSERT);
   }

@@ -3,25 +3,31 @@ package io.stowage.model.access;
 import java.util.Locale;
 import java.util.OptionalLong;
 
-/** What one user may take of the cluster. The defaults do not bind superusers. */
+/** Limits on the resources that one user may consume. The defaults do not apply to superusers. */
 public enum UserLimit {
-  /** At each coordinator. */
+  /** Open sessions at each coordinator. */
   MAX_SESSIONS(500),
 
-  /** More than twice what the whole cluster uses in a day at its target rate. */
+  /**
+   * Remembered job keys. The default is more than twice what the whole cluster uses in a day at its
+   * target rate.
+   */
   MAX_JOB_KEYS(500_000),
 
-  /** On each node: spilled and held rows on a worker, and the input of COPY on a coordinator. */
+  /**
+   * Temporary bytes on each node: spilled and materialized rows on a worker, and the input of COPY
+   * on a coordinator.
+   */
   MAX_TEMP_BYTES(256L << 30),
 
-  /** One copy of the files of the tables that the user owns. */
+  /** The size of the tables that the user owns, counting one replica of each file. */
   MAX_STORED_BYTES(10L << 40);
 
   public static final long UNLIMITED = Long.MAX_VALUE;
 
   private final long byDefault;
 
-  /** Gives a limit a value, or without one its default. */
+  /** Sets a limit to a value, or resets it to its default if the value is empty. */
   public record Setting(UserLimit limit, OptionalLong value) {}
 
   UserLimit(long byDefault) {
@@ -37,7 +43,7 @@ public enum UserLimit {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  /** The end of an error about this limit. */
+  /** The advice that ends an error message about this limit. */
   public String advice(String user) {
     return "a superuser can change the limit with ALTER USER %s SET %s".formatted(user, sqlName());
   }

@@ -1,6 +1,6 @@
 package io.stowage.model.access;
 
-/** The two names that every cluster has. */
+/** The two user names that exist in every cluster. */
 public final class Users {
   /** A superuser whose password is in the secrets file, and not in the catalog. */
   public static final String ADMIN = "admin";

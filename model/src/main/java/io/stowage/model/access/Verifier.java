@@ -1,8 +1,14 @@
 package io.stowage.model.access;
 
-/** What SCRAM-SHA-256 keeps of a password: enough to check a proof, not to make one. In base 64. */
+/**
+ * The stored form of a SCRAM-SHA-256 password, in base 64. It is enough to check a client's proof,
+ * but not to forge one.
+ */
 public record Verifier(int iterations, String salt, String storedKey, String serverKey) {
-  /** Guesses can be tried against the keys, so they stay out of logs. */
+  /**
+   * Hides the keys, because someone who reads them in a log could test password guesses against
+   * them.
+   */
   @Override
   public String toString() {
     return "SCRAM-SHA-256";

@@ -1,4 +1,4 @@
-/** What statements say about users and their rights. */
+/** Users, privileges and per-user limits, as SQL statements describe them. */
 @NullMarked
 package io.stowage.model.access;
 

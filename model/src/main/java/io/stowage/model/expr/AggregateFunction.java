@@ -1,10 +1,13 @@
 package io.stowage.model.expr;
 
-/** What can be computed over many rows. AVG and STDDEV are expressed through these. */
+/** The aggregate functions. AVG and STDDEV are rewritten in terms of these. */
 public enum AggregateFunction {
-  /** Rows, or with an argument its values that are not NULL. */
+  /** Counts rows, or with an argument the values that are not NULL. */
   COUNT,
-  /** Of DOUBLEs, the exact sum rounded once, so that it has the same bits under every plan. */
+  /**
+   * DOUBLEs are summed exactly and rounded once, so that the result has the same bits under every
+   * plan.
+   */
   SUM,
   MIN,
   MAX,

@@ -4,8 +4,8 @@ import io.stowage.model.type.DataType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A column with an id that is unique in its query. Exactly one operator defines it; every operator
- * above passes it on under the same id, an outer join included. The name is only for people.
+ * A column, with an id that is unique in its query. Exactly one operator defines it. Every operator
+ * above passes it on under the same id, even an outer join. The name is used only for display.
  */
 public record Column(int id, String name, DataType type) implements Operand {
   @Override
@@ -16,7 +16,7 @@ public record Column(int id, String name, DataType type) implements Operand {
         && type.equals(that.type);
   }
 
-  /** The id alone: columns are hashed all through the search. */
+  /** Hashes only the id, for speed: the optimizer hashes columns constantly. */
   @Override
   public int hashCode() {
     return id;

@@ -16,7 +16,7 @@ public record Frame(Unit unit, Optional<Literal> start, Optional<Literal> end) {
   public static final Frame WHOLE = new Frame(Unit.ROWS, Optional.empty(), Optional.empty());
   public static final Frame UP_TO_PEERS = new Frame(Unit.RANGE, Optional.empty(), CURRENT_ROW);
 
-  /** What distances count. */
+  /** Whether the frame's offsets count rows or a difference in the sort key. */
   public enum Unit {
     ROWS,
     RANGE

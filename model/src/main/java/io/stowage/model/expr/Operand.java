@@ -1,4 +1,7 @@
 package io.stowage.model.expr;
 
-/** An expression that needs no computing. Rows are routed by these. */
+/**
+ * An expression that needs no evaluation: a column or a constant. Partitioning keys are of this
+ * type.
+ */
 public sealed interface Operand extends Expr permits Column, Literal {}

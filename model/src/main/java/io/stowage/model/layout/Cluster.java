@@ -4,10 +4,11 @@ import io.stowage.model.type.DataType;
 import java.util.List;
 
 /**
- * What planning knows about the machines.
+ * The size of the cluster, as far as planning needs to know it.
  *
- * @param sliceBounds where the placement cuts the hash space, for every declared hash layout
- * @param workerMemory the bytes that one job's operators may count on at one worker
+ * @param sliceBounds the points at which the placement cuts the hash space into slices. All tables
+ *     with a declared hash layout share them.
+ * @param workerMemory the bytes of memory that one job's operators can expect on one worker
  */
 public record Cluster(int workers, List<Point> sliceBounds, long workerMemory) {
   public Cluster {
@@ -18,7 +19,10 @@ public record Cluster(int workers, List<Point> sliceBounds, long workerMemory) {
     return new Cluster(workers, Scheme.evenHashBounds(slices), workerMemory);
   }
 
-  /** How many tasks run side by side; also a table's partitions unless it says otherwise. */
+  /**
+   * The number of slices. It is how many tasks of a stage run in parallel, and the default number
+   * of partitions of a table.
+   */
   public int slices() {
     return sliceBounds.size() + 1;
   }

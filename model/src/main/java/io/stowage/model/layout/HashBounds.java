@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The ascending bounds of a hash scheme, as plain numbers. Even bounds follow from their count and
- * take no memory at all, so a million partitions cost every node that knows the table nothing.
+ * The ascending bounds of a hash scheme, stored as plain numbers. Evenly spaced bounds are computed
+ * from their count and not stored, so a table with a million partitions takes no extra memory.
  */
 final class HashBounds extends AbstractList<Point> implements RandomAccess {
   private final int partitions;
@@ -51,7 +51,10 @@ final class HashBounds extends AbstractList<Point> implements RandomAccess {
     return listed == null;
   }
 
-  /** An even bound is its fraction of the way through the 2^64 hashes, rounded down. */
+  /**
+   * Evenly spaced bound {@code i} lies (i + 1) / partitions of the way through the 2^64 hashes,
+   * rounded down.
+   */
   long hash(int index) {
     long numerator = index + 1L;
     return listed != null
@@ -64,7 +67,8 @@ final class HashBounds extends AbstractList<Point> implements RandomAccess {
     if (listed != null) {
       return Arrays.binarySearch(listed, hash);
     }
-    // The hash's own fraction of the way falls short by one where a bound was rounded down.
+    // Scaling the hash to the number of partitions gives a result that is one too low where a bound
+    // was rounded down.
     int passed = (int) Math.unsignedMultiplyHigh(hash - Long.MIN_VALUE, partitions);
     passed += passed < size() && hash(passed) <= hash ? 1 : 0;
     return passed > 0 && hash(passed - 1) == hash ? passed - 1 : -passed - 1;

@@ -3,8 +3,8 @@ package io.stowage.model.layout;
 import java.util.List;
 
 /**
- * How a table is spread, and the order of each of its files. A partition is one or more such sorted
- * runs, and is sorted only once they are merged.
+ * How a table is partitioned, and how each of its files is sorted. A partition may consist of
+ * several such files (runs), so a reader that needs the order must merge them.
  */
 public record Layout(Spread spread, List<SortField> order) {
   public Layout {

@@ -4,9 +4,9 @@ import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * A position in the space that a {@link Routing} maps rows to: one signed hash, or values of the
- * range keys. A bound may name only the first keys, and then stands before every row that starts
- * so.
+ * A position in the space that a {@link Routing} maps rows to: one signed hash, or the values of
+ * the range keys. A range bound may give only the leading keys. It then sorts before every row that
+ * starts with those values.
  */
 public record Point(List<Value> values) {
   public Point {

@@ -6,11 +6,11 @@ import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * A function from a row's keys to a {@link Point}, and the order of those points. Two schemes align
- * exactly when their routings are equal.
+ * A function from a row's keys to a {@link Point}, together with the order of those points. Two
+ * schemes can be aligned without moving rows only if their routings are equal.
  */
 public sealed interface Routing {
-  /** Each a {@link DataType#keyType()}. */
+  /** The types of the keys, each normalized by {@link DataType#keyType()}. */
   List<DataType> keyTypes();
 
   Point pointOf(List<Value> keys);
@@ -21,7 +21,7 @@ public sealed interface Routing {
     return new Hash(KeyHash.VERSION, types);
   }
 
-  /** By {@link KeyHash}, into one space of signed 64-bit numbers. */
+  /** Routes rows by {@link KeyHash}, into the space of signed 64-bit numbers. */
   record Hash(int version, List<DataType> keyTypes) implements Routing {
     public Hash {
       keyTypes = keyTypes.stream().map(DataType::keyType).toList();
@@ -38,7 +38,7 @@ public sealed interface Routing {
     }
   }
 
-  /** By the keys themselves, in the given directions. */
+  /** Routes rows by the key values themselves, compared in the given directions. */
   record Range(List<DataType> keyTypes, List<Direction> directions) implements Routing {
     public Range {
       keyTypes = keyTypes.stream().map(DataType::keyType).toList();

@@ -2,7 +2,7 @@ package io.stowage.model.layout;
 
 import java.util.List;
 
-/** How a table's rows are spread over partitions. */
+/** How a table's rows are divided into partitions. */
 public sealed interface Spread {
   int partitions();
 
@@ -27,7 +27,10 @@ public sealed interface Spread {
       return scheme.partitions();
     }
 
-    /** The intervals that files are cut to. */
+    /**
+     * The scheme that has the bounds of both the partitions and the slices. Each file lies within
+     * one of its intervals.
+     */
     public Scheme cuts() {
       return scheme.equals(slices) ? scheme : scheme.cutAt(slices.bounds());
     }

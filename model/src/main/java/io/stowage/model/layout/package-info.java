@@ -1,4 +1,4 @@
-/** Which partition a row belongs to, and how a table's rows are spread and ordered. */
+/** Layouts: which partition a row belongs to, and how a table's rows are partitioned and sorted. */
 @NullMarked
 package io.stowage.model.layout;
 

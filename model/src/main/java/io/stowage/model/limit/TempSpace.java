@@ -26,7 +26,7 @@ public final class TempSpace {
             used.computeIfAbsent(quota.user(), _ -> new AtomicLong()));
   }
 
-  /** One user's part of the space, under the limit that one job was started with. */
+  /** Tracks one user's temporary bytes against the limit that applied when a job started. */
   public static final class Account {
     public static final Account UNLIMITED = new Account("", UserLimit.UNLIMITED, new AtomicLong());
 
@@ -40,7 +40,7 @@ public final class TempSpace {
       this.used = used;
     }
 
-    /** For bytes that are about to be written. If it throws, nothing has been charged. */
+    /** Charges bytes that are about to be written. If it throws, nothing has been charged. */
     public void charge(long bytes) {
       if (used.addAndGet(bytes) > limit) {
         release(bytes);

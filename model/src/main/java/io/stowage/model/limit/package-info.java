@@ -1,4 +1,4 @@
-/** The limits that a thread's work is held to: the size of a row, and its job's cancellation. */
+/** Resource limits on running work: the size of a row, temporary disk space, and cancellation. */
 @NullMarked
 package io.stowage.model.limit;
 

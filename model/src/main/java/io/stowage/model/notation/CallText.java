@@ -8,7 +8,7 @@ import io.stowage.model.expr.Operand;
 import io.stowage.model.expr.WindowCall;
 import java.util.List;
 
-/** Aggregate and window calls, as {@code output := function(arguments)}. */
+/** Prints aggregate and window calls as {@code output := function(arguments)}. */
 final class CallText {
   private final ExprText exprs;
 

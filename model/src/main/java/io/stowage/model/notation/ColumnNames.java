@@ -13,8 +13,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * What columns are called in one plan. A name that several share gets its table in front, and if
- * that is not enough a number behind, counted in plan order so that it does not depend on ids.
+ * Chooses a distinct display name for each column of a plan. A name that several columns share is
+ * prefixed with its table, and if that is not enough, followed by a number. The numbers follow plan
+ * order, so they do not depend on column ids.
  */
 final class ColumnNames {
   private final Map<Column, String> names = new LinkedHashMap<>();
@@ -54,7 +55,10 @@ final class ColumnNames {
     return logical instanceof Scan scan ? Optional.of(scan) : Optional.empty();
   }
 
-  /** Given inputs without columns, an operator returns its own, and those it names to pass on. */
+  /**
+   * The columns that an operator defines or names explicitly, found by asking for its output given
+   * inputs without columns.
+   */
   private static List<Column> definedBy(Operator operator) {
     return operator.columns(List.of(List.of(), List.of()));
   }

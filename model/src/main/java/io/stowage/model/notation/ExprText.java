@@ -16,9 +16,9 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Stream;
 
-/** Expressions as SQL, with only the parentheses that their meaning needs. */
+/** Prints expressions as SQL, with only the parentheses that are needed. */
 final class ExprText {
-  /** From the loosest to the tightest. */
+  /** Operator precedence, from lowest to highest. */
   private enum Binding {
     OR,
     AND,

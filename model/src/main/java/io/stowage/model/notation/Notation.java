@@ -18,7 +18,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** Writes the parts of one plan as text, calling each column the same wherever it appears. */
+/** Prints plans and their parts as text, using the same name for a column wherever it appears. */
 public final class Notation {
   private static final String INDENT = "  ";
 
@@ -40,7 +40,10 @@ public final class Notation {
     return new Notation(plan.nodes().map(PhysicalPlan::operator));
   }
 
-  /** For a part seen without its plan: every column goes by its bare name. */
+  /**
+   * A printer for use without a plan. It prints every column's plain name, even if that is
+   * ambiguous.
+   */
   public static Notation bare() {
     return new Notation(Stream.empty());
   }
@@ -55,7 +58,7 @@ public final class Notation {
         node -> notation.operator(node.operator()));
   }
 
-  /** Likewise, with what each operator delivers. */
+  /** Prints a physical plan as indented trees, with the properties that each operator delivers. */
   public static String tree(JobPlan plan) {
     Notation notation = of(plan);
     return tree(
@@ -67,12 +70,12 @@ public final class Notation {
                 + "}");
   }
 
-  /** Likewise, with lines of the caller's choice. */
+  /** Prints a physical plan as indented trees, with the caller's text for each operator. */
   public static String tree(JobPlan plan, Function<PhysicalPlan, String> line) {
     return forest(plan.held(), plan.root(), PhysicalPlan::inputs, line);
   }
 
-  /** As in {@code hash(id)/600 sorted(id)}. */
+  /** Prints a layout, for example {@code hash(id)/600 sorted(id)}. */
   public static String layout(Layout layout, List<Field> fields) {
     return PropertyText.layout(layout, fields);
   }
@@ -81,12 +84,12 @@ public final class Notation {
     return exprs.of(expr);
   }
 
-  /** Separated by commas. */
+  /** Prints expressions, separated by commas. */
   public String exprs(List<? extends Expr> list) {
     return exprs.list(list);
   }
 
-  /** As after ORDER BY. */
+  /** Prints sort keys as they would follow ORDER BY. */
   public String order(List<SortKey> order) {
     return exprs.order(order);
   }

@@ -44,7 +44,10 @@ import io.stowage.model.plan.Write;
 import java.util.List;
 import java.util.function.Function;
 
-/** One line for each operator: its name, its keys or columns in brackets, then the rest. */
+/**
+ * Prints an operator on one line: its name, its keys or columns in brackets, and then its other
+ * parameters.
+ */
 final class OperatorText {
   private final ExprText exprs;
   private final CallText calls;

@@ -14,7 +14,7 @@ import io.stowage.model.type.Direction;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Distributions and orders, as in {@code hash(id)/600 sorted(id, at DESC)}. */
+/** Prints distributions and sort orders, for example {@code hash(id)/600 sorted(id, at DESC)}. */
 final class PropertyText {
   private final ExprText exprs;
 

@@ -27,9 +27,10 @@ public record Aggregate(
   }
 
   /**
-   * Where a partial aggregate's rows carry states. In such a row {@code marker} is true and only
-   * the keys and {@code columns}, one for each call, have values. In a row that was passed through
-   * as it came, these and the marker are NULL, and so weigh nothing.
+   * The columns in which a partial aggregate's output carries aggregation states. That output mixes
+   * two kinds of rows. In a state row, {@code marker} is true and only the keys and {@code columns}
+   * (one for each call) have values. In an input row that was passed through unaggregated, the
+   * marker and these columns are NULL, and so add no bytes.
    */
   public record States(Column marker, List<Column> columns) {
     public States {
@@ -41,12 +42,12 @@ public record Aggregate(
     return new Aggregate(keys, calls, Optional.empty());
   }
 
-  /** The keys that tell groups apart. */
+  /** The keys that are hashed or compared to distinguish groups: all but the dependent ones. */
   public List<Column> telling() {
     return keys.stream().filter(key -> !dependent.contains(key)).toList();
   }
 
-  /** This aggregate, with these keys telling its groups apart. */
+  /** This aggregate, with every key that is not among the given ones marked as dependent. */
   public Aggregate toldBy(List<Column> telling) {
     return new Aggregate(
         keys, calls, states, keys.stream().filter(key -> !telling.contains(key)).toList());

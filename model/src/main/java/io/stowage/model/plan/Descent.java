@@ -6,14 +6,14 @@ import java.util.List;
 /** Whether a filter on one column of an operator's output may be applied to an input instead. */
 public enum Descent {
   CLOSED,
-  /** Each row stands for itself. */
+  /** The operator treats rows independently, so any filter on the column can be pushed down. */
   ROWS,
   /**
    * The operator groups rows by the column, so the filter must drop all of a value's rows or none.
    */
   GROUPS;
 
-  /** The way down to the input at a position, for a column that this input has. */
+  /** Whether a filter on a column can be pushed to the operator's input at the given position. */
   public static Descent through(PhysicalOperator operator, int input, Column column) {
     return switch (operator) {
       case Filter _, Project _, Expand _, Sort _, Exchange _ -> ROWS;
@@ -28,7 +28,10 @@ public enum Descent {
     };
   }
 
-  /** A side that is padded would get NULLs for the rows that it lost. */
+  /**
+   * A filter cannot be pushed to the NULL-padded side of an outer join: the rows it removed would
+   * come back as NULLs.
+   */
   private static Descent toSide(Join join, int input) {
     return join.kind().pads(input == 0 ? Side.LEFT : Side.RIGHT) ? CLOSED : ROWS;
   }

@@ -4,8 +4,8 @@ import io.stowage.model.expr.Column;
 import java.util.List;
 
 /**
- * Moves rows between tasks. It merges what its senders sorted if it claims an order, and otherwise
- * delivers their rows sender by sender.
+ * Moves rows between tasks. If its plan node claims an order, each receiver merges the sorted
+ * streams of its senders. Otherwise it reads one sender after another.
  */
 public record Exchange(Movement movement) implements PhysicalOperator {
   @Override

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Repeats each row once per variant, in no particular order; grouping sets are made of this.
+ * Repeats each row once per variant, in no particular order. Grouping sets are implemented with it.
  *
  * @param kept input columns that every variant passes on
  * @param varied new columns

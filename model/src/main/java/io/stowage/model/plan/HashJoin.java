@@ -4,8 +4,8 @@ import io.stowage.model.expr.Column;
 import java.util.List;
 
 /**
- * Loads one input into a table and streams the other past it; without keys, that is nested loops.
- * It can keep the order of the streamed side unless it must track matches of the build side.
+ * Builds a hash table from one input and probes it with the other. Without keys it is a nested-loop
+ * join. It can preserve the order of the probe side, unless it must track which build rows matched.
  */
 public record HashJoin(Join join, Side build) implements PhysicalJoin {
   @Override

@@ -5,10 +5,11 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Reads the output of a shared subplan or of an earlier stage. It merges a task's pieces if it
- * claims an order.
+ * Reads the materialized output of a shared subplan or of an earlier stage. If its plan node claims
+ * an order, it merges the task outputs that it reads.
  *
- * @param positions for each of {@code columns}, its position among the held plan's; no repeats
+ * @param positions for each of {@code columns}, its position among the materialized plan's columns;
+ *     no repeats
  */
 public record HeldScan(int held, List<Column> columns, List<Integer> positions)
     implements LogicalOperator, PhysicalOperator {
@@ -17,7 +18,7 @@ public record HeldScan(int held, List<Column> columns, List<Integer> positions)
     positions = List.copyOf(positions);
   }
 
-  /** Reads every column under the id that it has in the held plan. */
+  /** Reads every column under the id that it has in the materialized plan. */
   public static HeldScan whole(int held, List<Column> columns) {
     return new HeldScan(held, columns, IntStream.range(0, columns.size()).boxed().toList());
   }

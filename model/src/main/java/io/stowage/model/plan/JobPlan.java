@@ -9,9 +9,9 @@ import java.util.stream.Stream;
 /**
  * The physical plan of one job.
  *
- * @param held the plans whose output stays where it was produced until a {@link HeldScan} reads it,
- *     by id: shared subplans and, once the job runs, the inputs of its exchanges. Each reads only
- *     those that come before it.
+ * @param held the materialized subplans by id. Their output stays on the workers that produced it
+ *     until a {@link HeldScan} reads it. They are the shared subplans and, once the job runs, the
+ *     inputs of its exchanges. Each reads only those that come before it.
  * @param root a {@link Result} or a {@link TableWrite}
  */
 public record JobPlan(SequencedMap<Integer, PhysicalPlan> held, PhysicalPlan root) {
@@ -20,10 +20,10 @@ public record JobPlan(SequencedMap<Integer, PhysicalPlan> held, PhysicalPlan roo
   }
 
   public PhysicalPlan held(int id) {
-    return Objects.requireNonNull(held.get(id), () -> "no held output " + id);
+    return Objects.requireNonNull(held.get(id), () -> "the plan has no materialized output " + id);
   }
 
-  /** Every node of the held plans and of the root. */
+  /** Every node of the materialized subplans and of the root. */
   public Stream<PhysicalPlan> nodes() {
     return Stream.concat(held.values().stream(), Stream.of(root)).flatMap(PhysicalPlan::nodes);
   }

@@ -27,8 +27,8 @@ public enum JoinKind {
   }
 
   /**
-   * Whether what becomes of a side's row depends on all the other side's rows together. Such a side
-   * cannot be broadcast, and as the build side of a hash join it is returned last.
+   * Whether the join must know if a row of this side matched anywhere in the other input. Such a
+   * side cannot be broadcast, and as the build side of a hash join its rows are returned last.
    */
   public boolean tracksMatchesOf(Side side) {
     return keepsUnmatched(side) || (this == SEMI && side == Side.LEFT);

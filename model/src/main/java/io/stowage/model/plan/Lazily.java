@@ -4,7 +4,10 @@ import java.util.AbstractList;
 import java.util.List;
 import java.util.function.Function;
 
-/** Spares an operator that names its own columns the walk over everything below it. */
+/**
+ * Maps a list on demand. An operator that lists its own output columns never asks for those of its
+ * inputs, so the plan below it is not traversed.
+ */
 final class Lazily {
   private Lazily() {}
 

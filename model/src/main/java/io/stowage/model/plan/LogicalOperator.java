@@ -1,6 +1,9 @@
 package io.stowage.model.plan;
 
-/** Says what is computed. Those that can be computed in only one way are physical too. */
+/**
+ * An operator that says what is computed, but not how. Those with only one implementation are also
+ * physical operators.
+ */
 public sealed interface LogicalOperator extends Operator
     permits Scan,
         HeldScan,

@@ -6,22 +6,23 @@ import java.util.List;
 
 /** Which tasks an exchange delivers a row to. */
 public sealed interface Movement {
-  /** To the one task that {@code keys} route it to. */
+  /** Sends each row to the one task that {@code keys} route it to. */
   record Repartition(Scheme scheme, List<Operand> keys) implements Movement {
     public Repartition {
       keys = List.copyOf(keys);
     }
   }
 
-  /** To the only task. */
+  /** Sends all rows to a single task. */
   record Gather() implements Movement {}
 
-  /** To every task, and once to each worker. */
+  /** Sends every row to every task. A row is transferred only once to each worker. */
   record Broadcast() implements Movement {}
 
   /**
-   * To the task of the interval that it is in already. Only rows on another worker than that task
-   * move and count. The job runner adds this where the inputs of a task have no common holder.
+   * Keeps the partitioning, but fetches a partition's rows to the worker that runs its task. Only
+   * rows that are on another worker move and count as shuffled. The coordinator adds this where no
+   * worker holds all the inputs of a task.
    */
   record Align() implements Movement {}
 }

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Shrinks the input of an aggregate before it moves. It replaces rows by {@link Aggregate.States}
- * only while those weigh less, and passes rows through otherwise: at every moment its output so far
- * weighs no more than its input so far.
+ * Pre-aggregates rows before an exchange. It replaces rows by {@link Aggregate.States} only while
+ * those are smaller, and passes rows through otherwise. So at every moment its output so far has no
+ * more bytes than its input so far.
  *
- * @param aggregate the aggregate that finishes the work, whose states are present
+ * @param aggregate the final aggregate, whose states are present
  */
 public record PartialAggregate(Aggregate aggregate) implements PhysicalOperator {
   public Aggregate.States states() {

@@ -1,6 +1,6 @@
 package io.stowage.model.plan;
 
-/** A way to compute a join. */
+/** A join algorithm. */
 public sealed interface PhysicalJoin extends PhysicalOperator permits HashJoin, MergeJoin {
   Join join();
 }

@@ -1,6 +1,6 @@
 package io.stowage.model.plan;
 
-/** Says how something is computed, within one task; only an {@link Exchange} crosses tasks. */
+/** An algorithm that runs within one task. Only an {@link Exchange} moves rows between tasks. */
 public sealed interface PhysicalOperator extends Operator
     permits TableScan,
         HeldScan,

@@ -10,8 +10,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A tree of physical operators, each with what the search claims that it delivers. An operator that
- * may or may not keep an order, such as a scan of several runs, keeps it exactly when it claims it.
+ * A tree of physical operators, each with the properties that the optimizer claims for its output.
+ * The claim is also an instruction: an operator that can optionally keep an order, such as a scan
+ * of several sorted files, keeps it exactly when the order is claimed.
  */
 public record PhysicalPlan(
     PhysicalOperator operator, List<PhysicalPlan> inputs, Delivered delivered, Measure estimate) {

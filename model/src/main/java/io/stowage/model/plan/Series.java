@@ -6,11 +6,12 @@ import io.stowage.model.type.Direction;
 import java.util.List;
 
 /**
- * The {@code count} integers {@code first}, {@code first + step}, .... Each task takes a stretch.
+ * Generates the {@code count} integers {@code first}, {@code first + step} and so on. Each task
+ * generates one contiguous portion.
  */
 public record Series(Column column, long first, long step, long count)
     implements LogicalOperator, PhysicalOperator {
-  /** The order in which each task counts. */
+  /** The order of each task's output. */
   public List<SortKey> order() {
     return List.of(new SortKey(column, step > 0 ? Direction.ASC : Direction.DESC));
   }

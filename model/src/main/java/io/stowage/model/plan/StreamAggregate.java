@@ -4,11 +4,11 @@ import io.stowage.model.expr.Column;
 import java.util.List;
 
 /**
- * Aggregates rows whose groups are adjacent, and returns the groups in the order that they came.
+ * Aggregates rows whose groups are adjacent, and returns the groups in input order.
  *
  * @param segment the keys by which the input is grouped. If these are not all the keys, each
- *     stretch of rows that agree in them is aggregated by hashing, and only the stretches keep
- *     their order.
+ *     segment of rows that agree in them is aggregated by hashing, and only the order of the
+ *     segments is kept.
  */
 public record StreamAggregate(Aggregate aggregate, List<Column> segment)
     implements PhysicalOperator {

@@ -5,11 +5,12 @@ import io.stowage.model.layout.Interval;
 import java.util.List;
 
 /**
- * Reads a task's files of a table. It merges them if it claims an order, and reads them one after
- * the other if not. Of a file that reaches beyond the task's interval it keeps the rows inside.
+ * Reads a task's files of a table. It merges them if its plan node claims an order, and otherwise
+ * reads one after another. If a file extends beyond the task's interval, only the rows inside are
+ * returned.
  *
- * @param wanted where the filter lets rows be, in the space of the table's routing, ascending.
- *     Files that overlap none of these intervals are not read.
+ * @param wanted the intervals of the table's routing that can contain rows which pass the filter,
+ *     ascending. Files that overlap none of them are not read.
  */
 public record TableScan(Scan scan, List<Interval> wanted) implements PhysicalOperator {
   public TableScan {

@@ -4,9 +4,9 @@ import io.stowage.model.expr.Column;
 import java.util.List;
 
 /**
- * All rows of all inputs. What it claims decides how it runs: if it is scattered, each task reads
- * one input; otherwise each task reads its share of every input, and merges them if it claims an
- * order.
+ * Returns all rows of all inputs. The claimed distribution decides how it runs. If that is
+ * scattered, each task reads one input. Otherwise each task reads its partition of every input, and
+ * merges them if an order is claimed.
  *
  * @param sources for each input, the column that gives each of {@code columns}, of the same type
  */

@@ -9,14 +9,14 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * The root of a query whose rows go into a table. Whatever of its layout is not declared, the table
- * records as the plan delivers it.
+ * The root of a query whose rows are written to a table. Any part of the layout that is not
+ * declared is recorded as the plan happens to deliver it.
  *
  * @param columns one for each of {@code fields}, of the same type; may repeat
- * @param spread the declared spread
+ * @param spread the declared partitioning
  * @param sortedBy the declared order of each file
- * @param orderBy a top-level ORDER BY, over any of the input's columns, that the partitions keep
- *     one after the other. Only if nothing is declared.
+ * @param orderBy a top-level ORDER BY, over any of the input's columns. Reading the partitions one
+ *     after another gives this order. It is present only if no layout is declared.
  */
 public record Write(
     String table,

@@ -3,7 +3,7 @@ package io.stowage.model.stage;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable run of bytes that only its author understands. */
+/** An immutable byte array with value equality. */
 public final class Bytes {
   public static final Bytes EMPTY = new Bytes(new byte[0]);
 

@@ -11,15 +11,18 @@ import java.util.Objects;
 import java.util.function.IntFunction;
 
 /**
- * A part of a table that a task fills. Rows of a partitioned table go to the destination whose
- * interval they are routed to; those of an unpartitioned one are dealt out among the destinations.
+ * A part of the output table that a task writes, and the workers that get its replicas. A row of a
+ * partitioned table goes to the destination whose interval it is routed to. Rows of an
+ * unpartitioned table are spread evenly over the destinations.
  *
- * <p>It may cover many partitions, so that a task's size does not grow with their number.
+ * <p>One destination may cover many partitions, so that a task's message does not grow with their
+ * number.
  *
  * @param interval as in {@link DataFile}, as is {@code partition}
- * @param partitions how many of an unpartitioned table's it covers, from {@code partition} on
- * @param copies the other workers that should hold the files, the most preferred first
- * @param spares workers to use in place of copies that cannot be reached
+ * @param partitions how many partitions of an unpartitioned table it covers, starting at {@code
+ *     partition}
+ * @param copies the other workers that should hold replicas, the most preferred first
+ * @param spares workers to use in place of those that cannot be reached
  */
 public record Destination(
     Interval interval,
@@ -34,8 +37,8 @@ public record Destination(
   }
 
   /**
-   * One partition, with copies that are all sent at once, and of which any one makes the files
-   * safe.
+   * A destination for one partition. All replicas are sent at once, and any one of them makes the
+   * files durable.
    */
   public Destination(
       Interval interval, int partition, List<WorkerId> copies, List<WorkerId> spares) {
@@ -43,7 +46,8 @@ public record Destination(
   }
 
   /**
-   * Its share of each partition that it covers, which no file may cross. The list takes no memory.
+   * One destination for each partition that this one covers, since no file may cross a partition
+   * bound. The elements are computed on demand.
    */
   public List<Destination> parts(Spread spread) {
     if (!(spread instanceof Spread.Partitioned partitioned)) {
@@ -79,11 +83,11 @@ public record Destination(
   }
 
   /**
-   * Which copies the job waits for, and which can wait for the network.
+   * Which replicas the job waits for, and which may be sent later.
    *
-   * @param thirdMayWait whether the rows could be computed again, so that copies beyond the second
-   *     need only spare capacity
-   * @param writersRack those of the copies and spares that share a named rack with the writer
+   * @param thirdMayWait whether the rows could be recomputed, so that replicas beyond the second
+   *     may wait for spare network capacity
+   * @param writersRack the replica targets and spares that share a named rack with the writer
    */
   public record CopyPolicy(boolean thirdMayWait, List<WorkerId> writersRack) {
     public CopyPolicy {

@@ -24,7 +24,10 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 
-/** Where the naive plan would move rows, and so where tasks must count bytes. */
+/**
+ * Says at which operators the naive plan would move rows. Tasks count bytes at those operators, so
+ * that the coordinator can prove that a job shuffles no more than the naive plan would.
+ */
 public final class Metering {
   private Metering() {}
 
@@ -41,8 +44,8 @@ public final class Metering {
   }
 
   /**
-   * Whether this operator shrinks the input of one that has a naive twin. The twin would have moved
-   * the difference too.
+   * Whether this operator reduces the input of one that has a naive twin. The naive plan would have
+   * moved the unreduced input.
    */
   public static boolean shrinks(PhysicalOperator operator) {
     return operator instanceof PartialAggregate
@@ -51,7 +54,10 @@ public final class Metering {
         || operator instanceof PartialLimit;
   }
 
-  /** Whether a task counts the bytes of this operator's inputs. It always counts its output's. */
+  /**
+   * Whether a task counts the bytes of this operator's inputs. The output of a whole task is always
+   * counted.
+   */
   public static boolean weighsInputs(PhysicalOperator operator) {
     return hasNaiveTwin(operator) || shrinks(operator);
   }

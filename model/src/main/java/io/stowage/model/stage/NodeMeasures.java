@@ -8,8 +8,9 @@ import java.util.Objects;
 import java.util.stream.IntStream;
 
 /**
- * A measure for each node of a stage, of which only those above zero take room. A task of a UNION
- * ALL of a thousand queries runs one of them, and there are a thousand such tasks or more.
+ * The output size of each node of a stage, as a sparse list that stores only non-zero sizes. In a
+ * UNION ALL of a thousand queries each task runs only one branch, so dense lists would take
+ * quadratic space.
  */
 public final class NodeMeasures extends AbstractList<Measure> {
   private final int size;

@@ -7,8 +7,8 @@ import java.util.Optional;
 /** What one leaf of a stage reads in one task. */
 public sealed interface Source {
   /**
-   * For a table scan: files that the task's worker holds, perhaps none. The task reads the same
-   * stretch of the row groups of each.
+   * The input of a table scan: files that the task's worker holds, perhaps none. The task reads the
+   * same portion of the row groups of each file.
    */
   record Files(List<DataFile> files, Stretch stretch) implements Source {
     public Files {
@@ -21,9 +21,9 @@ public sealed interface Source {
   }
 
   /**
-   * For a held scan: pieces on the task's worker. For an aligning exchange: pieces on any worker.
-   * Of a piece that reaches beyond the task's interval, only the rows inside are read; the held
-   * scan's distribution gives the keys.
+   * The input of a materialized scan (task outputs on this task's worker) or of an aligning
+   * exchange (task outputs on any worker). If an output extends beyond the task's interval, only
+   * the rows inside are read, using the keys of the materialized scan's distribution.
    */
   record Pieces(List<Piece> pieces) implements Source {
     public Pieces {
@@ -31,11 +31,11 @@ public sealed interface Source {
     }
   }
 
-  /** For a series or for values: the {@code index}-th of {@code count} equal stretches. */
+  /** The input of a series or of VALUES: the {@code index}-th of {@code count} equal portions. */
   record Stretch(int index, int count) implements Source {
     public static final Stretch WHOLE = new Stretch(0, 1);
 
-    /** This stretch of a list. It may be empty. */
+    /** This portion of a list. It may be empty. */
     public <T> List<T> of(List<T> all) {
       long size = all.size();
       return all.subList((int) (size * index / count), (int) (size * (index + 1) / count));
@@ -43,11 +43,11 @@ public sealed interface Source {
   }
 
   /**
-   * For any other exchange: what its senders have for this task.
+   * The input of any other exchange: the rows that its senders have for this task.
    *
-   * @param own the senders, if they are not the stage's
-   * @param inTransit whether the task is a relay. Rows are delivered once, to their receiver, so
-   *     what a relay takes in counts as wire bytes only.
+   * @param own the senders, if they differ from those that the stage lists
+   * @param inTransit whether the task is a relay. Rows count as shuffled only once, at their final
+   *     receiver, so what a relay fetches counts only as wire bytes.
    */
   record Senders(Optional<List<Piece>> own, boolean inTransit) implements Source {
     public static final Senders OF_STAGE = new Senders(Optional.empty(), false);

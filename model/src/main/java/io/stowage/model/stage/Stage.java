@@ -12,20 +12,20 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A part of a job's plan that runs without waiting for any other: the input of each of its
- * exchanges is a {@link HeldScan} of a finished stage. Unless it writes a table, each task's output
- * is held where it was produced, unrouted, as one {@link Piece}. Nodes are numbered as by {@link
- * PhysicalPlan#nodes()}.
+ * A part of a job's plan that can run without waiting for any other: the input of each of its
+ * exchanges is a {@link HeldScan} of a finished stage. Unless the stage writes a table, each task's
+ * rows stay on its worker, not yet partitioned, as one {@link Piece}. Nodes are numbered as by
+ * {@link PhysicalPlan#nodes()}.
  *
  * @param attempt the catalog-wide number of the job's attempt
- * @param id the id of the held output
+ * @param id the id of the stage's materialized output
  * @param cuts if the stage is partitioned, the scheme that gives each task its interval: the
  *     plan's, or a finer one. Every repartitioning exchange of the stage routes by it.
- * @param tables the fields and layout of each table that is scanned; its files must say the same
- * @param senders for each exchange, by node, all pieces of its input, in order. Their intervals are
- *     left open, since no receiver asks.
+ * @param tables the fields and layout of each scanned table; the scan checks its files against them
+ * @param senders for each exchange, by node, all task outputs that feed it, in order. Their
+ *     intervals are omitted, since receivers do not need them.
  * @param sampling which keys of the output to sample, if any
- * @param tempQuota what the rows that it spills and holds on disk count against
+ * @param tempQuota the quota that its spilled and materialized rows on disk count against
  */
 public record Stage(
     long attempt,
@@ -57,7 +57,7 @@ public record Stage(
     return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota);
   }
 
-  /** What a scan expects of a table's files. */
+  /** The fields and layout that a scan expects a table's files to have. */
   public record Shape(List<Field> fields, Layout layout) {}
 
   /** Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output. */

@@ -6,15 +6,15 @@ import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * What a task did.
+ * The measurements and results of a finished task.
  *
- * @param nodes the output of each node of the stage, as far as it was read. Rows are always
- *     counted; bytes are counted wherever {@link Metering} says, and are zero elsewhere.
- * @param fingerprint a checksum of the held output that ignores the order of rows, to tell whether
- *     a second run gave the same rows
- * @param sample the keys that the stage asked for
- * @param files the files written, with the holders that have synced them
- * @param summaries of each field written
+ * @param nodes the output size of each node of the stage, as far as it was read. Rows are always
+ *     counted. Bytes are counted wherever {@link Metering} says, and are zero elsewhere.
+ * @param fingerprint a checksum of the materialized output that ignores the order of rows. It shows
+ *     whether a second run of the task gave the same rows.
+ * @param sample the sampled keys that the stage asked for
+ * @param files the files written, with the workers that have synced them
+ * @param summaries statistics for each field written
  */
 public record TaskReport(
     int task,

@@ -3,10 +3,10 @@ package io.stowage.model.table;
 import java.util.OptionalLong;
 
 /**
- * What a plan takes for granted about one table. Begin verifies it.
+ * The versions of one table that a plan relies on. The catalog verifies them when the job begins.
  *
- * @param dataVersion present only if the plan is right because of what the rows are, such as a
- *     unique key
+ * @param dataVersion present only if the plan's correctness depends on the table's contents, such
+ *     as a unique key
  */
 public record Assumption(String table, long layoutVersion, OptionalLong dataVersion) {
   public boolean holdsFor(Table current) {

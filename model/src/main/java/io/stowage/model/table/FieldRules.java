@@ -4,7 +4,7 @@ import io.stowage.model.type.Value;
 import java.util.OptionalInt;
 
 /**
- * What CREATE TABLE said of a column beyond its type. Writers check the first two for every row.
+ * The constraints and default of a column. Writers check the first two for every row.
  *
  * @param required NOT NULL
  * @param length the most characters of a VARCHAR(n)

@@ -5,12 +5,13 @@ import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * What one field holds. {@code nulls} and {@code bytes}, in the fixed {@link Measure}, are exact,
- * and no value lies outside {@code min} and {@code max} where these are whole numbers, dates or
- * timestamps. The rest only guides estimates.
+ * Statistics of one field. {@code nulls} and {@code bytes} (counted as in {@link Measure}) are
+ * exact. For whole numbers, dates and timestamps, no value lies outside {@code min} and {@code
+ * max}. Everything else is approximate and is used only for estimates.
  *
  * @param min NULL if unknown, as is {@code max}
- * @param heavy the few values, if any, that hold a large share of the rows, heaviest first
+ * @param heavy the few values, if any, that account for a large share of the rows, the most
+ *     frequent first
  */
 public record FieldStatistics(
     long nulls, long bytes, long distinct, Value min, Value max, List<HeavyValue> heavy) {

@@ -5,10 +5,11 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * What a table holds. Row counts are exact.
+ * Statistics of a table. Row counts are exact.
  *
- * @param largestSliceRows the rows of the fullest slice, or partition if it has no slices
- * @param files how many files there are, which tells how many runs a scan must merge
+ * @param largestSliceRows the rows of the largest slice, or of the largest partition if there are
+ *     no slices
+ * @param files the number of files, which tells how many runs a scan must merge
  * @param fields one for each of the table's fields
  */
 public record TableStatistics(
@@ -21,7 +22,7 @@ public record TableStatistics(
     return new TableStatistics(0, 0, 0, Collections.nCopies(fields, FieldStatistics.EMPTY));
   }
 
-  /** In the fixed {@link Measure}. */
+  /** The uncompressed size, counted as in {@link Measure}. */
   public long bytes() {
     return rows * Measure.ROW_BYTES + fields.stream().mapToLong(FieldStatistics::bytes).sum();
   }

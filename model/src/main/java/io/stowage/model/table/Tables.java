@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
-/** The tables of one state of the catalog. */
+/** Looks up tables by name, in one state of the catalog. */
 @FunctionalInterface
 public interface Tables {
   Optional<Table> find(String name);

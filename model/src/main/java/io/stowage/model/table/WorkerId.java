@@ -1,6 +1,6 @@
 package io.stowage.model.table;
 
-/** A worker's lasting name. */
+/** A worker's name, which stays the same across restarts. */
 public record WorkerId(String name) implements Comparable<WorkerId> {
   @Override
   public int compareTo(WorkerId other) {

@@ -5,8 +5,9 @@ import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 
 /**
- * The bytes that may mean something in delimited text: two of a dialect's choosing, and all up to
- * the carriage return. They are looked for eight at a time, since most bytes are none of them.
+ * Finds the special bytes in delimited text such as CSV: two characters that the format chooses,
+ * and all control characters up to the carriage return. It tests eight bytes at a time, since most
+ * bytes are ordinary.
  */
 public final class Marks {
   private static final VarHandle WORDS =
@@ -23,7 +24,10 @@ public final class Marks {
     this.seconds = ONES * (second & 0xFF);
   }
 
-  /** Where the first mark from {@code from} on is, or {@code to} if there is none before that. */
+  /**
+   * The position of the first special byte at or after {@code from}, or {@code to} if there is none
+   * before that.
+   */
   public int find(byte[] bytes, int from, int to) {
     int at = from;
     for (; at < to && at <= bytes.length - Long.BYTES; at += Long.BYTES) {
@@ -38,7 +42,10 @@ public final class Marks {
     return Math.min(at, to);
   }
 
-  /** The top bit of the lowest byte that is a mark. Those of the bytes above it mean nothing. */
+  /**
+   * Sets the top bit of the lowest special byte of the word. The bits of higher bytes are
+   * meaningless.
+   */
   private long marksIn(long word) {
     return (below(word, CONTROLS) | below(word ^ firsts, 1) | below(word ^ seconds, 1)) & TOPS;
   }

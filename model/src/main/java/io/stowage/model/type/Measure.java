@@ -1,11 +1,15 @@
 package io.stowage.model.type;
 
 /**
- * An amount of data in the one fixed measure behind the byte bound: a sum over rows and values (see
- * {@link DataType#width()}), so it does not depend on how rows were batched or encoded.
+ * A number of rows and their uncompressed size. The size is a sum over rows and values (see {@link
+ * DataType#width()}), so it does not depend on how rows are batched or encoded. The bound on
+ * shuffled bytes is stated in this measure.
  */
 public record Measure(long rows, long bytes) {
-  /** What a row weighs before any of its values, so that rows without columns are not free. */
+  /**
+   * The bytes that each row counts for in addition to its values, so that rows without columns are
+   * not free.
+   */
   public static final int ROW_BYTES = 1;
 
   public static final Measure ZERO = new Measure(0, 0);

@@ -11,7 +11,7 @@ import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The text of integers, doubles and decimals. */
+/** Parses and formats integers, doubles and decimals as PostgreSQL does. */
 final class NumberText {
   private static final String DIGITS = "[0-9]++(?:_[0-9]++)*+";
   private static final Pattern INTEGER =

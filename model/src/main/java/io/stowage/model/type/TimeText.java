@@ -7,7 +7,7 @@ import java.time.LocalDate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** The text of dates and timestamps, in PostgreSQL's ISO style. */
+/** Parses and formats dates and timestamps in PostgreSQL's ISO style. */
 final class TimeText {
   private static final long MICROS_PER_SECOND = 1_000_000;
   private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
@@ -95,7 +95,7 @@ final class TimeText {
     return !moment.startsWith("0000") && (length == DATE_END || digits(moment, 11, 13) < 24);
   }
 
-  /** Spares most casts the regular expression. */
+  /** A fast path that avoids the regular expression for the usual format. */
   private static Moment parseUsual(String moment, String text) {
     long day = epochDay(digits(moment, 0, 4), digits(moment, 5, 7), digits(moment, 8, 10), text);
     long seconds =

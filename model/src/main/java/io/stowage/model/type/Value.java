@@ -2,7 +2,7 @@ package io.stowage.model.type;
 
 import java.math.BigDecimal;
 
-/** One value, whose {@link DataType} is known from where it stands. */
+/** One SQL value. It does not record its {@link DataType}, which is known from the context. */
 public sealed interface Value {
   Value NULL = new Null();
   Value TRUE = new Whole(1);

@@ -5,7 +5,9 @@ import io.stowage.model.error.StowageException;
 import java.math.BigDecimal;
 import java.util.Locale;
 
-/** Values as text, the way PostgreSQL reads and writes them. NULL has no text: callers mark it. */
+/**
+ * Parses and formats values as PostgreSQL does. NULL has no text form, so callers must handle it.
+ */
 public final class ValueText {
   /** Reading a number takes time that grows with the square of its length. */
   private static final int LONGEST_SPELLING = 2000;

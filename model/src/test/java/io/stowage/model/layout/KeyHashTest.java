@@ -15,7 +15,7 @@ class KeyHashTest {
     "'shipment', B0F6BD2DBEFAC854",
     "'shipment né', D38870A77D55CAB0",
   })
-  void textHasOneWordWhereverItLies(String text, String word) {
+  void textHashesTheSameAtAnyOffset(String text, String word) {
     for (int before = 0; before < 10; before++) {
       byte[] buffer = ("#".repeat(before) + text + "#").getBytes(UTF_8);
       assertThat(KeyHash.word(buffer, before, buffer.length - 1))

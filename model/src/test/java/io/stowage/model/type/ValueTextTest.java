@@ -79,16 +79,16 @@ class ValueTextTest {
   }
 
   @Property
-  void everyDoubleSurvives(@ForAll long bits) {
-    assertSurvives(DataType.DOUBLE, new Value.Real(Double.longBitsToDouble(bits)));
+  void everyDoubleRoundTrips(@ForAll long bits) {
+    assertRoundTrips(DataType.DOUBLE, new Value.Real(Double.longBitsToDouble(bits)));
   }
 
   @Property
-  void everyTimestampSurvives(@ForAll @LongRange(min = -200_000_000_000_000_000L) long micros) {
-    assertSurvives(DataType.TIMESTAMP, new Value.Whole(micros));
+  void everyTimestampRoundTrips(@ForAll @LongRange(min = -200_000_000_000_000_000L) long micros) {
+    assertRoundTrips(DataType.TIMESTAMP, new Value.Whole(micros));
   }
 
-  private static void assertSurvives(DataType type, Value value) {
+  private static void assertRoundTrips(DataType type, Value value) {
     assertThat(ValueText.parse(type, ValueText.format(type, value))).isEqualTo(value);
   }
 

@@ -34,9 +34,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** One walk over a plan from its leaves up, which ends in a {@link Rejection} or accepts it. */
+/**
+ * One bottom-up pass over a plan that derives each operator's properties. It either accepts the
+ * plan or throws a {@link Rejection}.
+ */
 final class Derivation {
-  /** For one walk after another, each slower than the last. */
+  /** The levels of detail for successive passes, from the fastest to the most exact. */
   private static final List<HeldOutputs.Detail> DETAILS =
       List.of(
           new HeldOutputs.Detail(256, 0),
@@ -53,8 +56,9 @@ final class Derivation {
   }
 
   /**
-   * Uses the unique keys and NULL counts of the {@code trusted} tables only. If all are trusted, a
-   * rejection is final, so it must not be due to a summary of a held plan's facts.
+   * Checks the plan, using the unique keys and NULL counts of the {@code trusted} tables only. If
+   * all tables are trusted, a rejection is final, so the pass is repeated in more detail in case a
+   * summary of facts lost something.
    */
   static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
     for (HeldOutputs.Detail detail : DETAILS) {
@@ -87,7 +91,9 @@ final class Derivation {
     }
   }
 
-  /** What an operator delivers. Where it can run in several ways, its claim says which. */
+  /**
+   * Derives what an operator really delivers. If it can run in several ways, its claim selects one.
+   */
   private Rows truth(PhysicalOperator operator, List<Rows> inputs, Delivered claim) {
     return switch (operator) {
       case TableScan scan -> leaves.scan(scan, claim.distribution());

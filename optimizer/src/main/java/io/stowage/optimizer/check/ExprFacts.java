@@ -15,7 +15,7 @@ import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
-/** What follows from computing an expression, or from knowing that it is true. */
+/** Derives the facts that follow from computing an expression, or from knowing that it is true. */
 final class ExprFacts {
   private ExprFacts() {}
 
@@ -95,7 +95,7 @@ final class ExprFacts {
         : expr;
   }
 
-  /** The columns of which any one, by being NULL, makes the expression NULL. */
+  /** The columns that make the expression NULL whenever any one of them is NULL. */
   private static Set<Column> nullWith(Expr expr) {
     return switch (expr) {
       case Column column -> Set.of(column);

@@ -14,14 +14,15 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
- * What is true of all the rows that an operator delivers, with NULL counting as equal to NULL.
+ * The checker's own record of what holds for all rows of an operator's output: equalities,
+ * functional dependencies and non-null columns. NULL counts as equal to NULL.
  *
- * <p>A dropped column is thought of as still there, and an aggregate's row as the first row of its
- * group, so no fact has to be forgotten or restated. Each row also has an imagined
- * <em>identity</em> that determines all of it. A key is then whatever determines the identity, and
- * keys follow from dependencies with no rules of their own.
+ * <p>A column that has been projected away is treated as still present, and an aggregate's row as
+ * the first row of its group, so no fact ever has to be dropped or restated. Each row also has a
+ * synthetic <em>identity</em> variable that determines all its columns. A key is then any set of
+ * columns that determines the identity, so keys need no rules of their own.
  *
- * <p>Facts are added to a fresh {@link #copy}, and not changed once they describe an operator.
+ * <p>Facts are added to a fresh {@link #copy}, and are not changed once they describe an operator.
  */
 final class Facts {
   /** {@code keepsNull}: if all of {@code from} is NULL then so is {@code to}. */
@@ -52,7 +53,7 @@ final class Facts {
   private final BitSet defined = new BitSet();
   private final int identity;
 
-  /** Of rows about which nothing is known yet. */
+  /** Facts about rows of which nothing is known yet. */
   Facts(Variables variables) {
     this(variables, variables.imagined());
     notNull.set(identity);
@@ -69,7 +70,7 @@ final class Facts {
     return copy;
   }
 
-  /** Of new rows, each made of one row of every part. */
+  /** Facts about new rows that each combine one row of every part, as in a join. */
   static Facts combining(Facts... parts) {
     Facts combined = new Facts(parts[0].variables);
     BitSet identities = new BitSet();
@@ -125,7 +126,10 @@ final class Facts {
     addClass(variables.of(List.of(a, b)));
   }
 
-  /** Everything that agrees in two rows that agree in these. */
+  /**
+   * The closure under the dependencies: all variables in which two rows agree if they agree in the
+   * given ones.
+   */
   BitSet closure(BitSet given) {
     BitSet known = variables.literals();
     known.or(given);
@@ -168,7 +172,10 @@ final class Facts {
     return a.equals(b) || classOf(variables.of(a)).get(variables.of(b));
   }
 
-  /** More than one only if the conditions contradict each other, so that there are no rows. */
+  /**
+   * The constants that an operand equals. There are several only if the conditions contradict each
+   * other, so that there are no rows.
+   */
   Stream<Literal> constantsOf(Operand operand) {
     BitSet literals = variables.literals();
     literals.and(classOf(variables.of(operand)));
@@ -187,8 +194,9 @@ final class Facts {
   }
 
   /**
-   * What stays true when rows of all NULLs are added. A dependency may then need to know whether
-   * the row is one of those, the variable {@code padding}; any column that had no NULLs tells that.
+   * The facts that remain true when an outer join adds rows that are all NULL. A dependency may
+   * then hold only if it is known whether the row is such padding, which is the variable {@code
+   * padding}. Any column that had no NULLs before determines that variable.
    */
   Facts padded(int padding) {
     Facts padded = new Facts(variables, identity);
@@ -215,7 +223,7 @@ final class Facts {
     return padded;
   }
 
-  /** Some of what follows for these columns, in few facts that mention no others. */
+  /** A small summary of the facts that mentions only these columns. It may lose some facts. */
   Facts about(List<Column> columns, int mostExplained) {
     BitSet kept = variables.of(columns);
     kept.set(identity);
@@ -239,8 +247,9 @@ final class Facts {
   }
 
   /**
-   * Nothing, each column alone, the identity, a minimal key, and, if the columns are few, what
-   * determines each. That takes a closure for each pair of them.
+   * The left-hand sides that a summary keeps: the empty set, each single column, the identity, a
+   * minimal key and, if the columns are few, a determinant of each. The last needs a closure for
+   * each pair of columns.
    */
   private List<BitSet> premises(List<Column> columns, int mostExplained) {
     BitSet key = variables.of(columns);
@@ -258,7 +267,10 @@ final class Facts {
     return premises;
   }
 
-  /** A minimal set of the others that determines a variable, of the earliest ones; or none. */
+  /**
+   * A minimal set of other variables that determines a variable, preferring earlier ones. It is
+   * empty if there is none.
+   */
   private BitSet determinant(int variable, BitSet all) {
     BitSet others = (BitSet) all.clone();
     others.clear(variable);

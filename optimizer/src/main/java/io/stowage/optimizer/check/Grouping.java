@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 
-/** Aggregates and windows: the operators that must see all the rows of a group. */
+/** Checks aggregates and windows, which must see all the rows of a group in one task. */
 final class Grouping {
   private Grouping() {}
 

@@ -17,17 +17,22 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
-/** The held plans checked so far, and what a reader of one gets. */
+/**
+ * Remembers the materialized subplans that have been checked, and derives what a scan of one
+ * delivers.
+ */
 final class HeldOutputs {
   private final Detail detail;
   private final Map<Integer, Rows> outputs = new HashMap<>();
   private final Map<Integer, Integer> readers = new HashMap<>();
 
   /**
-   * Each reader gets its own copy of the facts, so they could double with every held plan.
+   * Limits on the facts that are kept. Each reader gets its own copy of the facts, so their number
+   * could double with every materialized subplan.
    *
-   * @param mostFactsKeptWhole more are replaced by a summary, which may lose some
-   * @param mostColumnsExplained a summary of no more columns says what determines each of them
+   * @param mostFactsKeptWhole more facts than this are replaced by a summary, which may lose some
+   * @param mostColumnsExplained a summary of at most this many columns records what determines each
+   *     of them
    */
   record Detail(int mostFactsKeptWhole, int mostColumnsExplained) {}
 
@@ -45,7 +50,7 @@ final class HeldOutputs {
   }
 
   void add(int id, Rows rows) {
-    Rejection.require(!rows.isReplicated(), "held plan $" + id + " is replicated");
+    Rejection.require(!rows.isReplicated(), "materialized plan $" + id + " is replicated");
     boolean multiplies =
         readers.getOrDefault(id, 0) > 1 && rows.facts().size() > detail.mostFactsKeptWhole();
     outputs.put(
@@ -77,7 +82,8 @@ final class HeldOutputs {
     }
     Rows rows = renamed(held, scan);
     rows.requireSortable(claim.order());
-    // Narrower intervals are cut out of the held rows by their keys.
+    // A reader with finer partitions filters the materialized rows by their keys, so it must read
+    // them.
     if (rows.distribution() instanceof Distribution.Partitioned coarse
         && claim.distribution()
             instanceof Distribution.Partitioned(Scheme fine, List<Operand> keys, _)
@@ -90,7 +96,10 @@ final class HeldOutputs {
     return rows;
   }
 
-  /** Two readers have rows of their own, so they must not share even the columns they leave out. */
+  /**
+   * Renames the output's columns for one reader. Two readers see independent rows, as in a
+   * self-join, so they must not share even the columns that they do not read.
+   */
   private Rows renamed(Rows held, HeldScan scan) {
     Variables variables = held.facts().variables();
     Map<Column, Column> names = new HashMap<>();
@@ -101,7 +110,7 @@ final class HeldOutputs {
           position < held.columns().size()
               && held.columns().get(position).type().equals(column.type())
               && names.put(held.columns().get(position), column) == null,
-          "its columns are not those of the held plan");
+          "its columns are not those of the materialized plan");
     }
     boolean alone = readers.getOrDefault(scan.held(), 0) == 1;
     UnaryOperator<Column> naming =

@@ -8,7 +8,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.function.Function;
 
-/** What is true of a join's rows, by whatever algorithm they were found. */
+/** Derives the facts about a join's rows. They do not depend on the join algorithm. */
 final class JoinFacts {
   private JoinFacts() {}
 
@@ -47,7 +47,7 @@ final class JoinFacts {
     Facts facts = Facts.combining(inResult.apply(Side.LEFT), inResult.apply(Side.RIGHT));
     for (Side padded : Side.values()) {
       if (join.kind().pads(padded)) {
-        // A row of the other side has matches or none.
+        // Each row of the preserved side either has matches or is padded, never both.
         facts.addDependency(padded.other().of(inputs).identity(), Facts.just(padded.of(paddings)));
         if (join.kind() != JoinKind.FULL) {
           addLookup(join, padded, padded.of(paddings), facts);
@@ -57,7 +57,10 @@ final class JoinFacts {
     return facts;
   }
 
-  /** The keys of the preserved side fix those of the padded side, once it is known to match. */
+  /**
+   * For a row that is known to have a match, the keys of the preserved side determine those of the
+   * padded side.
+   */
   private static void addLookup(Join join, Side padded, int padding, Facts facts) {
     BitSet preservedKeys = facts.variables().of(join.keysOn(padded.other()));
     BitSet given = Facts.just(padding);

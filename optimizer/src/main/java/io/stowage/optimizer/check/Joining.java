@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Checks that the rows which a join must match meet in one task, and says how its output lies. */
+/**
+ * Checks that rows which a join must match are in the same task, and derives the distribution and
+ * order of its output.
+ */
 final class Joining {
   private final Join join;
   private final List<Rows> inputs;
@@ -90,7 +93,10 @@ final class Joining {
     (join.kind().isFilter() ? left : pairs).requireReadable(join.output());
   }
 
-  /** A padded row can be anywhere, which a claim allows only if the row has NULL in some key. */
+  /**
+   * The output's distribution in terms of one side's keys. A NULL-padded row can be in any
+   * partition, which a claim allows only if that row has NULL in some key.
+   */
   private Distribution distributionBy(Side side, Distribution claim) {
     Rows input = side.of(inputs);
     if (!join.kind().pads(side)) {
@@ -121,7 +127,8 @@ final class Joining {
   }
 
   /**
-   * Whether matching rows agree in two routing keys, and neither is astray for being NULL there.
+   * Whether matching rows always agree in two routing keys, and a NULL in either key cannot put
+   * them in different tasks.
    */
   private boolean areLinked(Operand a, Operand b, boolean nullsTogether) {
     boolean nullsMeet = nullsTogether || left.facts().isNotNull(a) || right.facts().isNotNull(b);

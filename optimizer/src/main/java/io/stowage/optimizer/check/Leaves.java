@@ -22,7 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 
-/** What tables, VALUES and series deliver. */
+/** Derives what table scans, VALUES and series deliver. */
 final class Leaves {
   private final Variables variables;
   private final Map<String, Table> tables;

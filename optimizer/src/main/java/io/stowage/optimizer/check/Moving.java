@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
-/** Exchanges and unions: the operators that bring rows of several sources into one task. */
+/** Checks exchanges and unions, which bring rows from several sources into one task. */
 final class Moving {
   private Moving() {}
 
@@ -41,7 +41,10 @@ final class Moving {
     return input.delivering(distribution, input.order());
   }
 
-  /** Each input must have, in its own columns and by its own facts, what the union claims. */
+  /**
+   * Checks that every input, in its own columns and by its own facts, has the properties that the
+   * union claims.
+   */
   static Rows union(UnionAll union, List<Rows> inputs, Delivered claim) {
     Distribution distribution = claim.distribution();
     Rejection.require(

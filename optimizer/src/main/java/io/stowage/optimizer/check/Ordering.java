@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Sorts and limits. Copies of replicated rows could break ties differently, so none is cut short.
+ * Checks sorts and limits. A limit over replicated rows is rejected, because each replica could
+ * break ties differently.
  */
 final class Ordering {
   private Ordering() {}
@@ -55,7 +56,8 @@ final class Ordering {
   }
 
   /**
-   * Rows that are dropped early for a limit or a window must be dropped by that operator's order.
+   * Checks that an operator which drops rows early, below a limit or a window, uses the same keys
+   * and order as that limit or window.
    */
   static void requireSameCut(PhysicalOperator operator, PhysicalPlan below, Rows input) {
     if (!(operator instanceof Limit || operator instanceof Window)) {

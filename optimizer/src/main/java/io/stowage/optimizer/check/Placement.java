@@ -16,7 +16,11 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.stage.Metering;
 import java.util.Optional;
 
-/** Checks the operators that are right only directly below a certain other. */
+/**
+ * Checks operators that are valid only directly below certain others. An exchange must feed an
+ * operator whose input the naive plan also moves, since the byte bound relies on that. A partial
+ * limit must feed a limit that needs no more rows.
+ */
 final class Placement {
   private Placement() {}
 

@@ -15,8 +15,9 @@ import java.util.OptionalLong;
 import java.util.Set;
 
 /**
- * The last word on a plan. It works out on its own what each operator can deliver, and accepts the
- * plan only if every claim follows, every need is met and every exchange is charged to an operator.
+ * Verifies a physical plan independently of the search. It derives on its own what each operator
+ * delivers, and accepts the plan only if every claimed property follows, every operator's
+ * requirements are met, and every exchange stands where the naive plan has one.
  */
 public final class PlanChecker {
   private final JobPlan plan;
@@ -29,7 +30,7 @@ public final class PlanChecker {
   }
 
   /**
-   * What the plan takes for granted about each table that it scans.
+   * Checks a plan, and returns the versions that it relies on for each table that it scans.
    *
    * @throws StowageException naming the operator and the reason, if the plan may be wrong
    */
@@ -42,7 +43,10 @@ public final class PlanChecker {
     }
   }
 
-  /** Likewise for a job that has begun. Its tables cannot change, so it may rely on all of them. */
+  /**
+   * Checks the plan of a job that has begun. Its tables are pinned, so it may rely on the contents
+   * of all of them.
+   */
   public static void checkPinned(JobPlan plan, Tables tables) {
     try {
       Placement.check(plan);
@@ -53,7 +57,10 @@ public final class PlanChecker {
     }
   }
 
-  /** A data version makes a job stale at every INSERT, so only tables that must have one get it. */
+  /**
+   * Relying on a data version makes a job stale at every INSERT, so it is listed only for tables
+   * whose contents the plan needs.
+   */
   private List<Assumption> assumptions() {
     Set<String> trusted = new HashSet<>();
     if (!passes(trusted)) {
@@ -73,7 +80,10 @@ public final class PlanChecker {
         .toList();
   }
 
-  /** Narrows down a group of tables of which the plan needs the contents of at least one. */
+  /**
+   * Bisects a group of tables, of which the plan needs the contents of at least one, and stops
+   * trusting the others.
+   */
   private void distrustHalves(List<String> group, Set<String> trusted) {
     if (group.size() == 1) {
       return;

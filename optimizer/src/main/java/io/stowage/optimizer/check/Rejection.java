@@ -7,7 +7,10 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Why one operator cannot be accepted. It is cheap, since the checker provokes some on purpose. */
+/**
+ * Reports why the checker rejects an operator. It has no stack trace, because the checker provokes
+ * rejections on purpose to find out which tables a plan relies on.
+ */
 final class Rejection extends RuntimeException {
   private final @Nullable PhysicalOperator operator;
 

@@ -12,7 +12,10 @@ import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The operators that look at one row at a time, and leave it in its task. */
+/**
+ * Checks filters, projections and expansions, which process one row at a time and leave it in its
+ * task.
+ */
 final class RowWise {
   private RowWise() {}
 

@@ -17,10 +17,11 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * What the checker knows about an operator's output, and what follows from it.
+ * What the checker has verified about an operator's output: its columns, facts, distribution and
+ * order.
  *
- * @param blanked columns that a partial aggregate leaves NULL in some rows. Facts speak of the rows
- *     it stands for, so only the aggregate that finishes the work may read these.
+ * @param blanked columns that a partial aggregate leaves NULL in some rows. The facts describe the
+ *     rows before partial aggregation, so only the final aggregate may read these columns.
  */
 record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered delivered) {
   Rows(List<Column> columns, Facts facts, Distribution distribution, List<SortKey> order) {
@@ -51,7 +52,10 @@ record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered de
     return new Rows(columns, blanked, more, delivered);
   }
 
-  /** Operators do no more than they claim, so from here up only the claim counts. */
+  /**
+   * Verifies a claim and replaces the derived properties by it. At run time an operator guarantees
+   * only what it claims, so the operators above may rely on no more.
+   */
   Rows claiming(Delivered claim) {
     if (!isSpreadAs(claim.distribution()) || !isSortedBy(claim.order())) {
       throw new Rejection(
@@ -106,7 +110,7 @@ record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered de
     };
   }
 
-  /** Whether no row is excused from its partition by a NULL. */
+  /** Whether every row is in the partition of its keys, including rows with NULL keys. */
   boolean routesEveryRow(Distribution.Partitioned partitioned) {
     return partitioned.nullsTogether() || partitioned.keys().stream().allMatch(facts::isNotNull);
   }
@@ -132,7 +136,7 @@ record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered de
     return facts.determine(leading, keys) || facts.isKey(keys);
   }
 
-  /** As much of the order as these keys determine. */
+  /** The longest prefix of the sort order that these keys determine. */
   List<SortKey> orderWithin(List<Column> keys) {
     BitSet known = facts.closure(facts.variables().of(keys));
     return order().stream()
@@ -140,7 +144,10 @@ record Rows(List<Column> columns, Set<Column> blanked, Facts facts, Delivered de
         .toList();
   }
 
-  /** Whether rows that agree in {@code fixed} and are in one order are in the other too. */
+  /**
+   * Whether rows that agree in {@code fixed} and are sorted by {@code order} are also sorted by
+   * {@code wanted}.
+   */
   boolean implies(List<SortKey> order, List<Column> fixed, List<SortKey> wanted) {
     if (wanted.size() <= order.size() && wanted.equals(order.subList(0, wanted.size()))) {
       return true;

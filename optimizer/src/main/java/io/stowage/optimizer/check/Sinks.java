@@ -17,7 +17,10 @@ import io.stowage.model.type.Direction;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Results and writes. Later jobs build on the layout and keys that a write records. */
+/**
+ * Checks results and table writes. Later jobs rely on the layout and unique keys that a write
+ * records.
+ */
 final class Sinks {
   private Sinks() {}
 
@@ -44,10 +47,10 @@ final class Sinks {
             .toList());
     Rejection.require(
         write.spread().stream().allMatch(declared -> isAsDeclared(layout.spread(), declared)),
-        "it records another spread than the declared one");
+        "it records another partitioning than the declared one");
     input.require(
         isSpreadAs(layout.spread(), write, input),
-        () -> "rows that lie as " + Notation.layout(layout, write.fields()));
+        () -> "rows laid out as " + Notation.layout(layout, write.fields()));
     for (List<Integer> key : sink.uniqueKeys()) {
       Rejection.require(
           input.facts().isKey(key.stream().map(columns::get).toList()),
@@ -99,7 +102,10 @@ final class Sinks {
         () -> "its tasks in the order of " + Notation.bare().order(order));
   }
 
-  /** Range keys may stop short of the order, since equal keys share a task, or go beyond it. */
+  /**
+   * Whether the range partitions follow the order. The range keys may be a prefix of the order,
+   * since equal keys share a task, or may extend it.
+   */
   private static boolean areRangesInOrder(List<SortKey> order, Rows input) {
     if (!(input.distribution() instanceof Distribution.Partitioned partitioned)
         || !(partitioned.scheme().routing() instanceof Routing.Range(_, List<Direction> directions))

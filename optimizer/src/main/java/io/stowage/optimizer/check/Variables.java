@@ -13,7 +13,10 @@ import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** Numbers what facts speak of: columns, literals, and values that exist only in the reasoning. */
+/**
+ * Assigns a number to each variable that facts refer to: columns, literals, and synthetic values
+ * such as a row's identity.
+ */
 final class Variables {
   private final Map<Operand, Integer> numbers = new HashMap<>();
   private final List<@Nullable Operand> operands = new ArrayList<>();

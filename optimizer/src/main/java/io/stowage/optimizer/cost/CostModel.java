@@ -14,14 +14,16 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Turns work into cost on one cluster. Cost is total work, plus a charge for the cores that wait
- * while the largest partition finishes: a skewed or coarse layout may be dearer than moving rows.
+ * Turns an operator's work into its cost on a given cluster. The cost is the total work, plus a
+ * charge for the cores that wait while the largest partition finishes. So reusing a skewed or
+ * coarse layout can cost more than moving the rows.
  *
- * <p>A step's cost depends only on the properties asked of it, never on which plan won below. That
- * is what makes the cheapest plan for a requirement the only one worth keeping.
+ * <p>An operator's cost depends only on the properties required of it, never on which plan was
+ * chosen for its inputs. That is why the search needs to keep only the cheapest plan for each
+ * requirement.
  */
 public final class CostModel {
-  /** A task that is no longer than this holds nobody up. */
+  /** A task shorter than this, in nanoseconds, is not charged for making others wait. */
   private static final double BRIEF_TASK = 50e6;
 
   /** Other jobs can use most of the cores that wait. */
@@ -42,7 +44,10 @@ public final class CostModel {
     return cluster;
   }
 
-  /** Takes note of how unevenly a table fills its ranges, which no column's statistics tell. */
+  /**
+   * Records how unevenly a range-partitioned table fills its ranges, which column statistics do not
+   * show.
+   */
   public void observe(Table table) {
     if (table.layout().spread() instanceof Spread.Partitioned spread
         && spread.slices().routing() instanceof Routing.Range) {
@@ -76,7 +81,7 @@ public final class CostModel {
     };
   }
 
-  /** The work that so many looks lose to the size of each task's table. */
+  /** The work lost to cache misses in this many lookups into each task's hash table. */
   public double misses(Estimate table, Wanted distribution, double looks) {
     return Work.misses(looks, table.bytes() * largestShare(table, distribution));
   }
@@ -112,7 +117,10 @@ public final class CostModel {
         && build.bytes() * (cluster.workers() - 1) <= probe.bytes();
   }
 
-  /** The scheme of a new exchange of so many bytes. Its bounds are among the placement's. */
+  /**
+   * The scheme for a new exchange of this many bytes. Its bounds are a subset of the placement's
+   * slice bounds.
+   */
   public Scheme freshScheme(List<? extends Operand> keys, double bytes) {
     Routing routing = Routing.hash(keys.stream().map(Operand::type).toList());
     int slices = cluster.slices();
@@ -130,13 +138,13 @@ public final class CostModel {
   }
 
   /**
-   * The coarsest scheme that refines both, which must have one routing. The same object each time.
+   * The coarsest scheme that refines both, which must have the same routing. The result is cached.
    */
   public Scheme commonCut(Scheme a, Scheme b) {
     return commonCuts.computeIfAbsent(List.of(a, b), _ -> b.refines(a) ? b : a.cutAt(b.bounds()));
   }
 
-  /** How many ranges so many bytes are sorted in. */
+  /** The number of range partitions in which to sort this many bytes. */
   public int ranges(double bytes) {
     return widths.forRanges(bytes, cluster.slices());
   }

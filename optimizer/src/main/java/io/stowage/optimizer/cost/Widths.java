@@ -1,17 +1,20 @@
 package io.stowage.optimizer.cost;
 
 /**
- * How many partitions an exchange gets. On 600 workers, 600 x 600 blocks of a few kilobytes would
- * cost more than the job, so a small exchange is narrowed.
+ * Chooses how many partitions an exchange gets. On 600 workers, sending 600 x 600 blocks of a few
+ * kilobytes would cost more than the job itself, so a small exchange gets fewer partitions.
  *
- * @param bytesPerPartition what one partition of a narrowed exchange should receive
- * @param fewest the narrowest hash exchange. Narrower ones would save little, and their outputs
- *     would no longer lie with the other tables of a small cluster.
+ * @param bytesPerPartition how much one partition of a narrowed exchange should receive
+ * @param fewest the fewest partitions of a hash exchange. Fewer would save little, and on a small
+ *     cluster the output would no longer be co-located with other tables.
  */
 public record Widths(long bytesPerPartition, int fewest) {
   public static final Widths DEFAULT = new Widths(4 << 20, 32);
 
-  /** A power of two, so that small changes in an estimate change nothing, or else every slice. */
+  /**
+   * A power of two, so that small changes in an estimate change nothing, but at most the number of
+   * slices.
+   */
   public int forRanges(double bytes, int slices) {
     double wanted = Math.ceil(bytes / bytesPerPartition);
     int width = 1;

@@ -3,8 +3,9 @@ package io.stowage.optimizer.cost;
 import io.stowage.optimizer.estimate.Estimate;
 
 /**
- * The time that each algorithm takes, summed over all its tasks, in nanoseconds of one core. A byte
- * on the network weighs as much as its time on a gigabit link, which makes it the dearest thing.
+ * Cost formulas for each algorithm: its time summed over all tasks, in nanoseconds of one core. A
+ * byte on the network costs as much as its time on a gigabit link, which makes exchanges the most
+ * expensive operators.
  */
 public final class Work {
   private static final double NETWORK_BYTE = 8;
@@ -14,7 +15,7 @@ public final class Work {
   private static final double SPILLED_BYTE = 4;
   private static final double COMPARISON = 5;
 
-  /** What a core can count on of its caches, and what it loses for each look beyond them. */
+  /** The cache size that one core can expect, and the cost of one access that misses it. */
   private static final double CACHE_BYTES = 4e6;
 
   private static final double CACHE_MISS = 20;
@@ -47,7 +48,8 @@ public final class Work {
   }
 
   /**
-   * Sorting rows in stretches of the given length. The rows of a long one are picked from all over.
+   * Sorting rows in segments of the given length. Gathering the rows of a long segment causes cache
+   * misses.
    */
   public static double sort(Estimate rows, double stretch) {
     return rows.rows() * COMPARISON * log2(1 + stretch)
@@ -84,8 +86,8 @@ public final class Work {
   }
 
   /**
-   * What it adds to look so many times into a table that outgrows the cache: once for the index and
-   * once for the row.
+   * The cache misses of this many lookups in a hash table that is larger than the cache: one for
+   * the index and one for the row.
    */
   public static double misses(double looks, double tableBytes) {
     return looks * 2 * CACHE_MISS * Math.max(0, 1 - CACHE_BYTES / tableBytes);

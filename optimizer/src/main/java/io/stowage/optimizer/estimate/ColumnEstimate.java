@@ -12,13 +12,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A guess at one column's values.
+ * Estimated statistics of one column.
  *
- * @param distinct how many values there are to draw from; the rows may be fewer
- * @param bytes the mean weight of a value, NULLs included
- * @param span the least and greatest value as numbers, if they are known and are numbers
+ * @param distinct the number of distinct values in its domain; the rows may be fewer
+ * @param bytes the mean size of a value, NULLs included
+ * @param span the least and greatest value, if they are known and numeric
  * @param heavy the share of the rows that each very frequent value has
- * @param source the rows that the values are taken from, if a join may have repeated them
+ * @param source the relation that the values come from, if a join may have repeated them
  */
 public record ColumnEstimate(
     double distinct,
@@ -37,7 +37,10 @@ public record ColumnEstimate(
     }
   }
 
-  /** The columns of one source make no more combinations than it has rows. */
+  /**
+   * A relation before any join. Its columns cannot form more distinct combinations than it has
+   * rows.
+   */
   public record Source(int id, double rows) {}
 
   ColumnEstimate(
@@ -116,7 +119,7 @@ public record ColumnEstimate(
     return new ColumnEstimate(distinct, nullShare, bytes, cut, heavy, source);
   }
 
-  /** The column once each of its values is in one row only. */
+  /** The estimate after duplicates have been removed. */
   ColumnEstimate withoutRepeats() {
     return new ColumnEstimate(distinct, 0, bytes, span, Map.of(), source);
   }

@@ -9,11 +9,11 @@ import io.stowage.model.type.Value;
 import java.util.Map;
 import java.util.stream.IntStream;
 
-/** Guesses the values of an expression. */
+/** Estimates the statistics of a computed expression. */
 final class Computed {
   private static final double MICROS_PER_DAY = 86_400e6;
 
-  /** Taken for a period of which nothing is known. */
+  /** The assumed number of days in a date range without statistics. */
   private static final double GUESSED_DAYS = 3650;
 
   private static final Map<String, Double> DAYS_IN =

@@ -14,7 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** A guess at an operator's output. */
+/** The estimated output of an operator: its rows, bytes and column statistics. */
 public final class Estimate {
   /** Keeps products of many sizes finite. */
   private static final double MOST_ROWS = 1e30;
@@ -57,7 +57,7 @@ public final class Estimate {
     return columns.containsKey(column);
   }
 
-  /** A column that has been dropped is taken to have a value of its own in each row. */
+  /** A column that has been projected away is assumed to be unique. */
   public ColumnEstimate column(Column column) {
     ColumnEstimate known = columns.get(column);
     return known != null ? known : ColumnEstimate.guess(column.type(), rows);
@@ -90,7 +90,7 @@ public final class Estimate {
     return product;
   }
 
-  /** These rows, as the source of their columns' values. */
+  /** This estimate, with its row count recorded as the source relation of all its columns. */
   public Estimate asSource() {
     Optional<ColumnEstimate.Source> source =
         columns.keySet().stream()
@@ -114,7 +114,7 @@ public final class Estimate {
     return new Estimate(count, columns);
   }
 
-  /** This guess, put right by what was counted. */
+  /** This estimate, corrected by a measured size. */
   public Estimate measured(Measure measure) {
     double guessed = bytes / rows - Measure.ROW_BYTES;
     double actual = (double) measure.bytes() / Math.max(1, measure.rows()) - Measure.ROW_BYTES;

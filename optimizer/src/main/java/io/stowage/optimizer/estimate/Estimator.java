@@ -29,7 +29,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** The estimate of each logical operator's output, from those of its inputs. */
+/** Estimates the output of each logical operator from the estimates of its inputs. */
 public final class Estimator {
   /** Even a semi or anti join that seems to keep nothing is taken to keep this share. */
   private static final double LEAST_KEPT = 0.05;
@@ -178,7 +178,10 @@ public final class Estimator {
             call -> call.output().equals(column) && call.function() == AggregateFunction.COUNT);
   }
 
-  /** What all tasks' partial aggregates ship: states, or their input if that weighs less. */
+  /**
+   * The total output of all tasks' partial aggregates: their states, or their input if that is
+   * smaller.
+   */
   public static Estimate states(PartialAggregate partial, Estimate input, Estimate groups) {
     Aggregate aggregate = partial.aggregate();
     List<Column> shipped = new ArrayList<>(partial.columns(List.of()));
@@ -189,7 +192,9 @@ public final class Estimator {
     return states.bytes() < input.bytes() ? states : input;
   }
 
-  /** A rank counts up to the size of a window partition, of which there are so many. */
+  /**
+   * The output of a window with this many partitions. A rank goes up to the size of one partition.
+   */
   public static Estimate window(
       Window window, List<Column> columns, double partitions, Estimate input) {
     double size = input.rows() / partitions;

@@ -1,6 +1,9 @@
 package io.stowage.optimizer.estimate;
 
-/** Gathers a join's keys, one by one, into a guess at the share of all pairs of rows that match. */
+/**
+ * Estimates the share of all pairs of rows that match in a join's keys. Keys are added one at a
+ * time.
+ */
 public final class KeyMatch {
   private double widestKey = 1;
   private double leftCombinations = 1;
@@ -13,8 +16,8 @@ public final class KeyMatch {
   }
 
   /**
-   * The columns of a compound key are not independent: lines refer only to the (part, supplier)
-   * pairs that exist. So the side with fewer combinations is taken to list them all.
+   * The columns of a compound key are not independent: order lines refer only to (part, supplier)
+   * pairs that exist. So the side with fewer combinations is assumed to contain all that occur.
    */
   public double share(double leftRows, double rightRows) {
     double combinations =

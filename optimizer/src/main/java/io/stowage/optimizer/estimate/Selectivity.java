@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Guesses the share of rows that pass a condition. */
+/** Estimates the share of rows that pass a condition. */
 public final class Selectivity {
   private static final double EQUALITY = 0.1;
   private static final double INEQUALITY = 1.0 / 3;
@@ -30,7 +30,8 @@ public final class Selectivity {
   }
 
   /**
-   * Bounds on one column cut the same span, so they add up; other tests are taken as independent.
+   * Bounds on the same column are combined into one range. Other conditions are assumed to be
+   * independent.
    */
   private double all(List<Expr> conjuncts) {
     Map<Column, Double> spans = new LinkedHashMap<>();

@@ -1,6 +1,6 @@
 /**
- * Guesses at how many rows an operator returns and what they look like. They steer the search and
- * never decide what is right.
+ * Cardinality and size estimates. They guide the search, but a plan's correctness never depends on
+ * them.
  */
 @NullMarked
 package io.stowage.optimizer.estimate;

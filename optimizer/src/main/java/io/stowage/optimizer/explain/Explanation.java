@@ -21,7 +21,8 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
- * A plan with a reason for each exchange and sort that it has, and for each that it does without.
+ * The text of EXPLAIN: a plan with the reason for each exchange and sort that it needs, and for
+ * each that it skips.
  */
 public final class Explanation {
   private final JobPlan plan;
@@ -37,8 +38,8 @@ public final class Explanation {
   }
 
   /**
-   * An exchange or sort has the note on itself; a skipped one is noted on the operator that it
-   * would serve.
+   * The notes on a node. An exchange or sort carries its own note. A skipped one is noted on the
+   * operator that would have needed it.
    */
   public List<Note> notes(PhysicalPlan node) {
     return List.copyOf(notes.getOrDefault(node, List.of()));

@@ -33,13 +33,13 @@ import java.util.Optional;
 import java.util.StringJoiner;
 
 /**
- * What an operator needs of one input, in words.
+ * Describes in words what an operator requires of one input.
  *
- * @param order empty if it takes rows in any
+ * @param order empty if it accepts rows in any order
  */
 record Need(String distribution, Optional<String> order) {
 
-  /** Nothing for an operator that takes rows wherever they are, as they come. */
+  /** Empty for an operator that requires neither a distribution nor an order. */
   static Optional<Need> of(PhysicalOperator operator, Side side, Notation notation) {
     Words words = new Words(notation);
     return Optional.ofNullable(

@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 public final class ColumnSet {
   public static final ColumnSet EMPTY = new ColumnSet(new long[0]);
 
-  /** The last word is never zero, so equal sets have equal arrays. */
+  /** The bits of the set. The last word is never zero, so equal sets have equal arrays. */
   private final long[] words;
 
   private ColumnSet(long[] words) {

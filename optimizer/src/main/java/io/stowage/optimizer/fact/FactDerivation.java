@@ -20,7 +20,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The facts about each logical operator's rows, from those about its inputs'. */
+/** Derives the facts about each logical operator's output from the facts about its inputs. */
 public final class FactDerivation {
   private FactDerivation() {}
 
@@ -35,7 +35,10 @@ public final class FactDerivation {
     return filter(scan.filter(), facts);
   }
 
-  /** What can be said of some of a held output's columns under their new ids. */
+  /**
+   * The facts about the columns that a scan reads from a materialized output, under the scan's
+   * column ids.
+   */
   public static Facts held(HeldScan scan, List<Column> heldColumns, Facts held) {
     List<Column> sources = scan.positions().stream().map(heldColumns::get).toList();
     Function<Column, Column> renamed = source -> scan.columns().get(sources.indexOf(source));
@@ -106,8 +109,8 @@ public final class FactDerivation {
     if (withoutHarmlessCast(value) instanceof Operand operand) {
       return facts.withEqual(column, operand);
     }
-    // -0.0 equals 0.0, yet casts to other text: equal DOUBLEs do not determine what is made of
-    // them.
+    // -0.0 equals 0.0 but casts to different text, so equal DOUBLEs do not determine the values
+    // computed from them.
     List<Column> arguments = value.columns().toList();
     return arguments.stream().anyMatch(argument -> argument.type().equals(DataType.DOUBLE))
         ? facts
@@ -156,7 +159,7 @@ public final class FactDerivation {
 
   public static Facts aggregate(Aggregate aggregate, Facts input) {
     List<Column> columns = aggregate.columns(List.of());
-    // Without keys there is a row even for no input, about which nothing needs to be true.
+    // Without keys there is one row even for empty input, so no fact about the input carries over.
     return aggregate.keys().isEmpty()
         ? Facts.none(columns).withKey(List.of())
         : input.groupedBy(aggregate.keys()).withColumns(columns);

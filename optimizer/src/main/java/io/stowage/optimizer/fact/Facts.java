@@ -15,9 +15,11 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * What holds for all rows of a result, NULLs counting as equal. Facts outlive the projection of
- * their columns: after {@code WHERE a = 5}, rows hashed by (a, b) are still together by b when a is
- * gone.
+ * What holds for all rows of a result under any plan: equalities, constants, functional
+ * dependencies, a key and non-null columns. NULL counts as equal to NULL.
+ *
+ * <p>Facts remain after their columns are projected away. After {@code WHERE a = 5}, rows that are
+ * hashed by (a, b) are clustered by b, even once a is dropped.
  */
 public final class Facts {
   /** Every column that still has one value for each row, whether or not it is returned. */

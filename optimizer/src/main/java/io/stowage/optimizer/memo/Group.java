@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
-/** One result, the expressions that compute it, and what is true of it whichever is chosen. */
+/**
+ * A memo group: the equivalent logical expressions that compute one result, with the facts and
+ * estimates that they share.
+ */
 public final class Group {
   private final List<Column> columns;
   private final Matcher matcher;
@@ -62,7 +65,7 @@ public final class Group {
     return offers;
   }
 
-  /** No plan for this group costs less. */
+  /** A lower bound on the cost of any plan for this group. */
   public double floor() {
     return floor;
   }

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Guesses how many groups some keys make of a result. */
+/** Estimates the number of distinct key combinations in a result. */
 public final class GroupCount {
   private GroupCount() {}
 

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 
-/** What the search knows of a subplan that is computed once and held. */
+/** What the search knows about a subplan that is computed once and materialized. */
 public sealed interface Held {
   /** The subplan itself. */
   Group group();
@@ -24,13 +24,15 @@ public sealed interface Held {
   /** In the order that a {@link HeldScan}'s positions refer to. */
   List<Column> columns();
 
-  /** Its layout is still open: each reader may wish for any that it offers. */
+  /**
+   * A subplan that has no physical plan yet. Each reader may ask for any properties that it offers.
+   */
   record Undecided(Group group, List<Column> columns) implements Held {}
 
   /**
-   * It has its plan.
+   * A subplan whose physical plan is fixed.
    *
-   * @param estimate measured, if the plan has run
+   * @param estimate the measured size, if the plan has run
    */
   record Planned(Group group, PhysicalPlan plan, Estimate estimate) implements Held {
     @Override
@@ -38,13 +40,16 @@ public sealed interface Held {
       return plan.columns();
     }
 
-    /** The rows of a partial aggregate are not those of its input: none of their facts hold. */
+    /**
+     * A partial aggregate's rows differ from those of its input, so the input's facts do not hold
+     * for them.
+     */
     @Override
     public Facts facts() {
       return plan.operator() instanceof PartialAggregate ? Facts.none(columns()) : group.facts();
     }
 
-    /** What the plan delivers, as the only offers. */
+    /** Offers exactly what the plan delivers. */
     @Override
     public Offers offers() {
       List<Offer> routings =

@@ -29,8 +29,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A tree of inner joins taken apart: its relations, the classes of columns that it equates, and its
- * other conditions. A set of relations is a bit mask.
+ * A tree of inner joins, flattened into its relations, its classes of equated columns, and its
+ * other conditions. A set of relations is represented as a bit mask.
  */
 final class JoinGraph {
   private static final int MOST_RELATIONS = Long.SIZE - 1;
@@ -224,7 +224,7 @@ final class JoinGraph {
     return needed.stream().filter(column -> isIn(column, set)).toList();
   }
 
-  /** The same for every order in which the set is joined. */
+  /** The estimated rows of the join of a set. It is the same for every join order. */
   double rows(long set) {
     if (Long.bitCount(set) == 1) {
       return relation(set).estimate().rows();

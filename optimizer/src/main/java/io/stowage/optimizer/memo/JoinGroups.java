@@ -7,7 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 
-/** The groups of one join graph, each made when the search first needs it. */
+/** Creates the memo groups of one join graph, each when the search first needs it. */
 final class JoinGroups {
   private final JoinGraph graph;
   private final JoinOrders orders;

@@ -12,12 +12,13 @@ import java.util.Objects;
 import java.util.TreeMap;
 
 /**
- * The ways to split each set of a join's relations in two, ranked by a rough cost that knows which
- * relations can be joined where they lie. The search costs the first few properly, or all if it has
- * the time.
+ * Enumerates join orders. For each set of relations it lists the ways to split the set in two,
+ * ranked by a rough cost that knows which relations can be joined without moving. The search costs
+ * the first few precisely, or all of them if its budget allows.
  *
- * <p>Up to {@value #MOST_FOR_ALL_SUBSETS} relations, every split into linked halves is listed.
- * Beyond that, a greedy order lines the relations up, and every split of a stretch of that line is.
+ * <p>Up to {@value #MOST_FOR_ALL_SUBSETS} relations, every split into two connected halves is
+ * listed. Beyond that, a greedy algorithm puts the relations in a sequence, and only splits of
+ * contiguous subsequences are listed.
  */
 final class JoinOrders {
   private static final int MOST_FOR_ALL_SUBSETS = 10;
@@ -77,10 +78,10 @@ final class JoinOrders {
   }
 
   /**
-   * Joins, again and again, the linked pair that costs least for what it leaves; only when no pair
-   * is linked, a cross product.
+   * Builds a join tree greedily, by repeatedly joining the cheapest connected pair. It uses a cross
+   * product only when no pair is connected.
    *
-   * @return the left half of each set that it made
+   * @return the left half of each set in the tree
    */
   private Map<Long, Long> greedyTree() {
     Map<Long, Joined> trees = new TreeMap<>(sets);

@@ -12,7 +12,7 @@ import io.stowage.optimizer.property.Offers;
 import java.util.List;
 
 /**
- * What a planner is told about stored tables.
+ * The view of stored tables that a planner is given.
  *
  * @param layouts whether it knows how they are partitioned and sorted
  * @param contents whether it may rely on their unique keys, which any write can break

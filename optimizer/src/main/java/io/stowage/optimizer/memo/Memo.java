@@ -34,7 +34,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
-/** Turns logical plans into groups, deriving each group's facts, estimate and offers once. */
+/**
+ * The memo. It turns logical plans into groups, and derives each group's facts, estimate and
+ * offered properties once.
+ */
 public final class Memo {
   private final Knowledge knowledge;
   private final CostModel costs;
@@ -62,7 +65,8 @@ public final class Memo {
   }
 
   public Held held(HeldScan scan) {
-    return Objects.requireNonNull(held.get(scan.held()), () -> "no held output " + scan.held());
+    return Objects.requireNonNull(
+        held.get(scan.held()), () -> "the memo has no materialized output " + scan.held());
   }
 
   /** The group of a plan whose joins stay as they are. */
@@ -80,7 +84,7 @@ public final class Memo {
         new Expression(plan.operator(), plan.inputs().stream().map(this::addReordering).toList()));
   }
 
-  /** The aggregate that finishes the work of a partial one. */
+  /** The final aggregate that merges the states of a partial one. */
   public Aggregate finishing(Aggregate aggregate) {
     Aggregate.States columns =
         states.computeIfAbsent(

@@ -21,7 +21,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** What each logical operator can offer, given what its inputs can. */
+/** Derives the properties that each logical operator can offer from those that its inputs offer. */
 public final class OfferDerivation {
   private OfferDerivation() {}
 
@@ -75,8 +75,8 @@ public final class OfferDerivation {
   }
 
   /**
-   * Unless the join is inner, its keys are not equivalent, though the other side can follow this
-   * one's.
+   * The properties of one side, renamed to the other side's keys. This is needed only for joins
+   * other than inner ones, whose keys are not equivalent columns.
    */
   private static Offers carriedAcross(Join join, Side side, List<Group> inputs) {
     Group input = side.of(inputs);

@@ -1,5 +1,6 @@
 /**
- * The memo: groups of equivalent logical expressions, with all join orders that are worth a look.
+ * The memo: groups of equivalent logical expressions, including the join orders that are worth
+ * costing.
  */
 @NullMarked
 package io.stowage.optimizer.memo;

@@ -11,10 +11,16 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 
-/** Compares keys and orders in the light of what is known about some rows. */
+/**
+ * Compares partitioning keys and sort orders using the facts about a result. For example, given
+ * {@code a = 5} and {@code b = c}, an order by (a, b) satisfies a required order by (c).
+ */
 public record Matcher(Facts facts, ColumnSet returned) {
 
-  /** The one spelling of a requirement under which the search remembers it. */
+  /**
+   * The canonical form of a requirement, so that equivalent requirements share one entry in the
+   * search.
+   */
   public Required canonical(Required required) {
     Wanted distribution = required.distribution();
     if (distribution instanceof Wanted.Routed routed) {
@@ -79,7 +85,7 @@ public record Matcher(Facts facts, ColumnSet returned) {
     return presorted(given, wanted) == wanted.size();
   }
 
-  /** The shortest start of the given order that implies the wanted one, if any does. */
+  /** The shortest prefix of the given order that implies the wanted one, if any does. */
   public Optional<List<SortKey>> startImplying(List<SortKey> given, List<SortKey> wanted) {
     if (!implies(given, wanted)) {
       return Optional.empty();
@@ -91,7 +97,7 @@ public record Matcher(Facts facts, ColumnSet returned) {
     return Optional.of(given.subList(0, length));
   }
 
-  /** The longest start of an order that never separates rows with equal keys. */
+  /** The longest prefix of an order that never separates rows with equal keys. */
   public List<SortKey> startWithin(List<SortKey> order, List<Column> keys) {
     ColumnSet determined = facts.closure(ColumnSet.of(keys));
     return order.stream().takeWhile(key -> determined.contains(key.column())).toList();

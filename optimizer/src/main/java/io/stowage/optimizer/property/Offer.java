@@ -9,11 +9,11 @@ import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
- * A routing that a result can have without an exchange on top.
+ * A partitioning that a result can deliver without an exchange on top.
  *
- * @param stored whether it is a table's. If not, it comes from an exchange further down, which
- *     could as well route by only some of these keys.
- * @param bytes how much data it would leave in place, to rank offers
+ * @param stored whether it comes from a table's layout. If not, it comes from an exchange further
+ *     down, which could equally well partition by a subset of these keys.
+ * @param bytes how much data would stay in place if it were used; offers are ranked by this
  */
 public record Offer(Scheme scheme, List<Operand> keys, boolean stored, double bytes) {
   public Offer {
@@ -24,7 +24,7 @@ public record Offer(Scheme scheme, List<Operand> keys, boolean stored, double by
     return new Offer(scheme, others, stored, bytes);
   }
 
-  /** This offer with only keys that pass the test, if it can be had so. */
+  /** This offer restricted to the keys that pass the test, if that is possible. */
   public Optional<Offer> narrowedTo(Predicate<Operand> allowed) {
     List<Operand> kept = keys.stream().filter(allowed).toList();
     if (kept.size() == keys.size()) {

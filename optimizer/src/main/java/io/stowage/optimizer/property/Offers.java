@@ -15,9 +15,10 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The properties that are worth asking a result for, because they can be had from below. They are
- * hints, collected bottom-up, that spare the search every subset and permutation of an operator's
- * keys. A wrong one wastes a request; it cannot make a plan wrong.
+ * The partitionings and orders that are worth requiring of a result, because something below can
+ * deliver them. They resemble System R's interesting orders. They are collected bottom-up, so that
+ * the search need not try every subset and permutation of an operator's keys. They are only hints:
+ * a wrong one wastes time, but cannot make a plan wrong.
  *
  * @param single whether all rows may come from one task
  * @param replicated whether every worker may have all rows
@@ -58,8 +59,8 @@ public record Offers(
   }
 
   /**
-   * These offers as an operator's own: without repeats, without the useless, and the weightiest
-   * first.
+   * These offers in canonical columns, without duplicates or unusable entries, and with those that
+   * save the most bytes first.
    */
   public Offers tidied(Matcher rows) {
     ColumnSet usable = rows.facts().closure(rows.returned());

@@ -5,9 +5,9 @@ import io.stowage.model.layout.Scheme;
 import java.util.List;
 
 /**
- * How an operator asks for its input's rows to be spread. An operator that only needs equal keys
- * together first picks one concrete scheme, from {@link Offers#clusteredOn}: so two inputs that are
- * each planned alone still fit each other.
+ * The distribution that an operator requires of an input. An operator that only needs equal keys in
+ * the same task first picks one concrete scheme from {@link Offers#clusteredOn}. So two inputs that
+ * are planned separately still match each other.
  */
 public sealed interface Wanted {
   Wanted ANY = new Any();
@@ -21,7 +21,10 @@ public sealed interface Wanted {
 
   record Replicated() implements Wanted {}
 
-  /** By this scheme, key by key in position. A join that matches no NULLs lets them be anywhere. */
+  /**
+   * Partitioned by exactly this scheme and these keys, in this order. A join that does not match
+   * NULLs allows them to be in any partition.
+   */
   record Routed(Scheme scheme, List<Operand> keys, boolean nullsTogether) implements Wanted {
     public Routed {
       keys = List.copyOf(keys);

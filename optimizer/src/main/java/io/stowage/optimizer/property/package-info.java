@@ -1,5 +1,6 @@
 /**
- * What operators ask of their inputs, what inputs have to offer, and when the one meets the other.
+ * The physical properties that operators require and that inputs offer, and how the two are
+ * matched.
  */
 @NullMarked
 package io.stowage.optimizer.property;

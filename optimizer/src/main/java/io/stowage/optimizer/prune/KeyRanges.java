@@ -28,12 +28,13 @@ import java.util.SequencedMap;
 import java.util.stream.Stream;
 
 /**
- * Keeps rows from crossing an exchange only to find that the other input of their join has no such
- * key. A table's least and greatest value are exact, and yesterday's output often covers a small
- * stretch of the ids or dates that it is joined by. Two literals in a scan's filter cost no bytes,
- * so the byte bound is not touched.
+ * Pushes the minimum and maximum of one input's join key into the scan of the other input, so that
+ * rows which cannot match are not shuffled. A table's minimum and maximum are exact, and
+ * yesterday's output often covers only a small range of the ids or dates that it is joined on. The
+ * two literals move no bytes, so the byte bound is unaffected.
  *
- * <p>It is applied to the pinned tables, so it needs no assumption that could go stale.
+ * <p>It is applied after the tables have been pinned, so it needs no assumption that could go
+ * stale.
  */
 public final class KeyRanges {
   /** A range that leaves more than this share of a key's own is not worth testing. */
@@ -47,7 +48,10 @@ public final class KeyRanges {
       return shared < WIDEST_SHARE * ((double) own.max - (double) own.min);
     }
 
-    /** Its ends are values of the other key, whose type may be wider. */
+    /**
+     * The conditions that restrict a column to this range. They are clamped to the column's own
+     * range, because the other key's type may be wider.
+     */
     List<Expr> tests(Column column, Range own) {
       if (min > own.max || max < own.min) {
         return List.of(test(ScalarFunction.LESS, column, own.min));
@@ -82,7 +86,10 @@ public final class KeyRanges {
     return node.withInputs(inputs);
   }
 
-  /** A column keeps its id all the way up, and has no other values there, but for NULL. */
+  /**
+   * Records the range of each scanned column. A column keeps its id all the way up the plan, and
+   * gains no other values than NULL.
+   */
   private void note(Scan scan, TableStatistics table) {
     for (int i = 0; i < scan.columns().size(); i++) {
       FieldStatistics field = table.fields().get(scan.fields().get(i));
@@ -112,7 +119,10 @@ public final class KeyRanges {
     }
   }
 
-  /** Without an exchange on the way, the join's run-time filter does better. */
+  /**
+   * Adds the conditions to the scan of a column, but only below an exchange. Otherwise the join's
+   * runtime filter does better.
+   */
   private static PhysicalPlan sink(
       PhysicalPlan node, Column column, List<Expr> tests, boolean moved) {
     if (moved && node.operator() instanceof TableScan(Scan scan, List<Interval> wanted)) {

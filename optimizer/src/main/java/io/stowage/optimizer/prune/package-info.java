@@ -1,4 +1,4 @@
-/** Which partitions a scan's filter leaves worth reading. */
+/** Reduces what scans read, by partition pruning and by the key ranges of joins. */
 @NullMarked
 package io.stowage.optimizer.prune;
 

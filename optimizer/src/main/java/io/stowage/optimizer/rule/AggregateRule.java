@@ -33,7 +33,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * An aggregate needs each group in one task. It streams if its input is grouped, and hashes if not.
+ * Implements an aggregate, which needs each group in one task. It can stream if its input is
+ * grouped, hash if it is not, or pre-aggregate before an exchange.
  */
 final class AggregateRule {
   private final Memo memo;
@@ -85,8 +86,8 @@ final class AggregateRule {
   }
 
   /**
-   * Any order of any of the keys groups them, so what is on offer decides, and what is wanted
-   * above.
+   * The input orders worth trying. Any order of any of the keys would group rows, so only those
+   * that the input offers or the parent requires are tried.
    */
   private static Set<List<SortKey>> groupingOrders(Goal goal, Aggregate aggregate, Group input) {
     Set<List<SortKey>> orders = new LinkedHashSet<>(Handdown.orders(goal, input));

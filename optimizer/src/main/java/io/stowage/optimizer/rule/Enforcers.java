@@ -23,7 +23,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Sorts and exchanges: what makes properties that nothing below has. */
+/**
+ * The enforcers: sorts and exchanges, which establish a required property that the operator below
+ * does not deliver.
+ */
 final class Enforcers {
   private final Memo memo;
   private final CostModel costs;
@@ -35,7 +38,9 @@ final class Enforcers {
     this.policy = policy;
   }
 
-  /** A full sort, and a segmented one for each start of the order that is on offer. */
+  /**
+   * A full sort, and a segmented sort for each prefix of the required order that the group offers.
+   */
   List<Recipe> sorts(Goal goal) {
     Group group = goal.group();
     List<SortKey> order = goal.order();
@@ -57,7 +62,7 @@ final class Enforcers {
         .toList();
   }
 
-  /** Leaving the rows where they are, or moving them. */
+  /** The ways to meet a goal that allows an exchange: leave the rows in place, or move them. */
   List<Recipe> movements(Goal goal) {
     Group group = goal.group();
     List<Recipe> recipes = new ArrayList<>();
@@ -90,7 +95,10 @@ final class Enforcers {
             .anyMatch(given -> group.matcher().presorted(given, order) > 0);
   }
 
-  /** Whether an operator may shrink this input first. Once is enough. */
+  /**
+   * Whether a partial aggregate or limit may be applied to this input. It is not applied to the
+   * output of another.
+   */
   boolean mayShrink(Group input) {
     return policy.reuse()
         && !(input.operator() instanceof HeldScan scan

@@ -15,7 +15,10 @@ import io.stowage.optimizer.search.Goal;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The distributions under which sorted tasks, one after the other, are sorted as a whole. */
+/**
+ * Lists the ways to meet a top-level ORDER BY: a single task, or range partitions that are each
+ * sorted and follow one another.
+ */
 final class GlobalOrder {
   private GlobalOrder() {}
 

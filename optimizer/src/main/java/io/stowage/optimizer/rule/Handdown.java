@@ -20,9 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What to ask of an input so that an operator which leaves rows in place, and in order, meets its
- * own goal. The operator's facts may be stronger than the input's: above {@code WHERE a = 5}, an
- * input sorted by (a, b) will do for an order by b.
+ * Translates an operator's own goal into requirements on its input, for operators that neither move
+ * nor reorder rows. The operator's facts may be stronger than the input's: above {@code WHERE a =
+ * 5}, an input sorted by (a, b) satisfies an order by b.
  */
 final class Handdown {
   private Handdown() {}
@@ -78,9 +78,7 @@ final class Handdown {
     return List.copyOf(orders);
   }
 
-  /**
-   * Those of the handed-down distributions that keep rows with equal keys, NULLs too, in one task.
-   */
+  /** The translated distributions that keep rows with equal keys, including NULLs, in one task. */
   static List<Wanted> clustering(Goal goal, Group input, List<Column> keys) {
     return distributions(goal, input).stream()
         .filter(
@@ -92,10 +90,10 @@ final class Handdown {
   }
 
   /**
-   * For an operator that needs equal keys together and is asked for no distribution in particular:
-   * the same goal under each distribution that is worth a try.
+   * Replaces a goal without a distribution by one goal for each distribution worth trying, for an
+   * operator that needs equal keys in one task.
    *
-   * @param routings from {@link OfferDerivation#clusterings}, the last being a new exchange's
+   * @param routings from {@link OfferDerivation#clusterings}; the last is that of a new exchange
    */
   static List<Recipe> particular(Goal goal, List<Offer> routings, Policy policy) {
     List<Wanted> distributions = new ArrayList<>();

@@ -17,7 +17,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Merge and hash joins of inputs that meet, and hash joins against an input that every worker has.
+ * Implements a join: as a merge or hash join of co-partitioned inputs, or as a hash join against a
+ * replicated or broadcast input.
  */
 final class JoinRule {
   private final CostModel costs;
@@ -50,7 +51,10 @@ final class JoinRule {
     return recipes;
   }
 
-  /** Build rows that are returned for having, or lacking, a match come last and spoil any order. */
+  /**
+   * The orders to require of the probe side. There are none if the goal needs an order and the join
+   * tracks matches of build rows, because those rows are returned last.
+   */
   private static List<List<SortKey>> probeOrders(
       Goal goal, Join join, Side build, List<Group> inputs) {
     return !goal.order().isEmpty() && join.kind().tracksMatchesOf(build)
@@ -65,7 +69,7 @@ final class JoinRule {
     Estimate probed = build.other().of(inputs).estimate();
     Estimate rows = goal.group().estimate();
     double spill = costs.spill(built, build.of(meeting.asked()), built.bytes() + probed.bytes());
-    // A build row is put in its place, and then copied there.
+    // Each build row causes two cache misses: one to find its slot and one to copy it.
     double misses =
         costs.misses(built, build.of(meeting.asked()), 2 * built.rows() + probed.rows());
     double work =

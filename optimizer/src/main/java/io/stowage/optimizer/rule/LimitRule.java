@@ -16,7 +16,10 @@ import io.stowage.optimizer.search.Step;
 import java.util.ArrayList;
 import java.util.List;
 
-/** A limit counts rows in one task. Each task before it needs to send only its own first rows. */
+/**
+ * Implements a limit, which counts rows in one task. Each task below it needs to send only its own
+ * first rows.
+ */
 final class LimitRule {
   private final CostModel costs;
   private final Enforcers enforcers;

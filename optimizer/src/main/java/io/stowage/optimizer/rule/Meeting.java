@@ -24,18 +24,25 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * Where a join's inputs meet. Two inputs that are each clustered on their keys need not fit each
- * other, so a meeting names one scheme and pairs the keys position by position.
+ * A way to co-partition the two inputs of a join. It is not enough that each input is clustered on
+ * its join keys. Both must use the same scheme, with equated keys in the same positions.
  *
- * @param asked what each input must be
- * @param claim what the join then delivers
- * @param sources the inputs whose NULLs, if they were together, still are
+ * <p>For example, take {@code l JOIN r ON l.a = r.x AND l.b = r.y}, with l stored by hash(a, b) and
+ * r by hash(y, x). Both are clustered on their keys, but matching rows hash differently. There are
+ * two useful co-partitionings: hash(a, b) with hash(x, y), which moves only r, and hash(b, a) with
+ * hash(y, x), which moves only l. If l were stored by hash(a), then hash(a) with hash(x) would be
+ * one.
+ *
+ * @param asked the distribution required of each input
+ * @param claim the distribution that the join then delivers
+ * @param sources the inputs whose NULL keys, if they were in one partition, still are after the
+ *     join
  */
 record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
   private static final Meeting IN_ONE_TASK =
       new Meeting(List.of(Wanted.SINGLE, Wanted.SINGLE), Wanted.SINGLE, List.of());
 
-  /** One routing for both inputs, as a key of each for each position. */
+  /** One scheme for both inputs, with a left and a right key for each position. */
   private record Pairing(
       Scheme scheme, List<Operand> left, List<Operand> right, boolean matchesNulls) {
     List<Operand> on(Side side) {
@@ -43,7 +50,7 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
     }
   }
 
-  /** The meetings that give the join its goal's distribution, with both inputs spread alike. */
+  /** The co-partitionings under which the join delivers the distribution of its goal. */
   static List<Meeting> candidates(
       Goal goal, Join join, List<Group> inputs, CostModel costs, Policy policy) {
     return switch (goal.distribution()) {
@@ -85,7 +92,10 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
         .toList();
   }
 
-  /** The layouts that either input can have, those that both can be cut to, and the full key. */
+  /**
+   * The pairings worth trying: those that either input offers, the common refinement of two that
+   * differ only in their bounds, and a new exchange on all join keys.
+   */
   private static Set<Pairing> pairings(
       Join join, List<Group> inputs, CostModel costs, Policy policy) {
     Set<Pairing> pairings = new LinkedHashSet<>();
@@ -120,7 +130,10 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
         .toList();
   }
 
-  /** A padded row is told by a NULL key, and a constant is never NULL. */
+  /**
+   * Whether any key is a column. A NULL-padded row is recognized by a NULL key, which a constant
+   * never is.
+   */
   private static boolean hasColumn(List<Operand> keys) {
     return keys.stream().anyMatch(Column.class::isInstance);
   }
@@ -138,7 +151,8 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
   }
 
   /**
-   * Pairs one side's routing keys with the other's. Only an equality will do, never a dependency.
+   * Pairs one side's routing keys with the other's. Each must be equated by the join; a functional
+   * dependency is not enough.
    */
   private static Optional<Pairing> pair(
       Scheme scheme, List<Operand> keys, Side side, Join join, Facts facts) {
@@ -179,8 +193,8 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
   }
 
   /**
-   * What to ask of one input. A replicated one must be so already: nothing is broadcast to both
-   * sides.
+   * The goal for one input. If the join is replicated, its inputs must be so already, since nothing
+   * is broadcast to both sides.
    */
   Goal ask(Side side, List<Group> inputs, List<SortKey> order) {
     Required required = new Required(side.of(asked), order);
@@ -189,7 +203,7 @@ record Meeting(List<Wanted> asked, Wanted claim, List<Integer> sources) {
         : Goal.moving(side.of(inputs), required);
   }
 
-  /** The cost of the join's work, which the more skewed input decides. */
+  /** The cost of the join's work, given the skew of the input with more rows. */
   double cost(double work, List<Group> inputs, CostModel costs) {
     Side larger =
         inputs.getFirst().estimate().rows() >= inputs.getLast().estimate().rows()

@@ -21,7 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** Merge joins along the orders that an input has, or that are wanted above. */
+/**
+ * Implements a join as a merge join, on each order that an input offers or that the parent
+ * requires.
+ */
 final class MergeJoinRule {
   private final Goal goal;
   private final Join join;

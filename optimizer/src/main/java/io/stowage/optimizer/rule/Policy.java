@@ -7,11 +7,12 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What the rules may do.
+ * What the implementation rules are allowed to do.
  *
- * @param reuse false for the naive plan, which moves every input of every operator, whole
- * @param unbroadcastable held outputs that were measured and found too large to broadcast
- * @param bounds the scheme that was chosen for the job's open one, once its rows were sampled
+ * @param reuse false for the naive plan, which moves the whole input of every operator
+ * @param unbroadcastable materialized outputs that were measured and found too large to broadcast
+ * @param bounds the scheme that replaces the job's open range scheme, once its rows have been
+ *     sampled
  */
 public record Policy(
     boolean reuse, boolean broadcast, Set<Integer> unbroadcastable, Optional<Scheme> bounds) {

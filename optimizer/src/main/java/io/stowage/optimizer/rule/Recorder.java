@@ -14,7 +14,10 @@ import io.stowage.optimizer.memo.Group;
 import io.stowage.optimizer.property.Wanted;
 import java.util.List;
 
-/** Says what is true of a write's input in terms of the table's fields. */
+/**
+ * Translates the distribution, order and keys of a write's input into the layout and unique keys
+ * that the new table records.
+ */
 final class Recorder {
   private final List<Column> fields;
   private final ColumnSet written;

@@ -12,7 +12,10 @@ import io.stowage.optimizer.search.Recipe;
 import io.stowage.optimizer.search.Step;
 import java.util.List;
 
-/** Operators that look at one row at a time, and so need nothing of their input. */
+/**
+ * Implements filters, projections and expansions, which process one row at a time and require
+ * nothing of their input.
+ */
 final class RowRules {
   private RowRules() {}
 
@@ -31,7 +34,9 @@ final class RowRules {
         .toList();
   }
 
-  /** It keeps no order, and only a routing by columns that no variant blanks out. */
+  /**
+   * An expansion keeps no order, and keeps a partitioning only if every variant passes on its keys.
+   */
   static List<Recipe> expand(Goal goal, Expand expand, Group input) {
     if (!goal.order().isEmpty()
         || (goal.distribution() instanceof Wanted.Routed routed

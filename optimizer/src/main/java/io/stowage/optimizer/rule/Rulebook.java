@@ -22,7 +22,7 @@ import io.stowage.optimizer.search.Recipe;
 import io.stowage.optimizer.search.Rules;
 import java.util.List;
 
-/** All the rules, by operator. */
+/** Dispatches each logical operator to the rule that implements it. */
 public final class Rulebook implements Rules {
   private final Enforcers enforcers;
   private final ScanRules scans;

@@ -25,11 +25,14 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Optional;
 
-/** The leaves. Each delivers what its rows already have, or nothing. */
+/**
+ * Implements the leaves of a plan. A leaf meets a goal only if its rows already have the required
+ * properties.
+ */
 final class ScanRules {
   /**
-   * The share of its rows that a scan cut finer than its slices is expected to find on another
-   * worker.
+   * When a scan is partitioned more finely than its slices, the share of its rows that is expected
+   * to be on another worker.
    */
   private static final double AWAY_WHEN_RECUT = 0.5;
 
@@ -94,7 +97,8 @@ final class ScanRules {
   }
 
   /**
-   * Rows that lie somewhere already, as their group's offers say, in so many runs for each task.
+   * Reads stored or materialized rows, with the properties that their group offers, in this many
+   * sorted runs for each task.
    */
   private static List<Recipe> stored(
       Goal goal, PhysicalOperator operator, double read, double runs, boolean nullsTogether) {
@@ -134,7 +138,8 @@ final class ScanRules {
   }
 
   /**
-   * What it adds to read slices in finer pieces: each is read several times, and not all at home.
+   * The extra cost of reading slices in finer partitions: each slice is read several times, and
+   * partly from other workers.
    */
   private static double recut(Optional<Offer> routing, Wanted wanted, double read, Group group) {
     if (routing.isPresent()
@@ -169,7 +174,10 @@ final class ScanRules {
         && routed.scheme().refines(offer.scheme());
   }
 
-  /** Finer partitions are cut out by key, which would lose the NULLs that lie elsewhere. */
+  /**
+   * Whether a requirement accepts NULL keys in any partition. A finer scheme does not: its
+   * partitions are filtered by key, which would lose those rows.
+   */
   private static boolean toleratesStrayNulls(Offer offer, Wanted.Routed routed) {
     return !routed.nullsTogether() && routed.scheme().equals(offer.scheme());
   }

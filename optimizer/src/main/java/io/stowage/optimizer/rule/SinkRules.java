@@ -21,14 +21,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The roots: a result for the client, or a table that has a declared layout or records the
- * delivered one.
+ * Implements the root of a plan: a result for the client, or a write to a table whose layout is
+ * either declared or recorded as delivered.
  */
 final class SinkRules {
   /**
-   * What later jobs are expected to pay for an output that has no routing, or no order, as a share
-   * of the cost of making one. Enough to keep a layout that is nearly free; never enough to buy
-   * one.
+   * What later jobs are expected to pay for an output without a partitioning, or without an order,
+   * as a share of the cost of establishing one. The penalty is enough to keep a layout that is
+   * nearly free, but never to justify an exchange or a full sort.
    */
   private static final double REGRET_FOR_ROUTING = 0.05;
 
@@ -97,7 +97,7 @@ final class SinkRules {
       case Spread.Replicated _ -> List.of(Wanted.SINGLE);
       case Spread.Unpartitioned(int partitions) when partitions == 1 -> List.of(Wanted.SINGLE);
       case Spread.Unpartitioned _ -> {
-        // Any spread will do, unless that leaves a large table to one writer.
+        // Any distribution will do, unless it leaves a large table to a single writer.
         List<Operand> content = List.copyOf(write.columns());
         Wanted shuffled =
             new Wanted.Routed(costs.freshScheme(content, input.estimate().bytes()), content, true);

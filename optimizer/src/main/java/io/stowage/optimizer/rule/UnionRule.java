@@ -14,8 +14,9 @@ import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 
 /**
- * A union either gives each input tasks of its own and delivers nothing, or reads the same
- * partition of every input in one task and delivers what they all have.
+ * Implements UNION ALL. Either each input runs in tasks of its own and the union delivers no
+ * properties, or each task reads the same partition of every input and the union delivers what all
+ * inputs have.
  */
 final class UnionRule {
   private UnionRule() {}
@@ -35,7 +36,10 @@ final class UnionRule {
         .toList();
   }
 
-  /** Where the whole union may move, each input may instead, and those that fit can stay. */
+  /**
+   * Where an exchange may stand above the union, it may stand above single inputs instead, so that
+   * the inputs that already fit stay in place.
+   */
   static List<Recipe> movingSomeInputs(Goal goal, UnionAll union, List<Group> inputs) {
     return interleaved(goal, union, inputs, Goal::moving);
   }

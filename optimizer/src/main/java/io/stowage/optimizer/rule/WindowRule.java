@@ -24,7 +24,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * A window needs each of its partitions in one task, adjacent and sorted. It delivers what it gets.
+ * Implements a window, which needs the rows of each window partition in one task, adjacent and
+ * sorted. It preserves the properties of its input.
  */
 final class WindowRule {
   private final CostModel costs;
@@ -61,7 +62,10 @@ final class WindowRule {
     return recipes;
   }
 
-  /** The keys may be sorted in any order and direction, so each order at hand is completed. */
+  /**
+   * The input orders worth trying. The partition keys may be sorted in any order and direction, so
+   * each available order is extended to one that the window can use.
+   */
   private static Set<List<SortKey>> orders(Goal goal, Window window, Group input) {
     Stream<List<SortKey>> completed =
         Stream.of(
@@ -115,7 +119,10 @@ final class WindowRule {
     return recipes;
   }
 
-  /** One row of each group is in order as soon as the groups are. */
+  /**
+   * If only the first row of each group is wanted, an input that is sorted by the group keys needs
+   * no further sort.
+   */
   private Optional<Recipe> overFirstRows(Goal goal, Window window, Goal arranged) {
     Group input = arranged.group();
     Window.RankLimit limit = window.rankLimit().orElseThrow();

@@ -7,10 +7,10 @@ import io.stowage.optimizer.property.Wanted;
 import java.util.List;
 
 /**
- * A group with the properties asked of it.
+ * An optimization goal: a memo group, and the properties required of its plan.
  *
- * @param mayMove whether an exchange may stand on top. Only an operator whose naive twin moves the
- *     same rows may allow that; the byte bound rests on it.
+ * @param mayMove whether the plan may have an exchange on top. Only an operator whose naive twin
+ *     moves the same rows may allow that, since the byte bound relies on it.
  */
 public record Goal(Group group, Required required, boolean mayMove) implements Recipe {
 

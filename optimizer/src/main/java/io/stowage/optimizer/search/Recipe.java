@@ -1,4 +1,7 @@
 package io.stowage.optimizer.search;
 
-/** One way to meet a goal: physical steps, down to the goals that they set their inputs. */
+/**
+ * One way to meet a goal that has not been costed yet: a small tree of physical operators whose
+ * leaves are goals for their inputs.
+ */
 public sealed interface Recipe permits Goal, Step {}

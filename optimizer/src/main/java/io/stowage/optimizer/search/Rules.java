@@ -5,9 +5,9 @@ import java.util.List;
 
 /** Lists the ways to meet a goal. */
 public interface Rules {
-  /** The recipes that put a sort or an exchange over the same group. */
+  /** The alternatives that put a sort or an exchange on top of the same group. */
   List<Recipe> enforcers(Goal goal);
 
-  /** The recipes that compute one of the group's expressions with the goal's properties. */
+  /** The alternatives that implement one of the group's expressions with the goal's properties. */
   List<Recipe> implementations(Goal goal, Expression expression);
 }

@@ -11,14 +11,15 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the cheapest plan for a goal. The first pass takes one join order for each group and always
- * finishes, so there is a complete plan from the start. Each later pass considers more orders, and
- * keeps what the one before found unless it can do better within the budget.
+ * Finds the cheapest plan for a goal, top-down, with memoization and branch-and-bound pruning. The
+ * first pass considers one join order for each group and always finishes, so there is a complete
+ * plan from the start. Each later pass considers more orders, and keeps the previous plan unless it
+ * finds a cheaper one within the budget.
  *
- * <p>Even one join order can have very many goals, where many windows and joins each pass on the
- * orders and routings of all the others. A first pass that has overdrawn the budget therefore turns
- * greedy: for each remaining goal it takes the first recipe that works, trying those with the
- * lowest bounds first.
+ * <p>Even one join order can have very many goals, when many windows and joins each pass on the
+ * orders and partitionings of all the others. A first pass that has overdrawn the budget therefore
+ * turns greedy: for each remaining goal it takes the first alternative that works, trying those
+ * with the lowest cost bounds first.
  */
 public final class Search {
   private static final List<Integer> BREADTHS = List.of(1, 2, 4, 16, Integer.MAX_VALUE);
@@ -101,7 +102,7 @@ public final class Search {
     return best;
   }
 
-  /** The recipe's cheapest plan, if that costs less than the bound. */
+  /** The cheapest plan for an alternative, or null if it does not cost less than the bound. */
   private @Nullable Candidate cook(Recipe recipe, double bound) {
     double floor = floor(recipe);
     if (floor >= bound) {

@@ -12,12 +12,12 @@ import io.stowage.optimizer.property.Wanted;
 import java.util.List;
 
 /**
- * A physical operator over recipes for its inputs. It claims no more order than it was asked for,
- * so that no task merges runs for nobody.
+ * An alternative that consists of a physical operator and alternatives for its inputs. It claims no
+ * more order than was required, so that no task merges runs needlessly.
  *
  * @param cost of this operator alone
- * @param claim what it delivers. Where that is any distribution, it has that of its first source.
- * @param sources the positions of the inputs whose rows it leaves where they are
+ * @param claim what it delivers. If that is any distribution, it delivers that of its first source.
+ * @param sources the positions of the inputs whose rows it leaves in place
  */
 public record Step(
     PhysicalOperator operator,
@@ -29,7 +29,7 @@ public record Step(
     implements Recipe {
   private static final List<Integer> FIRST = List.of(0);
 
-  /** A step that leaves its only input's rows where they are. */
+  /** An operator that leaves the rows of its only input in place. */
   public static Step over(
       Recipe input, PhysicalOperator operator, double cost, Estimate estimate, Required claim) {
     return new Step(operator, List.of(input), cost, estimate, claim, FIRST);

@@ -1,6 +1,6 @@
 /**
- * The top-down search for the cheapest plan of each group and requirement. It knows no operator:
- * rules tell it the alternatives.
+ * The top-down search for the cheapest plan of each group and requirement. It knows nothing about
+ * particular operators: rules supply the alternatives.
  */
 @NullMarked
 package io.stowage.optimizer.search;

@@ -108,7 +108,7 @@ class KnownBugsTest {
   }
 
   @Test // StarRocks 76104
-  void rangesAndHashesDoNotMeet() {
+  void rangeAndHashPartitionsAreNotCoPartitioned() {
     PhysicalPlan ranged = p.scan("ranged", "a", "range(ak)/4");
     p.accepts(inner("ak = bk", ranged, p.move("range(bk)/4", byK("b"))));
     p.rejects("HashJoin", APART, inner("ak = bk", ranged, p.move("hash(bk)/4", byK("b"))));
@@ -124,7 +124,7 @@ class KnownBugsTest {
     p.rejects("HashJoin", CLAIM, left.apply("hash(bk)/4"));
     p.rejects("HashAggregate", SPLIT, p.group("bk", "scattered", padded));
     p.rejects("HashJoin", APART, inner("bk <=> ck", padded, byK("c")));
-    p.rejects("Write", "rows that lie as", p.write("hash(k)/4", "bk, bj, bv", List.of(), padded));
+    p.rejects("Write", "rows laid out as", p.write("hash(k)/4", "bk, bj, bv", List.of(), padded));
   }
 
   @Test // Trino bdc36188fbb
@@ -221,7 +221,7 @@ class KnownBugsTest {
   }
 
   @Test // ORCA cc4e8f3c2d4
-  void aHeldPlanIsNeverReplicated() {
+  void aMaterializedPlanIsNeverReplicated() {
     p.accepts(p.hold(p.scan("copied", "a", "single"), "b", "single"));
     assertThatThrownBy(() -> p.accepts(p.hold(p.scan("copied", "a", "replicated"), "b", "single")))
         .hasMessageContaining("$0 is replicated");

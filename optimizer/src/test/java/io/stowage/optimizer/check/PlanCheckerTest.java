@@ -200,7 +200,7 @@ class PlanCheckerTest {
   }
 
   @Test
-  void rowsMayMoveBeforeTheyAreCutToEachGroupsBest() {
+  void anExchangeMayStandBelowATopNPerGroup() {
     Window.RankLimit best = new Window.RankLimit(WindowCall.Ranking.Kind.RANK, 2);
     WindowCall rank = new WindowCall.Ranking(p.column("rank"), best.kind());
     PhysicalPlan moved = p.move("hash(aj)/4", scan("byK", "a"));
@@ -211,7 +211,7 @@ class PlanCheckerTest {
   }
 
   @Test
-  void pickingRowsMakesAnOrderOnlyOfOneRowForEachOfSortedGroups() {
+  void topNPerGroupDeliversAnOrderOnlyForOneRowOfSortedGroups() {
     BiFunction<String, WindowCall.Ranking.Kind, PhysicalPlan> picking =
         (key, kind) -> {
           Window.RankLimit first = new Window.RankLimit(kind, 1);
@@ -339,7 +339,7 @@ class PlanCheckerTest {
   }
 
   @Test
-  void readersOfAHeldPlanShareItsLayoutButNotItsRows() {
+  void readersOfAMaterializedPlanShareItsLayoutButNotItsRows() {
     PhysicalPlan shared = scan("keyed", "s");
     PhysicalPlan a = p.hold(shared, "a", "hash(ak)/8 sorted(ak, av)");
     PhysicalPlan b = p.hold(shared, "b", "hash(bk)/8");

@@ -9,7 +9,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The benchmark's way of checking runs that are too large for DuckDB. */
+/** Tests the checksums with which the benchmark checks runs that are too large for DuckDB. */
 final class ChecksumsTest {
   @Test
   void laterInvocationsMustAgreeWithTheFirst(@TempDir Path folder)

@@ -26,12 +26,12 @@ import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyOut;
 
-/** Other people's clients, and our own, against one cluster. */
+/** Tests psql, JDBC, psycopg2 and our own command line against one cluster. */
 final class ClientsTest {
   @AutoClose private static final RealCluster CLUSTER = new RealCluster("--catalogs", "1");
   private static final URI URL = CLUSTER.urls().getFirst();
 
-  /** Debian's, for which its package of psycopg2 is installed. */
+  /** Debian's Python, for which its psycopg2 package is installed. */
   private static final String PYTHON = "/usr/bin/python3";
 
   @TempDir Path folder;
@@ -263,7 +263,7 @@ final class ClientsTest {
   }
 
   @Test
-  void importNamesWhatIsBadAndThenMakesNoTable() throws Exception {
+  void importNamesTheBadFileAndCreatesNoTable() throws Exception {
     Path good = write("good.csv", "id,day\n1,2024-01-01\n");
     assertThat(
             CLUSTER
@@ -288,7 +288,7 @@ final class ClientsTest {
   }
 
   @Test
-  void importKeepsTheColumnsThatFoldersName() throws Exception {
+  void importKeepsThePartitionColumnsInFolderNames() throws Exception {
     try (DuckDb duck = new DuckDb(folder, 1);
         Connection connection = duck.connect();
         Statement statement = connection.createStatement()) {

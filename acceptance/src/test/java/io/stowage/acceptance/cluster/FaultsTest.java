@@ -16,11 +16,17 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Short runs of {@code ./stowage bench faults}, whose checker decides. */
+/**
+ * Runs {@code ./stowage bench faults} briefly. That command's checker decides whether the promises
+ * held.
+ */
 final class FaultsTest {
   private static final List<String> SMALL = List.of("--scale=0.001", "--analysts=1");
 
-  /** The others need a larger workload, and are in {@link NetworkFaultsTest}. */
+  /**
+   * The faults that only slow the network need a larger workload, and are tested in {@link
+   * NetworkFaultsTest}.
+   */
   private static final String KINDS =
       Stream.of(Kind.values())
           .filter(kind -> !kind.onlySlowsTheNetwork())
@@ -55,7 +61,8 @@ final class FaultsTest {
     Path record = folder.resolve("record");
     try (RealCluster cluster = new RealCluster("--workers=4", "--coordinators=2")) {
       String urls = cluster.urls().stream().map(URI::toString).collect(Collectors.joining(","));
-      // Asking takes a process, and on a busy machine the night could be over by then.
+      // Listing the nodes starts a process, and on a busy machine the workload could end before
+      // that returns, so list them first.
       var nodes = cluster.nodes();
       Process recorder =
           Program.builder(
@@ -86,7 +93,10 @@ final class FaultsTest {
         .contains("keeps every promise");
   }
 
-  /** The client that tallies keeps one connection to the first coordinator, and records its end. */
+  /**
+   * Waits until the client that increments a counter has started. It keeps one connection to the
+   * first coordinator, so it records that connection's failure.
+   */
   private static void awaitTally(Path events, Process recorder)
       throws IOException, InterruptedException {
     while (!Files.readString(events, ISO_8859_1).contains("\"event\":\"Tally\"")) {

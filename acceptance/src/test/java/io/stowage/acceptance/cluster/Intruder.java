@@ -19,7 +19,7 @@ import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 
-/** The tools of a process that tries to pass for a node. */
+/** Acts as a process that pretends to be one of the cluster's nodes. */
 final class Intruder {
   private Intruder() {}
 
@@ -35,7 +35,9 @@ final class Intruder {
     }
   }
 
-  /** The JDK's TLS, which accepts the victim and so leaves any refusing to it. */
+  /**
+   * A TLS context that trusts the attacked node, so that only that node can refuse the connection.
+   */
   static SSLContext tls(Optional<CertifiedKey> own, Certificate victimsAuthority)
       throws IOException, GeneralSecurityException {
     char[] password = "unused".toCharArray();

@@ -33,7 +33,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Processes without the cluster's certificate, at the ports of real nodes, with TLS and without.
+ * Tests that a process without the cluster's certificate learns nothing from real nodes, whether it
+ * connects or listens, with TLS and without.
  */
 @Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class IntruderTest {
@@ -52,7 +53,7 @@ final class IntruderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneThatConnectsIsAnsweredByNoNode(boolean tls) throws Exception {
+  void noNodeAnswersAnUnauthorizedClient(boolean tls) throws Exception {
     CLUSTER.stowage("up", "--tls=" + tls).succeeded();
     // It knows the cluster's public certificate, and accepts the nodes.
     Authority publicPart =
@@ -86,7 +87,7 @@ final class IntruderTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void oneThatListensOnADeadNodesPortIsToldNothingAndStopsNoJob(boolean tls) throws Exception {
+  void aListenerOnADeadNodesPortLearnsNothingAndStopsNoJob(boolean tls) throws Exception {
     CLUSTER.stowage("up", "--tls=" + tls).succeeded();
     Node dead = Objects.requireNonNull(CLUSTER.nodes().get("catalog-1"));
     CLUSTER.signal("KILL", dead);
@@ -125,7 +126,7 @@ final class IntruderTest {
     }
   }
 
-  /** All that the next caller says to a listener that says nothing. */
+  /** Accepts one connection, stays silent, and returns everything that the caller sends. */
   private static String eavesdrop(ServerSocket port) throws IOException {
     StringBuilder heard = new StringBuilder();
     try (Socket socket = port.accept()) {
@@ -140,7 +141,10 @@ final class IntruderTest {
     return heard.toString();
   }
 
-  /** A nonce with its HMAC, or one TLS record, which is the ClientHello. */
+  /**
+   * Whether the bytes are only the start of a handshake: a nonce with its HMAC, or one TLS record,
+   * the ClientHello.
+   */
   private static boolean isOnlyAnOpening(String bytes) {
     return bytes.charAt(0) == PLAIN
         ? bytes.length() == PLAIN_OFFER_BYTES

@@ -20,7 +20,10 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
-/** What layouts save, and what may race with a change of layout, on seven real workers. */
+/**
+ * Tests, on seven real workers, that stored layouts save exchanges and sorts, and that jobs which
+ * race a change of layout are right.
+ */
 final class LayoutReuseTest {
   private static final int ROWS = 20_000;
   private static final long SUM_OF_KEYS = (long) ROWS * (ROWS + 1) / 2;

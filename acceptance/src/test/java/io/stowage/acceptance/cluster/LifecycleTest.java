@@ -27,7 +27,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Starting, inspecting and stopping clusters. */
+/** Tests starting, inspecting, stopping and restoring clusters. */
 final class LifecycleTest {
   private static final String CREATE =
       "CREATE TABLE t PARTITIONED BY HASH (n) AS SELECT n FROM generate_series(1, 1000) g(n)";
@@ -35,7 +35,10 @@ final class LifecycleTest {
 
   @TempDir Path folder;
 
-  /** A failed training or a cache that does not fit costs only time, so nothing else would tell. */
+  /**
+   * A failed training run or an unusable AOT cache only slows a node's start, so no other test
+   * would notice it.
+   */
   @Test
   @EnabledOnOs(OS.LINUX)
   @DisabledIfEnvironmentVariable(named = "STOWAGE_TRAINING", matches = "off")
@@ -99,7 +102,7 @@ final class LifecycleTest {
   }
 
   @Test
-  void anEmptiedCatalogFoundsNoNewClusterAndABackupRestoresTheOld() throws Exception {
+  void anEmptiedCatalogStartsNoNewClusterAndABackupRestoresTheOld() throws Exception {
     try (RealCluster cluster = new RealCluster("--catalogs", "1", "--workers", "2")) {
       cluster.execute(CREATE);
       Path backup = folder.resolve("backup");
@@ -123,7 +126,7 @@ final class LifecycleTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"catalog", "catalog|coordinator"})
-  void aCatalogFoundedAgainAnswersNothingAndCostsNoFile(String lostRoles) throws Exception {
+  void aCatalogBootstrappedAgainRefusesQueriesAndDeletesNoFile(String lostRoles) throws Exception {
     try (RealCluster cluster = new RealCluster("--catalogs", "1", "--workers", "2")) {
       cluster.execute(CREATE);
       Path backup = folder.resolve("backup");
@@ -224,7 +227,7 @@ final class LifecycleTest {
   }
 
   @Test
-  void aPortInUseOrAMissingClusterGetsOneLine() throws IOException {
+  void aPortInUseOrAMissingClusterGivesAOneLineError() throws IOException {
     Program.run(Program.STOWAGE, "--help").succeeded();
     try (ServerSocket squatter = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       assertThat(

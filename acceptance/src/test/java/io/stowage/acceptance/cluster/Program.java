@@ -10,7 +10,7 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
-/** What a program printed, and how it ended. */
+/** Runs an external program, and holds its exit code and output. */
 public record Program(int exit, String out, String err) {
   public static final Path STOWAGE = Path.of("..", "stowage").toAbsolutePath().normalize();
 
@@ -39,7 +39,7 @@ public record Program(int exit, String out, String err) {
     }
   }
 
-  /** A word that is a list stands for its elements. */
+  /** Builds the command line. A word that is a list is replaced by its elements. */
   public static ProcessBuilder builder(Object... words) {
     List<String> command =
         Stream.of(words)
@@ -52,13 +52,13 @@ public record Program(int exit, String out, String err) {
     return builder;
   }
 
-  /** Its output, once it is known to have succeeded. */
+  /** Asserts that the program succeeded, and returns its standard output. */
   public String succeeded() {
     assertThat(exit).as("the exit code, after%n%s%s", out, err).isZero();
     return out;
   }
 
-  /** Its complaint, once it is known to have failed with just one line. */
+  /** Asserts that the program failed with a message of one line, and returns that message. */
   public String failed() {
     assertThat(exit).as("the exit code, after%n%s", out).isEqualTo(1);
     assertThat(err).hasLineCount(1);

@@ -33,7 +33,10 @@ public final class RealCluster implements AutoCloseable {
   private final LocalCluster local = new LocalCluster(Program.STOWAGE, folder());
   private final List<URI> urls;
 
-  /** With these options of {@code up}. Workers are small, unless an option is about them. */
+  /**
+   * Starts a cluster with these options of {@code up}. The workers are small unless an option sets
+   * their size.
+   */
   public RealCluster(String... options) {
     boolean sized = Stream.of(options).anyMatch(option -> option.startsWith("--worker-"));
     try {
@@ -54,7 +57,7 @@ public final class RealCluster implements AutoCloseable {
     return urls;
   }
 
-  /** By name, as they are now. */
+  /** Returns the current state of the nodes, by name. */
   public Map<String, LocalCluster.Node> nodes() throws IOException {
     return local.nodes().stream().collect(Collectors.toMap(LocalCluster.Node::name, node -> node));
   }
@@ -90,7 +93,7 @@ public final class RealCluster implements AutoCloseable {
     }
   }
 
-  /** Each row as its values' text, with bars between. */
+  /** Runs a query, and returns each row as the text of its values, separated by {@code |}. */
   public List<String> rows(String query) throws SQLException {
     try (Connection connection = connect()) {
       return rows(connection, query);
@@ -120,7 +123,10 @@ public final class RealCluster implements AutoCloseable {
     }
   }
 
-  /** A cluster that a test has left without a coordinator cannot be asked. */
+  /**
+   * Lists the jobs that fell back to the naive plan. The list is empty if the test left no
+   * coordinator running.
+   */
   private List<String> fallbacks() throws IOException {
     for (URI url : urls) {
       try (Connection connection = connect(url)) {

@@ -24,7 +24,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A cluster that encrypts everything, as its operators and users see it. */
+/** Tests a cluster that encrypts all its traffic, from the view of its operators and users. */
 final class TlsTest {
   @AutoClose private static final RealCluster CLUSTER = new RealCluster("--tls");
 
@@ -87,7 +87,9 @@ final class TlsTest {
         .contains("42");
   }
 
-  /** The certificates were made moments ago, so the first worker lives before they existed. */
+  /**
+   * The certificates were made moments ago, so by the first worker's clock they are not yet valid.
+   */
   @Test
   void workersWhoseClocksAreADayOffJoinAndWork() throws Exception {
     assumeInstalled("libfaketime", FakeClock.isPossible());

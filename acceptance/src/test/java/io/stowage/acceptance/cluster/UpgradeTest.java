@@ -6,7 +6,10 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A short run of {@code ./stowage bench faults --upgrade}, whose checker decides. */
+/**
+ * Runs {@code ./stowage bench faults --upgrade} briefly. That command's checker decides whether the
+ * promises held.
+ */
 final class UpgradeTest {
   @Test
   void thePromisesHoldThroughAnUpgradeARollbackAndTheFinalStep(@TempDir Path folder) {

@@ -20,11 +20,11 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** What an operator does to a cluster that is in use. */
+/** Tests adding and draining workers, and restoring the catalog, on a cluster that is in use. */
 class UpkeepTest {
   private static final String THOUSAND = "SELECT i AS k FROM generate_series(1, 1000) g(i)";
 
-  /** Outlasts two rounds of every worker's collector. */
+  /** Longer than two rounds of every worker's garbage collection of files. */
   private static final Duration COLLECTION_TIME = Duration.ofSeconds(10);
 
   @Test

@@ -51,7 +51,7 @@ final class WorkloadsTest {
   }
 
   @Test
-  void standInsGetThroughEveryKindOfJobAsACoordinatorIsAdded() {
+  void simulatedWorkersRunEveryKindOfJobWhileACoordinatorIsAdded() {
     String words = "bench headroom --workers 12 --coordinators 1,2 --concurrency 5 --seconds 3";
     assertThat(
             Program.run(Program.STOWAGE, List.<Object>of((Object[]) words.split(" ", -1)))
@@ -60,7 +60,7 @@ final class WorkloadsTest {
         .containsPattern("(?m)^ +2 +[0-9]");
   }
 
-  /** Twice, since the second night finds its users there already. */
+  /** Runs twice, to test that the second run copes with the users that the first one created. */
   private static void jobsArriveAsSeveralUsers(RealCluster cluster, Path references) {
     List<Object> refer = List.of("bench", "references", references, "--scale", 0.01, "--jobs", 12);
     Program.run(Program.STOWAGE, refer).succeeded();

@@ -1,4 +1,4 @@
-/** Real processes, started and reached as a user does it. */
+/** Tests of clusters of real processes, which are started and used as a user would. */
 @NullMarked
 package io.stowage.acceptance.cluster;
 

@@ -21,8 +21,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Draws the conditions that make a job adapt: wrong estimates, tiny thresholds, missing copies,
- * crashes.
+ * Draws the random conditions that force a running job to adapt: wrong estimates, tiny thresholds,
+ * missing replicas and worker crashes.
  */
 record Adversity(Dice dice, Testbed testbed) {
   Conditions conditions() {
@@ -63,7 +63,10 @@ record Adversity(Dice dice, Testbed testbed) {
     return file.heldBy(dice.some(file.holders(), dice.between(1, 2)));
   }
 
-  /** Rows, NULLs, bytes and the ends of whole numbers are exact by contract, and stay so. */
+  /**
+   * Falsifies the statistics that are only estimates. The counts of rows, NULLs and bytes, and the
+   * minimum and maximum of integers, are exact by contract and are left alone.
+   */
   private Table misjudged(Table table) {
     TableStatistics exact = table.statistics();
     List<FieldStatistics> fields =

@@ -12,7 +12,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
-/** Runs the scenarios of consecutive seeds side by side. {@code scripts/fuzz} starts it. */
+/**
+ * The layout fuzzer's entry point, which {@code scripts/fuzz} starts. It runs the scenarios of
+ * consecutive seeds in parallel.
+ */
 public final class Fuzzer {
   private static final Path TEMPORARY = Path.of(System.getProperty("java.io.tmpdir"));
 
@@ -20,7 +23,7 @@ public final class Fuzzer {
   private final Queue<AssertionError> failures = new ConcurrentLinkedQueue<>();
   private final int mostFailures;
 
-  /** A fuzzer that starts no more seeds once so many have failed. */
+  /** The fuzzer starts no more seeds once {@code mostFailures} of them have failed. */
   Fuzzer(int mostFailures) {
     this.mostFailures = mostFailures;
   }

@@ -25,8 +25,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * All that follows from one seed: a cluster, its tables, and jobs that read them and each other's
- * outputs.
+ * Runs one seed: starts a cluster, loads random tables, and checks random jobs that read those
+ * tables and each other's outputs.
  */
 final class Scenario {
   static final int JOBS = 20;
@@ -109,7 +109,10 @@ final class Scenario {
         Records.verifiedRows(manifest, testbed));
   }
 
-  /** The loaded tables, twice as likely as the outputs of jobs, which soon dwindle. */
+  /**
+   * The tables that the next job may read. Loaded tables are listed twice, because the outputs of
+   * jobs soon have few rows.
+   */
   private List<Table> inputs() {
     List<Table> tables = testbed.manifests().values().stream().map(Manifest::table).toList();
     return Stream.of(

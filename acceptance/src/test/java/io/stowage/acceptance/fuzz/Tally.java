@@ -18,7 +18,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
-/** How much a run of the fuzzer has exercised, so that it cannot pass by testing nothing. */
+/**
+ * Counts how often a run of the fuzzer exercised each operator and adaptation, so that it cannot
+ * pass by testing nothing.
+ */
 final class Tally {
   static final String JOBS = "jobs";
   static final String WITH_ROWS = "runs that gave rows";

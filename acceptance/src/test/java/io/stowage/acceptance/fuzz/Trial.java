@@ -22,9 +22,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** One job, run under every planner and checked in every way. */
+/**
+ * Runs one job under every planner, and checks each run's answer, its operators' claimed properties
+ * and its shuffled bytes.
+ */
 record Trial(Testbed testbed, Adversity adversity, Tally tally, RandomJob job, Rows expected) {
-  /** The naive plan's outcome, and then the others. */
+  /** Returns the outcomes of all the runs, the naive plan's first. */
   List<Outcome> run() throws InterruptedException {
     Conditions conditions = adversity.conditions();
     Query query = new Jobs(testbed).bind(job.statement(), conditions);

@@ -4,7 +4,10 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
 
-/** Runs seeds, one at a time in each JVM. {@code scripts/simulate} starts several. */
+/**
+ * Runs the simulation for a range of seeds, one at a time in this JVM. {@code scripts/simulate}
+ * starts several JVMs.
+ */
 public final class Seeds {
   private static final BiFunction<Long, Boolean, Verdict> SCENARIO = load();
 
@@ -14,7 +17,10 @@ public final class Seeds {
     return SCENARIO.apply(seed, verbose);
   }
 
-  /** Takes the first seed, the end, and the step. A single seed tells all that happens. */
+  /**
+   * The arguments are the first seed, the end of the range, and the step. With a single seed, every
+   * event is printed.
+   */
   public static void main(String[] arguments) {
     long first = Long.parseLong(arguments[0]);
     long end = Long.parseLong(arguments[1]);

@@ -2,11 +2,12 @@ package io.stowage.acceptance.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.catalog.reply.Publication;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
-/** A few seeds of what {@code scripts/simulate} runs thousands of. */
+/** Runs the first 30 seeds of the simulation. {@code scripts/simulate} runs thousands. */
 class SimulationTest {
   private static final List<Verdict> VERDICTS =
       LongStream.range(0, 30).mapToObj(seed -> Seeds.run(seed, false)).toList();
@@ -45,8 +46,8 @@ class SimulationTest {
             "write to a full disk",
             "running job taken over",
             "commit delivered just after a takeover",
-            "commit conflict",
-            "commit shortofcopies",
+            "commit answered with " + Publication.Conflict.class.getSimpleName(),
+            "commit answered with " + Publication.ShortOfCopies.class.getSimpleName(),
             "surplus or damaged copy deleted");
   }
 }

@@ -1,5 +1,10 @@
 package io.stowage.acceptance.simulation;
 
+import io.stowage.acceptance.simulation.twin.PoolTwin;
+import io.stowage.acceptance.simulation.twin.SystemTwins;
+import io.stowage.acceptance.simulation.twin.TimeTwins;
+import io.stowage.acceptance.simulation.twin.TransportTwins;
+import io.stowage.protocol.rpc.Transport;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -30,26 +35,33 @@ import java.util.Objects;
 import java.util.Set;
 
 /**
- * Loads Stowage afresh, and redirects each call that has a twin: a static method of the same name
- * and type, with any receiver as its first parameter.
+ * Loads a second copy of Stowage's classes, and rewrites each call that has a shim to call the
+ * shim. A shim is a public static method with the same name and type as the real one, with the
+ * receiver, if any, as its first parameter.
+ *
+ * <p>For example, {@code queue.poll(1, SECONDS)} becomes a call of {@code poll(queue, 1, SECONDS)}
+ * in {@link TimeTwins}, which waits in simulated time.
  */
 final class TwinLoader extends ClassLoader {
   private static final String OWN = TwinLoader.class.getPackageName();
-  private static final ClassDesc SYSTEM_TWINS = twin("SystemTwins");
+  private static final ClassDesc SYSTEM_TWINS = describe(SystemTwins.class);
 
   /**
-   * Subclasses that are made in place of these. Hash order would differ between runs, as an enum's
-   * hash does.
+   * The subclasses that are instantiated in place of these classes. Hash maps and sets are replaced
+   * because their order would differ between runs, as an enum's hash code does.
    */
   private static final Map<String, ClassDesc> SUBCLASSES =
       Map.of(
-          "java/util/concurrent/ThreadPoolExecutor", twin("PoolTwin"),
+          "java/util/concurrent/ThreadPoolExecutor", describe(PoolTwin.class),
           "java/util/HashMap", ClassDesc.of("java.util.LinkedHashMap"),
           "java/util/HashSet", ClassDesc.of("java.util.LinkedHashSet"));
 
-  /** Classes whose procedures do nothing here: one opens sockets, the other only warms the JVM. */
+  /**
+   * Classes whose void methods do nothing in the simulation: one opens sockets, and the other only
+   * warms up the JVM.
+   */
   private static final Set<String> HOLLOW =
-      Set.of("io.stowage.protocol.rpc.Transport", "io.stowage.coordinator.node.WarmUp");
+      Set.of(Transport.class.getName(), "io.stowage.coordinator.node.WarmUp");
 
   private record Signature(String name, MethodTypeDesc type) {}
 
@@ -57,7 +69,8 @@ final class TwinLoader extends ClassLoader {
 
   TwinLoader() {
     super(TwinLoader.class.getClassLoader());
-    for (ClassDesc owner : List.of(twin("TimeTwins"), twin("TransportTwins"), SYSTEM_TWINS)) {
+    for (ClassDesc owner :
+        List.of(describe(TimeTwins.class), describe(TransportTwins.class), SYSTEM_TWINS)) {
       for (MethodModel method :
           ClassFile.of().parse(read(owner.packageName() + "." + owner.displayName())).methods()) {
         if (method.flags().has(AccessFlag.PUBLIC)) {
@@ -200,7 +213,7 @@ final class TwinLoader extends ClassLoader {
     return name.replace('.', '/') + ".class";
   }
 
-  private static ClassDesc twin(String name) {
-    return ClassDesc.of(OWN + ".twin", name);
+  private static ClassDesc describe(Class<?> type) {
+    return ClassDesc.of(type.getName());
   }
 }

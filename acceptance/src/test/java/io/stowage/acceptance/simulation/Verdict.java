@@ -4,10 +4,10 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * How one seed went.
+ * The result of simulating one seed.
  *
  * @param trace a hash of all that happened
- * @param counts of each kind of fault and outcome
+ * @param counts how often each kind of fault and outcome occurred
  */
 public record Verdict(
     long seed, long trace, Map<String, Long> counts, Optional<Throwable> violation) {}

@@ -7,7 +7,9 @@ import java.time.Duration;
 /** One query's answers from PostgreSQL and from Stowage. */
 record Comparison(
     RandomQuery query, Verdict verdict, Answer expected, Answer actual, Duration planning) {
-  /** The same for two errors that differ only in names and numbers. */
+  /**
+   * Describes a failure without its names and numbers, so that failures of one kind are grouped.
+   */
   String symptom() {
     Answer culprit = verdict == Verdict.DISCARDED ? expected : actual;
     return culprit instanceof Answer.Failure failure

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** The counts of a whole run, and its shrunken failures. All threads share one. */
+/** Collects the counts and the shrunken failures of a whole run. All threads share one instance. */
 final class FuzzResults {
   private static final int MOST_SYMPTOMS_SHOWN = 30;
   private static final int PROGRESS_INTERVAL = 10_000;
@@ -25,12 +25,14 @@ final class FuzzResults {
   private long characters;
   private Duration longestPlanning = Duration.ZERO;
 
-  /** Shrinks and prints so many queries for each symptom. */
+  /** At most {@code mostExamples} queries are shrunk and printed for each symptom. */
   FuzzResults(int mostExamples) {
     this.mostExamples = mostExamples;
   }
 
-  /** Returns whether the query is wanted as an example. */
+  /**
+   * Counts a comparison, and returns whether its query should be shrunk and printed as an example.
+   */
   synchronized boolean count(Comparison comparison) {
     Verdict verdict = comparison.verdict();
     verdicts.add(verdict);
@@ -65,7 +67,7 @@ final class FuzzResults {
     return List.copyOf(failures);
   }
 
-  /** The queries that PostgreSQL answered. */
+  /** The number of queries that PostgreSQL answered without an error. */
   synchronized int judged() {
     return verdicts.size() - verdicts.count(Verdict.DISCARDED);
   }

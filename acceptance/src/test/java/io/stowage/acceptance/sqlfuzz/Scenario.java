@@ -18,7 +18,10 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One seed: a cluster, four tables in it and in the references, and the queries on them. */
+/**
+ * Runs one seed: starts a cluster, creates four tables in it and in the reference databases, and
+ * compares the answers to 100 random queries.
+ */
 final class Scenario implements AutoCloseable {
   static final int QUERIES = 100;
   static final Duration PLANNING_LIMIT = Duration.ofSeconds(3);
@@ -96,7 +99,8 @@ final class Scenario implements AutoCloseable {
   }
 
   /**
-   * Nearly half of all queries have no rows, and show little. So such a query is drawn once more.
+   * Nearly half of all random queries return no rows, which tests little, so such a query is drawn
+   * again, once.
    */
   private ChoiceTree choicesForQuery(Profile profile) {
     Choices first = choices.fork();

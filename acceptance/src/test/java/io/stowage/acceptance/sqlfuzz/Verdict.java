@@ -1,13 +1,13 @@
 package io.stowage.acceptance.sqlfuzz;
 
-/** What came of comparing Stowage's answer to a query with the reference's. */
+/** The result of comparing Stowage's answer to a query with the reference database's. */
 enum Verdict {
   RIGHT,
   /** PostgreSQL gave another answer to a query with grouping sets, but DuckDB gave ours. */
   RIGHT_BY_DUCKDB,
   /**
-   * Likewise, but PostgreSQL itself gave ours once its planner could not take one column for
-   * another.
+   * PostgreSQL gave another answer to a query with grouping sets, but gave ours when it was asked
+   * again with its planner's reasoning about equal columns disabled.
    */
   RIGHT_BY_PLAIN_POSTGRES,
   /** PostgreSQL raised an error, so the query is not counted. */
@@ -16,7 +16,10 @@ enum Verdict {
   REFUSED,
   WRONG_ANSWER,
   FALSE_ERROR,
-  /** Also if the job then fell back to the naive plan, and the client noticed nothing. */
+  /**
+   * Stowage hit an internal error, even if the job then fell back to the naive plan and the client
+   * noticed nothing.
+   */
   INTERNAL_ERROR,
   SLOW_PLAN;
 

@@ -1,6 +1,6 @@
 package io.stowage.acceptance.fuzz.check;
 
-/** A way in which a running job departs from its first plan. */
+/** A way in which a running job can deviate from its first plan. */
 public enum Adaptation {
   BROADCAST_REFUSED,
   BROADCAST_FOUND,

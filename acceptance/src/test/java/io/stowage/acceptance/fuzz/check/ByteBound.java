@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.acceptance.fuzz.testbed.Outcome;
 import io.stowage.model.notation.Notation;
 
-/** The promise that no job moves more than its naive plan. */
+/** Verifies the promise that no job shuffles more bytes than its naive plan. */
 public final class ByteBound {
   private ByteBound() {}
 
-  /** What a run must show by itself, under any planner. */
+  /** Checks a run's own metrics against each other, under any planner. */
   public static void verify(Outcome outcome) {
     assertThat(shuffled(outcome))
         .as("shuffled_bytes, against its own naive_bytes")
@@ -21,7 +21,10 @@ public final class ByteBound {
     }
   }
 
-  /** What a run with the naive plan's join order must show against that plan, as measured. */
+  /**
+   * Checks that a run's {@code naive_bytes} is no more than the naive plan really moved. Both runs
+   * must have the same join order.
+   */
   public static void verify(Outcome outcome, Outcome naive) {
     assertThat(outcome.run().figures().naiveBytes())
         .as(

@@ -33,9 +33,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Holds the rows that every operator returns against the distribution and order that the plan
- * claims for it. A claim may name a column that has been dropped; it is then checked as far as it
- * can be seen.
+ * Checks the rows that every operator returns against the distribution and order that the plan
+ * claims for that operator. A claim may name a column that the operator has dropped; then only the
+ * part of the claim on the remaining columns is checked.
  */
 public final class Claims implements Observers {
   private final AtomicReference<@Nullable String> firstBreach = new AtomicReference<>();
@@ -50,7 +50,7 @@ public final class Claims implements Observers {
         byNode.computeIfAbsent(node, _ -> new Witness(stage, task, node, plan)).see(batch);
   }
 
-  /** What each task can tell alone. */
+  /** Throws if any single task returned rows out of order or in the wrong partition. */
   public void verifyTasks() {
     String breach = firstBreach.get();
     if (breach != null) {
@@ -58,7 +58,10 @@ public final class Claims implements Observers {
     }
   }
 
-  /** What tasks can only tell together, and only if each ran once. */
+  /**
+   * Checks the claims that span the tasks of a stage, such as "all rows are in one task". It may
+   * only be called if each task ran exactly once.
+   */
   public void verifyStages() {
     Map<Place, Witness> firsts = new HashMap<>();
     for (Witness witness : witnesses) {
@@ -72,7 +75,7 @@ public final class Claims implements Observers {
     verifyTasks();
   }
 
-  /** Watches one node in one task. */
+  /** Observes the output of one operator in one task. */
   private final class Witness {
     private final Stage stage;
     private final Task task;
@@ -137,8 +140,8 @@ public final class Claims implements Observers {
     }
 
     /**
-     * Rows that no operator needs together may be read by several tasks, where their holders
-     * differ.
+     * Compares two tasks of the same operator. Rows that no operator needs together may be read by
+     * several tasks, if their files are on different workers.
      */
     void compareWith(Witness other) {
       if (plan.distribution() instanceof Distribution.Single

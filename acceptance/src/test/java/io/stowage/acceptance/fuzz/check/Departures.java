@@ -23,7 +23,8 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Tells which adaptations fired, and where, by comparing a job's first plan with what really ran.
+ * Detects which adaptations happened, and where, by comparing a job's first plan with the plan that
+ * was executed.
  */
 public final class Departures {
   private final Outcome outcome;
@@ -38,7 +39,9 @@ public final class Departures {
   public record Departure(Adaptation adaptation, boolean belowSkippedExchange) {}
 
   /**
-   * A place in the logical plan, which every physical plan shares: by what lies at and below it.
+   * A position in the logical plan, which all physical plans of a job share. It is identified by
+   * the leaves below it, and by the number of operators at or below it that the naive plan
+   * exchanges for.
    */
   private record Site(Set<Object> leaves, long meetings) {
     boolean isBelow(Site other) {

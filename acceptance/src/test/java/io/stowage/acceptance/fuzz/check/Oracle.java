@@ -24,7 +24,10 @@ import java.util.Objects;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** DuckDB with the same tables, and with its optimizer off: its plainest reading of each query. */
+/**
+ * Computes the expected answers with DuckDB, on copies of the same tables. Its optimizer is off, so
+ * that it runs each query as written.
+ */
 public final class Oracle implements AutoCloseable {
   private final Path folder;
   private final Connection connection;
@@ -56,8 +59,8 @@ public final class Oracle implements AutoCloseable {
   }
 
   /**
-   * In two steps, since a later branch of a UNION ALL can see the rows that an earlier one
-   * inserted.
+   * Inserts in two steps, because in DuckDB a later branch of a UNION ALL can see the rows that an
+   * earlier branch inserted.
    */
   public void insert(String table, String query) {
     execute("CREATE OR REPLACE TEMPORARY TABLE inserted AS " + query);

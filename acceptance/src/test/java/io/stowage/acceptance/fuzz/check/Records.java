@@ -21,11 +21,14 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Holds what is recorded of a table, which later jobs will rely on, against its files. */
+/**
+ * Checks a table's manifest, on which later jobs rely, against the contents of its files: routing,
+ * order, unique keys and exact statistics.
+ */
 public final class Records {
   private Records() {}
 
-  /** The table's rows, file after file, if all that its manifest says of them is true. */
+  /** Verifies the manifest, and returns the table's rows, file after file. */
   public static List<List<Value>> verifiedRows(Manifest manifest, Testbed testbed) {
     Table table = manifest.table();
     List<List<Value>> all = new ArrayList<>();
@@ -73,7 +76,7 @@ public final class Records {
         .isEmpty();
   }
 
-  /** The byte bound is proven from these. */
+  /** These statistics must be exact, because the byte bound is proven from them. */
   private static void verifyExactStatistics(Table table, List<List<Value>> rows) {
     for (int field = 0; field < table.fields().size(); field++) {
       long nulls = 0;

@@ -1,4 +1,7 @@
-/** What must be true of a run besides its answer. */
+/**
+ * Checks of a fuzzed job: its answer, its operators' claimed properties, its shuffled bytes and the
+ * files that it wrote.
+ */
 @NullMarked
 package io.stowage.acceptance.fuzz.check;
 

@@ -4,9 +4,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The keys that rows were last routed and sorted by. It is carried through every operator, also
- * those that destroy the layout, so that later ones ask for just what a faulty derivation would
- * offer.
+ * The keys by which a relation's rows were last partitioned and sorted. The generator carries them
+ * through every operator, even those that destroy the layout, and prefers them as the keys of later
+ * operators.
+ *
+ * <p>For example, after {@code a FULL JOIN b ON a.k = b.k} the hints still name {@code a.k}. A
+ * GROUP BY on {@code a.k} is then likely, which gives a wrong answer if the optimizer forgets that
+ * padded NULLs are in every partition.
  */
 record Bait(List<Attribute> routed, List<Ordered> sorted) {
   static final Bait NONE = new Bait(List.of(), List.of());

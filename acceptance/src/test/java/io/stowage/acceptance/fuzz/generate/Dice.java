@@ -6,7 +6,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.SplittableRandom;
 
-/** Every random choice of one seed. */
+/** The source of every random choice of one seed. */
 public final class Dice {
   private final SplittableRandom random;
 
@@ -14,7 +14,7 @@ public final class Dice {
     random = new SplittableRandom(seed);
   }
 
-  /** Both ends included. */
+  /** Returns a number from {@code least} to {@code most}, both included. */
   public int between(int least, int most) {
     return random.nextInt(least, most + 1);
   }
@@ -41,12 +41,15 @@ public final class Dice {
     return shuffled;
   }
 
-  /** Up to so many of the items, in any order. */
+  /** Returns up to {@code count} of the items, in random order. */
   public <T> List<T> some(List<T> items, int count) {
     return List.copyOf(shuffled(items).subList(0, Math.min(count, items.size())));
   }
 
-  /** Mostly ascending, so that orders often fit and sometimes nearly do. */
+  /**
+   * Returns a sort direction. It is mostly ascending, so that a required order often matches the
+   * stored one, and sometimes nearly does.
+   */
   Direction direction() {
     return percent(70) ? Direction.ASC : new Direction(percent(60), percent(50));
   }

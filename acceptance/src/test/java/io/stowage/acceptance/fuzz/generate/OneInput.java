@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 
-/** Puts an operator on top of one relation. */
+/**
+ * Puts a random operator with one input, such as a filter, an aggregate or a window, on top of a
+ * relation.
+ */
 record OneInput(Dice dice, Scalars scalars) {
   Relation any(Relation input) {
     return switch (dice.between(0, 16)) {
@@ -23,7 +26,10 @@ record OneInput(Dice dice, Scalars scalars) {
     };
   }
 
-  /** The bait moves to the new column, whether or not the layout does. */
+  /**
+   * Adds a computed column. The key hints move to it, whether or not the expression preserves the
+   * layout.
+   */
   private Relation project(Relation input) {
     Attribute key = dice.among(input.keys(dice));
     Scalars.Typed value = scalars.variation(key, input);

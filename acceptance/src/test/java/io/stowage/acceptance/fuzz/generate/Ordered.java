@@ -2,7 +2,7 @@ package io.stowage.acceptance.fuzz.generate;
 
 import io.stowage.model.type.Direction;
 
-/** A step of an ORDER BY, a SORTED BY or a range key. */
+/** One key of an ORDER BY, a SORTED BY or a range partitioning. */
 record Ordered(Attribute column, Direction direction) {
   @Override
   public String toString() {

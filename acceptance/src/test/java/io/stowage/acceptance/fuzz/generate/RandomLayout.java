@@ -12,11 +12,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** Layout clauses. */
+/** Generates random PARTITIONED BY and SORTED BY clauses. */
 public final class RandomLayout {
   private RandomLayout() {}
 
-  /** For a {@link RandomTable}. Keys come from a short list, so that tables often share them. */
+  /**
+   * Generates a layout for a {@link RandomTable}. The keys come from a short list, so that tables
+   * often share them.
+   */
   public static String forTable(Dice dice, List<Field> fields) {
     List<Attribute> columns =
         fields.stream().map(field -> new Attribute(field.name(), Family.of(field.type()))).toList();
@@ -54,7 +57,9 @@ public final class RandomLayout {
     return order.isEmpty() ? "" : " SORTED BY (%s)".formatted(list(order));
   }
 
-  /** Bounds that equal other tables', or lie within them, or have nothing to do with them. */
+  /**
+   * Generates range bounds that equal those of other tables, refine them, or are unrelated to them.
+   */
   private static String bounds(Dice dice, List<Ordered> keys) {
     Ordered first = keys.getFirst();
     Family family = first.column().family();

@@ -12,7 +12,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.ToLongFunction;
 
-/** Grows one query, from its leaves up. */
+/** Builds one random query from its leaves upwards. */
 final class RandomQuery {
   private static final long MOST_ROWS = 6000;
 
@@ -137,7 +137,10 @@ final class RandomQuery {
         last + 3L);
   }
 
-  /** Long enough for several tasks, each of which has a sorted stretch. */
+  /**
+   * Generates a series that is long enough for several tasks, each of which produces a sorted part
+   * of it.
+   */
   private Relation longSeries() {
     Attribute number = scalars.fresh(Family.WHOLE);
     return new Relation(

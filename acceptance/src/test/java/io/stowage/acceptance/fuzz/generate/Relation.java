@@ -47,7 +47,10 @@ record Relation(String sql, List<Attribute> columns, Bait bait, long rows) {
     return columns.stream().filter(column -> column.family() == family).toList();
   }
 
-  /** Keys that the layout fits, or almost: too few, too many, in another order, or others. */
+  /**
+   * Chooses keys that match the layout, or nearly do: too few, too many, in another order, or
+   * unrelated.
+   */
   List<Attribute> keys(Dice dice) {
     List<Attribute> routed = bait.routed();
     List<Attribute> sorted = bait.sorted().stream().map(Ordered::column).toList();
@@ -65,7 +68,7 @@ record Relation(String sql, List<Attribute> columns, Bait bait, long rows) {
     return present.isEmpty() ? dice.some(columns, dice.oneOf(1, 1, 2)) : present;
   }
 
-  /** An order that the layout fits, or almost. */
+  /** Chooses an order that matches the layout's, or nearly does. */
   List<Ordered> order(Dice dice) {
     List<Ordered> sorted =
         bait.sorted().stream()
@@ -82,7 +85,7 @@ record Relation(String sql, List<Attribute> columns, Bait bait, long rows) {
     return withoutRepeats(order);
   }
 
-  /** An order continued until only identical rows tie. */
+  /** Extends an order with all the other columns, so that only identical rows tie. */
   List<Ordered> total(List<Ordered> order) {
     return withoutRepeats(
         concat(order, columns.stream().map(column -> new Ordered(column, Direction.ASC)).toList()));
@@ -101,7 +104,7 @@ record Relation(String sql, List<Attribute> columns, Bait bait, long rows) {
     return list(columns.entrySet().stream().map(e -> e.getValue() + " AS " + e.getKey()).toList());
   }
 
-  /** Both, without repeats. */
+  /** Concatenates two collections and removes duplicates. */
   static <T> List<T> concat(Collection<T> first, Collection<T> second) {
     return Stream.concat(first.stream(), second.stream()).distinct().toList();
   }

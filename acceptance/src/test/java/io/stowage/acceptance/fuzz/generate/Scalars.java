@@ -5,7 +5,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 
-/** Names, expressions and conditions. None can fail, and none can tell -0.0 from 0.0. */
+/**
+ * Generates column names, expressions and conditions. None of them can fail, and none can tell -0.0
+ * from 0.0.
+ */
 final class Scalars {
   private final Dice dice;
   private int names;
@@ -44,7 +47,10 @@ final class Scalars {
         .findFirst();
   }
 
-  /** Something that is the column, or is nearly. */
+  /**
+   * Generates an expression that equals the column, or differs from it slightly, such as its
+   * negation or a COALESCE.
+   */
   Typed variation(Attribute column, Relation input) {
     Family family = column.family();
     String other = dice.among(input.columnsOf(family)).name();

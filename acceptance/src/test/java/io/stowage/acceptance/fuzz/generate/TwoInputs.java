@@ -11,14 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 
-/** Joins, subqueries and set operations. */
+/** Combines two relations by a random join, subquery or set operation. */
 record TwoInputs(Dice dice, Scalars scalars) {
   /** Beyond this many pairs of rows, every condition gets an equality. */
   private static final long MOST_PAIRS = 50_000;
 
   private static final int MOST_COLUMNS = 7;
 
-  /** Columns of the two inputs that face each other, position by position. */
+  /** Columns of the two inputs that are compared with each other, position by position. */
   private record Pairs(List<Attribute> left, List<Attribute> right) {}
 
   Relation any(Relation left, Relation right) {
@@ -138,7 +138,10 @@ record TwoInputs(Dice dice, Scalars scalars) {
     };
   }
 
-  /** A column that has no partner faces a constant, which differs from branch to branch. */
+  /**
+   * A column with no counterpart in the other input is paired with a constant, which differs
+   * between the branches.
+   */
   private Relation setOperation(Relation left, Relation right, Pairs pairs) {
     String operator =
         dice.oneOf(

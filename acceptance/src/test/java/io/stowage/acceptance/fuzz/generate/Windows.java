@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 
-/** Window functions whose results do not depend on how ties are resolved. */
+/** Generates window functions whose results do not depend on how ties are resolved. */
 record Windows(Dice dice, Scalars scalars) {
   Relation over(Relation input) {
     List<Attribute> keys = dice.percent(12) ? List.of() : input.keys(dice);

@@ -1,4 +1,7 @@
-/** Random tables, layouts and SQL, leaning toward keys that a layout almost fits. */
+/**
+ * Generates random tables, layouts and SQL. Operators prefer keys that a stored layout matches, or
+ * nearly matches.
+ */
 @NullMarked
 package io.stowage.acceptance.fuzz.generate;
 

@@ -9,13 +9,13 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * All that a run depends on besides its query.
+ * Everything that a run of a job depends on, besides its query.
  *
- * @param pinned the tables as the job is told that they are
+ * @param pinned the manifests that the job is given, whose estimates may be wrong on purpose
  */
 public record Conditions(
     Map<String, Manifest> pinned, Settings settings, Limits limits, Optional<Crash> crash) {
-  /** No clock may end re-planning, or a seed would not repeat. */
+  /** Re-planning must not end by the clock, or a seed would not repeat. */
   public static final Duration NO_TIME_LIMIT = Duration.ofHours(1);
 
   public static Conditions calm(Map<String, Manifest> pinned) {

@@ -5,7 +5,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 
-/** Real time, up to a limit: a job that hangs then fails with its seed, like any other. */
+/** The real clock with a time limit, so that a job that hangs fails and reports its seed. */
 final class Impatience implements Pacer {
   private static final Duration LIMIT = Duration.ofMinutes(3);
 

@@ -32,7 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Takes jobs from their text to their output, as a coordinator does. */
+/** Binds, plans and runs jobs on the testbed, as a coordinator does. */
 public record Jobs(Testbed testbed) {
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
@@ -51,8 +51,8 @@ public record Jobs(Testbed testbed) {
   }
 
   /**
-   * Runs a plan, and once more if a crash leaves it nothing to go on with. Workers must then be
-   * idle.
+   * Runs a plan, with a second attempt if an injected crash made the first one fail. Then checks
+   * that the workers have released all memory and spill files.
    */
   public Outcome run(JobPlan plan, Conditions conditions, Observers observers)
       throws InterruptedException {

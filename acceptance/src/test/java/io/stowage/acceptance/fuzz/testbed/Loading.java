@@ -30,7 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 
-/** Makes tables through the real write path. */
+/** Creates and changes the testbed's tables through the production write path. */
 public record Loading(Testbed testbed) {
   private static final String STAGED = "staged";
 

@@ -10,12 +10,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What came of running a job once.
+ * The outcome of running a job once.
  *
- * @param planned before anything was measured
- * @param work of every task that ended well
- * @param rows of a result; none for a write
- * @param written by a write, each file with all its holders
+ * @param planned the first plan, made before anything was measured
+ * @param work the counters of every task that succeeded
+ * @param rows the rows of a query's result; empty for a write
+ * @param written the files of a write, each with all the workers that hold it
  */
 public record Outcome(
     JobPlan planned,

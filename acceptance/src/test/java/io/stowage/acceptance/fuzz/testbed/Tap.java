@@ -13,7 +13,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
-/** Stands between a job runner and its workers, to note what they report and to stage a crash. */
+/**
+ * Wraps the connection from a job runner to its workers, to record what the tasks report and to
+ * inject a crash.
+ */
 final class Tap extends ForwardingExecution {
   private final Testbed testbed;
   private final Optional<Crash> crash;

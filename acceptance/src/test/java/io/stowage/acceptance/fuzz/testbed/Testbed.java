@@ -34,7 +34,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** A cluster in this process, and the little that a job needs of a catalog. */
+/** Real workers in this process, with a map of manifests in place of the catalog. */
 public final class Testbed implements AutoCloseable {
   private final Path folder;
   private final LocalEngine engine;
@@ -54,7 +54,7 @@ public final class Testbed implements AutoCloseable {
     placement = Placement.over(workers.values().stream().map(Worker::spec).toList());
   }
 
-  /** A number for an attempt, a version or an incarnation. */
+  /** Returns a fresh number for an attempt, a version or an incarnation. */
   long next() {
     return ++counter;
   }
@@ -88,7 +88,10 @@ public final class Testbed implements AutoCloseable {
     return Objects.requireNonNull(manifests.get(table));
   }
 
-  /** What a change would make of a table, by the catalog's rules. */
+  /**
+   * Returns the manifest that a change would produce, by the catalog's rules, without publishing
+   * it.
+   */
   public Manifest after(String table, Change change) {
     return Succession.next(table, () -> manifest(table), change, next()).orElseThrow();
   }
@@ -97,7 +100,7 @@ public final class Testbed implements AutoCloseable {
     manifests.put(manifest.table().name(), manifest);
   }
 
-  /** Kills a worker. The topology hears of it only if it is {@code announced}. */
+  /** Kills a worker. The topology shows it as dead only if the death is {@code announced}. */
   void kill(WorkerId id, boolean announced) {
     engine.kill(id);
     if (announced) {

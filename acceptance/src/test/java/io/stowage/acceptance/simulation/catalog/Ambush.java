@@ -9,8 +9,9 @@ import java.util.List;
 import java.util.function.LongConsumer;
 
 /**
- * Holds a commit back until just after the next takeover. Chance alone hardly ever puts one between
- * a takeover and the heir's Begin, where nothing but the takeover's own fence stops it.
+ * Delays a Commit until just after another coordinator has taken its job over. Random delays hardly
+ * ever deliver a Commit between a takeover and the new owner's Begin, where only the takeover's
+ * fencing can reject it.
  */
 public final class Ambush {
   private static final Duration LONGEST_HOLD = Duration.ofSeconds(30);
@@ -27,7 +28,10 @@ public final class Ambush {
     this.world = world;
   }
 
-  /** Holds the next commit, and names its job, so that its coordinator can be struck. */
+  /**
+   * Delays the next Commit, and passes its job's id to the callback, so that the job's coordinator
+   * can be killed.
+   */
   public void lay(LongConsumer onSprung) {
     waiting.add(onSprung);
   }

@@ -3,7 +3,10 @@ package io.stowage.acceptance.simulation.catalog;
 import io.stowage.catalog.rejoin.Position;
 import org.jspecify.annotations.Nullable;
 
-/** The last entry of a log, and so the whole log. Logs that share a start share its entries. */
+/**
+ * An entry of a Raft log. It links to the entry before it, so the last entry stands for the whole
+ * log, and logs with a common prefix share its entries.
+ */
 final class Entry {
   static final Entry NONE = new Entry(null, Position.EMPTY, () -> {});
 

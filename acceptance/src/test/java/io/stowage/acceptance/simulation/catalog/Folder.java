@@ -1,6 +1,9 @@
 package io.stowage.acceptance.simulation.catalog;
 
-/** What a member stores. */
+/**
+ * What a catalog member keeps on its disk: Raft's term, vote and log, and the state of the rejoin
+ * protocol.
+ */
 record Folder(long term, int votedFor, Entry log, long promised, boolean blank) {
   static final int NOBODY = -1;
   static final Folder FOUNDED = new Folder(0, NOBODY, Entry.NONE, 0, false);

@@ -28,11 +28,11 @@ import java.util.Set;
 import java.util.TreeMap;
 
 /**
- * The catalog's members. They must all commit one and the same log, so one state machine does for
- * them all. It is reloaded from a snapshot whenever a new leader has been elected.
+ * The catalog's members. They must all commit the same log, so they share one state machine. It is
+ * reloaded from a snapshot after every election, which tests the snapshot format.
  */
 public final class Group {
-  /** Is shown each command as it is applied, with its answer. */
+  /** Is called with each command as it is applied, and with its reply. */
   public interface Observer {
     void applied(Command<?> command, Object reply);
   }
@@ -81,12 +81,15 @@ public final class Group {
     observer = next;
   }
 
-  /** The truth, without a message or a moment passing. */
+  /** Reads the committed state directly, without sending a message or advancing simulated time. */
   public <R> R peek(Query<R> query) {
     return state.read(query);
   }
 
-  /** A member may come back on an old disk if no other is bad, or a minority on empty ones. */
+  /**
+   * Crashes a member and restarts it later. It may return with an old disk if all other members are
+   * intact, or with an empty one as long as only a minority are empty.
+   */
   public void crash(int number, Duration downtime) {
     Member member = member(number);
     if (!member.node().isAlive()) {

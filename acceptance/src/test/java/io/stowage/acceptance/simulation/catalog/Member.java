@@ -25,7 +25,10 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** One life of a member. It rejoins as a real one does, and serves clients while it leads. */
+/**
+ * One incarnation of a catalog member, from its start to its crash. It rejoins as a real member
+ * does, and serves clients while it is the leader.
+ */
 final class Member {
   private static final Duration SHORTEST_TICK = Duration.ofMillis(150);
   private static final Duration LONGEST_TICK = Duration.ofMillis(400);
@@ -86,7 +89,7 @@ final class Member {
     return out;
   }
 
-  /** Reads go through the log too, which is how they are known not to be stale. */
+  /** Reads go through the log too, so that they cannot be stale. */
   private void serve(Request<?> request, CompletableFuture<CatalogReply> out) {
     if (!raft.leads()) {
       out.complete(
@@ -110,7 +113,10 @@ final class Member {
     }
   }
 
-  /** A request reaches whichever life the peer is in by then. Its reply reaches only this one. */
+  /**
+   * Calls another member. The request reaches whichever incarnation of the peer is running by then,
+   * but the reply reaches only this incarnation.
+   */
   <T> void call(int peer, Function<Member, Optional<T>> request, Consumer<T> onReply) {
     send(
         () -> group.member(peer),

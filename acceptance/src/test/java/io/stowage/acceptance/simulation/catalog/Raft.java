@@ -11,8 +11,8 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * One life of a member's Raft, which does only what its standing allows. Like Ratis's leader, it
- * never forgets an acknowledgement.
+ * A textbook Raft for one incarnation of a member. It votes and accepts entries only as far as the
+ * rejoin protocol allows. Like Ratis's leader, it never forgets an acknowledgement.
  */
 final class Raft {
   private static final Duration ELECTION_TIMEOUT = Duration.ofMillis(900);
@@ -61,7 +61,7 @@ final class Raft {
     }
   }
 
-  /** Answers with the receiver's term. */
+  /** Handles AppendEntries, and replies with the receiver's term. */
   Optional<Long> append(long term, Entry log) {
     if (!member.standing().acceptsEntries(term)) {
       return Optional.empty();

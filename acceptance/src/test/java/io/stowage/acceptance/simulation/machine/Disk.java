@@ -28,8 +28,9 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * A node's disk, in memory. A file's bytes are safe once it has been forced, and its name, or its
- * absence, once its folder has. Whatever is not safe may or may not outlast a power cut.
+ * A node's disk, in memory. A file's contents are durable once the file has been synced, and its
+ * creation or deletion once its folder has been synced. A change that is not durable may or may not
+ * survive a power cut.
  */
 public final class Disk {
   private static final Configuration SMALL_FILES =
@@ -41,12 +42,15 @@ public final class Disk {
   private final Set<String> everSafe = new HashSet<>();
   private FileSystem fileSystem = Jimfs.newFileSystem(SMALL_FILES);
 
-  /** What a power cut would leave of each named file, if it spared every name. */
+  /** The synced contents of each file, by name, whether or not the folder has been synced since. */
   private SortedMap<String, byte[]> named = new TreeMap<>();
 
   private SortedMap<String, byte[]> safe = new TreeMap<>();
 
-  /** The files beside the store. They are written once, and last until the disk is emptied. */
+  /**
+   * The node's identity files, beside the file store. They are written once, and last until the
+   * disk is emptied.
+   */
   private final Map<String, byte[]> papers = new TreeMap<>();
 
   private Consumer<String> onDelete = _ -> {};
@@ -152,7 +156,7 @@ public final class Disk {
     onDelete = observer;
   }
 
-  /** Runs once, in the middle of the next sync. */
+  /** Registers a fault that is injected once, in the middle of the next sync. */
   public void beforeNextForce(Runnable fault) {
     beforeForce = fault;
   }

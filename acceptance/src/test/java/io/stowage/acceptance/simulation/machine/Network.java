@@ -27,10 +27,16 @@ public final class Network {
   private final double lateRate;
   private final double repeatRate;
 
-  /** On slow links jobs last long enough to race each other, and to be struck in the middle. */
+  /**
+   * The longest usual delay. On slow links, jobs last long enough to race each other and to be hit
+   * by faults.
+   */
   private final Duration slowest;
 
-  /** Each run has rates of its own, since some faults hide what others would bring out. */
+  /**
+   * Each run draws its own fault rates, because frequent faults of one kind can hide the bugs that
+   * others would expose.
+   */
   public Network(World world) {
     this.world = world;
     List<Double> rates = List.of(0.0, 0.001, 0.005, 0.02);
@@ -60,7 +66,10 @@ public final class Network {
             .allMatch(link -> cutUntil.getOrDefault(link, 0L) <= world.nanos());
   }
 
-  /** Has a message delivered any number of times, and tells whether that is at least once. */
+  /**
+   * Sends a message, which may be lost, delayed or duplicated. Returns whether it will be delivered
+   * at least once.
+   */
   public boolean send(String from, String to, Runnable delivery) {
     Duration delay = world.between(FASTEST, world.isCalm() ? SLOWEST : slowest);
     if (!world.isCalm() && !from.equals(to)) {

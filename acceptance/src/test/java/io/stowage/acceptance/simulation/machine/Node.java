@@ -7,8 +7,8 @@ import java.util.Optional;
 import java.util.SequencedSet;
 
 /**
- * One process, from its start to its crash. It is the scheduler of its virtual threads, and those
- * that they start inherit it. So they run one at a time, each until it blocks.
+ * One process, from its start to its crash. It schedules its own virtual threads, and the threads
+ * that they start, so that they run one at a time, each until it blocks.
  */
 public final class Node {
   private static final Duration QUICKEST_WAKING = Duration.ofNanos(1000);
@@ -72,14 +72,17 @@ public final class Node {
     pausedUntil = Math.max(pausedUntil, world.nanos() + time.toNanos());
   }
 
-  /** None of its threads takes another step, not even to run a {@code finally}. */
+  /**
+   * Crashes the process. None of its threads takes another step, not even to run a {@code finally}
+   * block.
+   */
   public void crash() {
     alive = false;
     List.copyOf(mourners).forEach(Runnable::run);
     mourners.clear();
   }
 
-  /** Has a crash reported, until the result is run. */
+  /** Calls the listener when the process crashes. Running the result removes the listener. */
   public Runnable watch(Runnable mourner) {
     if (alive) {
       mourners.add(mourner);

@@ -9,9 +9,9 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The steps of virtual threads, as the JDK hands them to a scheduler. A step ends when its thread
- * waits for the simulation. One that only met the garbage collector's threads at a monitor goes on
- * as if it had not.
+ * Runs the steps of virtual threads, which the JDK hands to a scheduler. A step ends when its
+ * thread waits for the simulation. A thread that merely blocked on a monitor held by one of the
+ * JVM's own threads continues in the same step, so that runs stay deterministic.
  */
 final class Steps {
   private static final long MONITOR_SECONDS = 30;

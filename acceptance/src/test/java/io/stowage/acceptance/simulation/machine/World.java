@@ -15,8 +15,8 @@ import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Time and chance. Everything that happens is an event in one queue, and so is every step of every
- * thread, so a seed decides the whole run.
+ * The simulation's clock, random numbers and event queue. Everything that happens, including every
+ * step of every thread, is an event in this one queue, so a seed determines the whole run.
  */
 public final class World {
   private static final Instant ORIGIN = Instant.parse("2030-01-01T00:00:00Z");
@@ -42,7 +42,10 @@ public final class World {
     this.verbose = verbose;
   }
 
-  /** Replaces the last world, whose threads never run again. The caller's thread drives it. */
+  /**
+   * Starts a new simulation, which the calling thread drives. The threads of the previous one never
+   * run again.
+   */
   public static World begin(long seed, boolean verbose) {
     current = new World(seed, verbose);
     return current;
@@ -77,13 +80,16 @@ public final class World {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  /** Spread evenly over the orders of magnitude, so that short and long are both common. */
+  /**
+   * Returns a random duration with a log-uniform distribution, so that short and long ones are both
+   * common.
+   */
   public Duration between(Duration least, Duration most) {
     double ratio = (double) most.toNanos() / least.toNanos();
     return Duration.ofNanos((long) (least.toNanos() * StrictMath.pow(ratio, random.nextDouble())));
   }
 
-  /** From now on nothing is lost, late or repeated. */
+  /** Ends the faults. From now on no message is lost, delayed or duplicated. */
   public void calmDown() {
     calm = true;
     note(() -> "the faults end");
@@ -125,7 +131,10 @@ public final class World {
     runUntil(() -> false, time);
   }
 
-  /** Ends the run after this step. Production code might swallow an exception. */
+  /**
+   * Fails the run after the current step. It does not throw, because production code might swallow
+   * the exception.
+   */
   public void fail(AssertionError broken) {
     if (violation == null) {
       violation = broken;

@@ -6,13 +6,13 @@ import java.util.List;
 
 /** What a client was told. */
 sealed interface Answer {
-  /** With its rows, if it was a query. */
+  /** The statement succeeded. A query's answer has its rows. */
   record Done(List<List<Long>> rows) implements Answer {}
 
   /** Nothing was published, and nothing ever will be. */
   record Failed(SqlState state, String message) implements Answer {}
 
-  /** Likewise, but the key may be used again. */
+  /** The job was refused. Nothing was published, and its key may be used again. */
   record Refused() implements Answer {}
 
   /** The connection broke, or the coordinator could not tell. */

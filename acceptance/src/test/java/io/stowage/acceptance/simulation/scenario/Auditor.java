@@ -25,14 +25,16 @@ import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** Holds each decision of the catalog, and each deletion, against what is really on the disks. */
+/**
+ * Checks each decision of the catalog, and each deletion of a file, against what is really on the
+ * simulated disks.
+ */
 final class Auditor implements Group.Observer {
   private final World world;
   private final Cluster cluster;
@@ -75,7 +77,7 @@ final class Auditor implements Group.Observer {
       case JobCommand.Commit commit when reply instanceof Publication.Published _ ->
           published(commit);
       case JobCommand.Commit _ ->
-          world.count("commit " + reply.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+          world.count("commit answered with " + reply.getClass().getSimpleName());
       case JobCommand.TakeOver _ -> ((List<?>) reply).forEach(job -> tookOver((Job) job));
       case CopyCommand.AddCopies _, NodeCommand.ReportInventory _ ->
           currentFiles().forEach(this::checkHolders);
@@ -83,7 +85,9 @@ final class Auditor implements Group.Observer {
     }
   }
 
-  /** What is not yet as it should be after the faults have ended. */
+  /**
+   * Describes something that has not yet healed after the faults have ended, if there is anything.
+   */
   Optional<String> unsettled() {
     List<Job> unfinished =
         cluster.catalog.peek(
@@ -195,7 +199,10 @@ final class Auditor implements Group.Observer {
     }
   }
 
-  /** A copy is needed until the catalog has stopped counting on it, or two others remain. */
+  /**
+   * Checks a deletion. A worker may not delete a replica that the catalog lists, nor the last
+   * replica of a file that a table or a running job needs.
+   */
   private void deleting(Cluster.Host host, String name) {
     for (DataFile file : currentFiles()) {
       if (nameOf(file).equals(name)) {
@@ -217,7 +224,9 @@ final class Auditor implements Group.Observer {
         name);
   }
 
-  /** Only the unlucky machine may lack a file without the catalog's knowledge. */
+  /**
+   * Only the one machine whose disks may lose data can lack a file that the catalog lists for it.
+   */
   private void checkHolders(DataFile file) {
     for (WorkerId holder : file.holders()) {
       Cluster.Host host = cluster.host(holder);

@@ -29,7 +29,9 @@ final class Client {
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
   private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
 
-  /** The errors that faults and races may cause at any time. Most others are wrong answers. */
+  /**
+   * The errors that faults and races may cause at any time. Almost any other error fails the run.
+   */
   private static final Set<SqlState> EXCUSES =
       EnumSet.of(
           SqlState.IO_ERROR,
@@ -41,7 +43,10 @@ final class Client {
   /** The workload splits only first partitions, and every other layout has room in those. */
   private static final String UNSPLITTABLE = "cannot be split: a replicated table";
 
-  /** What a job waits for the holders of a file before it may say that none can be read. */
+  /**
+   * How long a job must wait for the workers that hold a file before it may report the file as
+   * unreadable.
+   */
   private static final Duration WAIT_FOR_HOLDERS = Duration.ofSeconds(15);
 
   private final World world;
@@ -56,9 +61,9 @@ final class Client {
   }
 
   /**
-   * Sends a write under one key until it has an outcome, and tells whether that is done. Now and
-   * then it does not wait for one coordinator before it asks the next, or asks once more
-   * afterwards.
+   * Sends a write under one job key until its outcome is known, and returns whether it succeeded.
+   * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
+   * again after it has the outcome.
    */
   boolean write(String sql) throws InterruptedException {
     Optional<String> key = Optional.of(user + "-" + keys++);

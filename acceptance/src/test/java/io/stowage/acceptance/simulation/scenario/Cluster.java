@@ -41,10 +41,10 @@ final class Cluster {
   private static final long WORKER_MEMORY = 256 << 20;
   private static final int MAX_QUEUED = 100;
 
-  /** A worker's place, which outlasts its processes. */
+  /** A worker's identity, machine and disk, which outlast its processes. */
   record Host(WorkerId id, String machine, Disk disk) {}
 
-  /** A coordinator's process, and what runs in it once it has started. */
+  /** A coordinator's process, and the coordinator in it once it has started. */
   record Door(Node node, CompletableFuture<CoordinatorNode> coordinator) {}
 
   final Network network;
@@ -123,7 +123,10 @@ final class Cluster {
     return hosts.stream().filter(host -> host.id().equals(id)).findAny().orElseThrow();
   }
 
-  /** The machine whose disks may be emptied, rolled back or damaged, and which may never return. */
+  /**
+   * Whether the host is on the one machine whose disks may be emptied, rolled back or damaged, and
+   * which may never return.
+   */
   boolean isUnlucky(Host host) {
     return host.machine().equals(hosts.getFirst().machine());
   }
@@ -137,7 +140,7 @@ final class Cluster {
         .toList();
   }
 
-  /** Work that an operator does, through a client of the catalog, until it is answered. */
+  /** Sends a command to the catalog as an operator would, and retries until it is answered. */
   void command(Command<?> command) {
     List<Address> seeds = catalog.nodes().stream().map(node -> address(node.name())).toList();
     new Node(world, network, "operator", Optional.empty())

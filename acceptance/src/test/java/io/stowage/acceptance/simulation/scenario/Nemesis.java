@@ -18,8 +18,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Strikes the cluster with overlapping faults. Any process may crash or lose its power, but only
- * one machine ever loses synced files, since that is what two copies are promised to outlast.
+ * Injects overlapping faults. Any process may crash or lose power, but only one machine ever loses
+ * synced files, because that is what two replicas are promised to survive.
  */
 final class Nemesis {
   private static final Duration SHORTEST = Duration.ofMillis(20);
@@ -35,7 +35,7 @@ final class Nemesis {
   private final Set<String> destroyed = new HashSet<>();
   private final Duration longestGap;
 
-  /** Each run leaves some kinds out, so that the others come thick enough to overlap. */
+  /** Each run leaves some kinds of fault out, so that the others are frequent enough to overlap. */
   Nemesis(World world, Cluster cluster) {
     this.world = world;
     this.cluster = cluster;
@@ -66,7 +66,7 @@ final class Nemesis {
             .toList();
   }
 
-  /** Goes on until the world is calm. */
+  /** Keeps injecting faults until the simulation ends them. */
   void start() {
     if (!faults.isEmpty() && !world.isCalm()) {
       Fault fault = world.anyOf(faults);
@@ -130,7 +130,10 @@ final class Nemesis {
     cluster.catalog.crash(number, world.between(SHORTEST, LONGEST_WITHOUT_CATALOG));
   }
 
-  /** The member that is killed may forget what those that were cut off never learnt. */
+  /**
+   * Cuts a minority off and kills a member, which may then forget entries that the minority never
+   * received.
+   */
   private void splitCatalog() {
     for (int i = 0; i < cluster.catalog.size() / 2; i++) {
       isolate(cluster.catalog.nodes().get(anyMember()), true, true);
@@ -144,7 +147,7 @@ final class Nemesis {
     isolate(world.anyOf(cluster.nodes()), deaf, !deaf);
   }
 
-  /** From all the others, or from some of them. */
+  /** Cuts a process off from all the others, or from some of them. */
   private void isolate(Node victim, boolean deaf, boolean mute) {
     Duration time = aWhile();
     double share = world.anyOf(List.of(0.3, 1.0));
@@ -174,7 +177,10 @@ final class Nemesis {
     disk.names().stream().filter(_ -> world.chance(0.5)).forEach(disk::flipBit);
   }
 
-  /** Only on the machine that may be lost anyway, so that three always remain. */
+  /**
+   * Drains only workers of the machine that may be lost anyway, so that three machines always
+   * remain.
+   */
   private void drain() {
     cluster
         .catalog

@@ -15,14 +15,17 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.BiFunction;
 
-/** Runs one seed: clients and faults for a while, then calm, in which everything must heal. */
+/**
+ * Runs one seed: first clients work while faults are injected, then the faults end and everything
+ * must heal.
+ */
 public final class Scenario implements BiFunction<Long, Boolean, Verdict> {
   private static final int CLIENTS = 3;
   private static final int STEPS = 4;
   private static final Duration LONGEST_STORM = Duration.ofSeconds(45);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(5);
 
-  /** Outlasts every fault that has begun, and every late message. */
+  /** Longer than every fault that has begun, and than the delay of every message. */
   private static final Duration AFTERMATH = Duration.ofSeconds(35);
 
   private interface Errand {
@@ -84,7 +87,7 @@ public final class Scenario implements BiFunction<Long, Boolean, Verdict> {
     }
   }
 
-  /** Superusers, because they all change the same tables. */
+  /** The users are superusers, because they all change the same tables. */
   private static void createUsers(Client admin) throws InterruptedException {
     for (int i = 0; i < CLIENTS; i++) {
       assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();

@@ -11,7 +11,7 @@ import io.stowage.catalog.request.NodeCommand;
 import java.util.List;
 import java.util.Optional;
 
-/** A command and its answer in one line, for whoever reads the story of a seed. */
+/** Prints a catalog command and its reply on one line, for the log of a single seed. */
 final class Summary {
   private Summary() {}
 

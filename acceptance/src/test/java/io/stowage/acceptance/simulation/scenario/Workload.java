@@ -11,10 +11,11 @@ import java.util.TreeSet;
 import java.util.stream.LongStream;
 
 /**
- * Writers that race each other, and a record that every answer is held against. Batches of rows are
- * added to one table while it is split and laid out anew. Queries join it to another, so that a row
- * which is missed, doubled or misrouted changes its batch's count and sum. A third table counts by
- * replacing itself.
+ * The clients' statements, and a model that every answer is checked against. Batches of rows are
+ * inserted into {@code entries} while it is split and given new layouts. Queries join it to {@code
+ * weights}, so that a row which is missed, duplicated or misrouted changes its batch's count or
+ * sum. The table {@code counter} is incremented by replacing itself, which shows lost and repeated
+ * updates.
  */
 final class Workload {
   private static final int KEYS = 24;
@@ -34,12 +35,14 @@ final class Workload {
   private final Set<Long> failed = new TreeSet<>();
   private final Set<Long> seen = new TreeSet<>();
 
-  /** For each table made of a digest, the batches that it must have. */
+  /**
+   * For each table that stores the result of the digest query, the batches that it must contain.
+   */
   private final Map<String, Set<Long>> digests = new TreeMap<>();
 
   private final Set<String> neverMade = new TreeSet<>();
 
-  /** Each run has its own few kinds of step, so that in some runs one kind races itself. */
+  /** Each run uses only a few kinds of step, so that in some runs one kind often races itself. */
   private final List<Integer> mix;
 
   private long increments;
@@ -127,7 +130,7 @@ final class Workload {
     }
   }
 
-  /** What a job that starts now must see. */
+  /** The batches that a job which starts now must see. */
   private Set<Long> due() {
     return Set.copyOf(Sets.union(confirmed, seen));
   }

@@ -1,5 +1,5 @@
 /**
- * One run: a cluster, its clients, the faults that strike it, and the promises that it is held to.
+ * One simulated run: a cluster, its clients, the injected faults, and the checks of its promises.
  */
 @NullMarked
 package io.stowage.acceptance.simulation.scenario;

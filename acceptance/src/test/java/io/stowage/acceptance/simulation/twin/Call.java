@@ -15,8 +15,9 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One question and its answer. If either is lost, the connection is found broken sooner or later. A
- * question is delivered even if its caller has given up or died.
+ * One RPC over the simulated network. If the request or the reply is lost, both ends find the
+ * connection broken sooner or later. A request is delivered even if its caller has given up or
+ * crashed.
  */
 final class Call {
   private static final Duration RESET = Duration.ofMillis(1);
@@ -33,7 +34,7 @@ final class Call {
   private Runnable stopWatching = () -> {};
   private boolean ended;
 
-  /** The work that one arrival of the question has started. */
+  /** The work that one delivery of the request has started. */
   private record Delivery(Node node, CompletableFuture<byte[]> answer) {}
 
   Call(World world, String peer, String subject) {
@@ -80,7 +81,7 @@ final class Call {
             });
   }
 
-  /** Both ends learn that the connection is gone, each in its own time. */
+  /** Breaks the connection. Each end notices after its own random delay. */
   private void breakOff() {
     StowageException broken =
         new StowageException(SqlState.CONNECTION_FAILURE, "the connection has closed");

@@ -23,7 +23,7 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
-/** Threads, random numbers, disks and the log. */
+/** Shims for threads, random numbers, disks and logging. */
 public final class SystemTwins {
   private SystemTwins() {}
 
@@ -81,16 +81,16 @@ public final class SystemTwins {
     return new Log(name);
   }
 
-  /** Stands before any call that needs a twin and has none. */
+  /** Is called before any JDK method that needs a shim and has none, and fails the run. */
   public static void missing(String call) {
-    World.current().fail(new AssertionError("the simulation needs a twin for " + call));
+    World.current().fail(new AssertionError("the simulation needs a shim for " + call));
   }
 
   private static Disk disk() {
     return World.current().running().disk().orElseThrow();
   }
 
-  /** Stowage logs an error only for a fault of its own, so that fails the run. */
+  /** Stowage logs at level ERROR only for its own bugs, so such a message fails the run. */
   private record Log(String getName) implements System.Logger {
     @Override
     public boolean isLoggable(Level level) {

@@ -19,7 +19,7 @@ import java.util.concurrent.TimeoutException;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** Clocks, timers and waits with a time limit, all in simulated time. */
+/** Shims for clocks, timers and waits with a timeout, all in simulated time. */
 public final class TimeTwins {
   private TimeTwins() {}
 
@@ -84,7 +84,10 @@ public final class TimeTwins {
         future, time, unit, () -> future.completeExceptionally(new TimeoutException()));
   }
 
-  /** No caller keeps the result, and no simulated process stops but by crashing. */
+  /**
+   * Returns null, because no caller keeps the result, and a simulated process only stops by
+   * crashing.
+   */
   public static @Nullable ScheduledFuture<?> scheduleWithFixedDelay(
       ScheduledExecutorService timer, Runnable task, long first, long period, TimeUnit unit) {
     Node node = World.current().running();
@@ -116,7 +119,7 @@ public final class TimeTwins {
     void forEver() throws InterruptedException;
   }
 
-  /** Gives a wait a limit by interrupting it, and tells whether it ended by itself. */
+  /** Interrupts a wait when its timeout has passed, and returns whether it ended before that. */
   private static boolean within(long time, TimeUnit unit, Wait wait) throws InterruptedException {
     Alarm alarm = new Alarm();
     World.current().running().after(Duration.ofNanos(unit.toNanos(time)), alarm::ring);

@@ -12,7 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Calls over the simulated network, on which a node's host name is its own name. */
+/** Shims that send RPCs over the simulated network, where a node's host name is the node's name. */
 public final class TransportTwins {
   private TransportTwins() {}
 

@@ -1,4 +1,7 @@
-/** What production code gets in place of the calls that would leave the simulation. */
+/**
+ * Shims, which production code calls in place of the methods that would use real time, threads,
+ * sockets or disks.
+ */
 @NullMarked
 package io.stowage.acceptance.simulation.twin;
 

@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param label the kind of part, such as a predicate
  */
 public record ChoiceTree(String label, List<Integer> numbers, List<ChoiceTree> parts) {
-  /** The label of a list, whose one number counts its optional elements. */
+  /** The label of a list. A list has a single number, which counts its optional elements. */
   static final String LIST = "list";
 
   static ChoiceTree simplest(String label) {

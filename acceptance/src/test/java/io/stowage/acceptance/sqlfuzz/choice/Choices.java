@@ -25,7 +25,7 @@ public final class Choices {
   private ChoiceTree replayed;
   private ChoiceTree recorded = newPart(ROOT);
 
-  /** One way to make something. With a weight of zero it is never taken. */
+  /** One way to generate something. An option with a weight of zero is never chosen. */
   public record Option<T>(int weight, Supplier<T> maker) {}
 
   private Choices(@Nullable RandomGenerator random, ChoiceTree replayed) {
@@ -45,7 +45,10 @@ public final class Choices {
     return new Option<>(weight, maker);
   }
 
-  /** Random choices of their own, which use up the same few of these however many are made. */
+  /**
+   * Returns an independent source of random choices. It consumes two choices of this one, however
+   * many it makes itself.
+   */
   public Choices fork() {
     return random(((long) between(0, 1 << 30) << 31) + between(0, 1 << 30));
   }
@@ -55,7 +58,8 @@ public final class Choices {
   }
 
   /**
-   * Makes a part with choices of its own. A shrinker may put any part of this label in its place.
+   * Generates a part of the query and records its choices as a subtree. The shrinker may replace
+   * the part by any other with the same label.
    */
   public <T> T part(String label, Supplier<T> maker) {
     ChoiceTree outerReplayed = replayed;
@@ -103,7 +107,7 @@ public final class Choices {
     return next(2, random -> random.nextInt(100) < chance ? 1 : 0) == 1 && chance > 0;
   }
 
-  /** Both ends included. */
+  /** Chooses a number from {@code least} to {@code most}, both included. */
   public int between(int least, int most) {
     int count = most - least + 1;
     return least + next(count, random -> random.nextInt(count));

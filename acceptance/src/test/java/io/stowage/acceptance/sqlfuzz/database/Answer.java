@@ -5,7 +5,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** What a database made of a query. */
+/** A database's response to a query: rows or an error. */
 public sealed interface Answer {
   /** Each row is its values' text, in a form that does not depend on the database. */
   record Rows(List<String> rows) implements Answer {

@@ -35,7 +35,10 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Stowage's own catalog, coordinator and workers, without sockets, and one session on them. */
+/**
+ * Runs Stowage's real catalog, coordinator and workers in this process, without sockets, and holds
+ * one session on them.
+ */
 public final class InProcessCluster implements AutoCloseable {
   private static final int CORES = 1;
   private static final long MEMORY = 256 << 20;

@@ -35,7 +35,10 @@ public final class PostgresServer implements AutoCloseable {
   /** PostgreSQL refuses to run as root. */
   private static final String UNPRIVILEGED = "nobody";
 
-  /** Without statistics it would take tiny tables for large ones, and compile the queries. */
+  /**
+   * JIT is off because, without statistics, PostgreSQL would take the tiny tables for large ones
+   * and compile the queries.
+   */
   private static final String SETTINGS =
       """
       listen_addresses = '127.0.0.1'

@@ -9,7 +9,10 @@ import java.util.List;
 import java.util.StringJoiner;
 import org.jspecify.annotations.Nullable;
 
-/** A connection to PostgreSQL or DuckDB, whose tables are its own and end with it. */
+/**
+ * A connection to PostgreSQL or DuckDB. Its tables are temporary, so other connections do not see
+ * them.
+ */
 public record ReferenceDatabase(Connection connection) implements AutoCloseable {
   public void define(List<String> statements) throws SQLException {
     try (Statement statement = connection.createStatement()) {

@@ -75,7 +75,8 @@ record Aggregates(Grammar grammar, Scope input) {
   }
 
   /**
-   * An aggregate that reads only outer columns belongs to the outer query, so this reads an own.
+   * Generates an argument that reads a column of this SELECT. An aggregate that reads only outer
+   * columns would belong to the outer query.
    */
   private String anchored(Scope scope, SqlType type) {
     if (scope.outer().isEmpty()) {

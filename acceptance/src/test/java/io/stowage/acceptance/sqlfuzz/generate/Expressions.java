@@ -60,7 +60,10 @@ record Expressions(Grammar grammar, Scope scope, SqlType type) {
     return references.stream().filter(reference -> type.accepts(reference.type())).toList();
   }
 
-  /** These can turn a NULL into a value, so they tell a padded row from a missing one. */
+  /**
+   * Generates COALESCE, CASE and their like. They can turn a NULL into a value, so they show
+   * whether a row was padded by an outer join or is missing.
+   */
   private String conditional() {
     Choices choices = grammar.choices;
     return choices.oneOf(

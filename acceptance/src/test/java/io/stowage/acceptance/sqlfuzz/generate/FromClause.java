@@ -15,7 +15,10 @@ import java.util.stream.Stream;
 
 /** Generates the FROM clause of one SELECT. */
 final class FromClause {
-  /** The same few serve at every level, and one is the name of a stored table. */
+  /**
+   * The same few aliases are used at every level, and one is the name of a stored table, so that
+   * names are often shadowed.
+   */
   private static final List<String> ALIASES = List.of("m", "n", "p", "q", "r", "u", "t1");
 
   private static final int MOST_JOINS = 3;

@@ -8,7 +8,9 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Joins the generators of one query's parts, which call each other, and limits their recursion. */
+/**
+ * Connects the generators of one query's parts, which call each other, and limits their recursion.
+ */
 final class Grammar {
   /** Few names are used, so that they are often reused, ambiguous or shadowed. */
   private static final List<String> COLUMN_NAMES = List.of("k", "a", "b", "c", "d", "s", "x", "y");
@@ -72,7 +74,7 @@ final class Grammar {
     return subordinate(() -> new Queries(this).query(scope, types));
   }
 
-  /** An operand of whatever has this scope. */
+  /** Generates an expression of the given type that is valid in this scope. */
   String expression(Scope scope, SqlType type) {
     return type == SqlType.BOOLEAN
         ? predicate(scope)
@@ -100,7 +102,10 @@ final class Grammar {
     return new Term(expression(scope, type), type);
   }
 
-  /** A value that is not NULL where its own outer join pads, but is where a later one does. */
+  /**
+   * Wraps a padded column in COALESCE. The result is not NULL where the column's own outer join
+   * pads, but is NULL where a later outer join does.
+   */
   private Term withoutPadding(Scope scope) {
     Term column = column(scope.padded());
     return new Term(

@@ -17,7 +17,7 @@ final class GroupBy {
   private boolean inSets;
 
   /**
-   * The result.
+   * A generated GROUP BY clause.
    *
    * @param elements keys, and grouping sets of keys. With none, all rows are one group.
    * @param scope of HAVING and of the select list

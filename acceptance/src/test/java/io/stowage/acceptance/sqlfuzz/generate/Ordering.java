@@ -7,7 +7,10 @@ import io.stowage.acceptance.sqlfuzz.choice.Choices;
 import java.util.ArrayList;
 import java.util.List;
 
-/** How a query ends: with what kind of ORDER BY, and what LIMIT. Only a total order is cut off. */
+/**
+ * Generates the ORDER BY and LIMIT of a query. Only a totally ordered query gets a LIMIT, so that
+ * its answer is determined.
+ */
 record Ordering(Kind kind, String limit) {
   enum Kind {
     NONE,

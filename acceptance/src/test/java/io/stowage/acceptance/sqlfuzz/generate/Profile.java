@@ -20,7 +20,7 @@ public record Profile(
     Map<Feature, Integer> emphasis, int mostQueries, int deepestQuery, int deepestOperator) {
   private static final int STRONG = 4;
 
-  /** Those that decide the shape of the plan, rather than add an operator to it. */
+  /** The features that decide the shape of the plan, rather than add one operator to it. */
   private static final List<Feature> STRUCTURAL =
       List.of(
           Feature.OUTER_JOIN,

@@ -22,7 +22,7 @@ final class Select {
   private String from = "";
   private List<String> groupBy = List.of();
 
-  /** That of the clause which is generated next. */
+  /** The scope of the clause that is generated next. */
   private Scope scope;
 
   /** The result has the {@code wanted} types, or any if there are none. */

@@ -9,7 +9,8 @@ import java.util.List;
 /** Generates subqueries within expressions. Each sees the columns of all the levels around it. */
 record Subqueries(Grammar grammar, Scope scope) {
   /**
-   * It never has two rows where it is evaluated, since when that error is raised is not determined.
+   * Generates a scalar subquery that never returns two rows where it is evaluated, because SQL does
+   * not determine when that error is raised.
    */
   String scalar(SqlType type) {
     return grammar.choices.oneOf(

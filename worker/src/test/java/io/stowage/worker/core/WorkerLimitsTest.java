@@ -152,7 +152,7 @@ class WorkerLimitsTest {
   @Test
   void rowsThatCanBeHeldNeitherInMemoryNorOnDiskAreNotHeldInPart() {
     leaveRoom(A, 1 << 20);
-    assertDeclined(stages.generate(ROWS, 1), SqlState.DISK_FULL, "hold rows");
+    assertDeclined(stages.generate(ROWS, 1), SqlState.DISK_FULL, "store a task's output");
     assertThat(worker(A).memory().used()).isZero();
   }
 

@@ -6,9 +6,9 @@ import io.stowage.catalog.placement.Topology;
 import java.util.List;
 
 /**
- * How much one coordinator runs at once.
+ * How many jobs one coordinator may run at once, and how much worker memory they may claim.
  *
- * @param memory the bytes at each worker that its jobs share, in memory or on disk
+ * @param memory the bytes at each worker that its jobs share, in memory or spilled to disk
  */
 public record Capacity(int jobs, long memory) {
   /** While one job waits for a disk, the catalog or its slowest task, another can use the core. */
@@ -18,9 +18,9 @@ public record Capacity(int jobs, long memory) {
   private static final int FEWEST = 2;
 
   /**
-   * A job has memory only while its tasks have cores. In between its rows wait, on disk if need be.
-   * So the running jobs may need several times the memory, and some compute while others use the
-   * links.
+   * A job holds memory only while its tasks are running. In between, its rows wait, on disk if need
+   * be. The running jobs may therefore claim several times the real memory, which lets some of them
+   * compute while others use the network.
    */
   private static final int OVERSUBSCRIPTION = 8;
 
@@ -32,7 +32,7 @@ public record Capacity(int jobs, long memory) {
     return of(topology, Demand.NONE, "");
   }
 
-  /** The share that is due to one coordinator's users. */
+  /** The share that one coordinator gets, given how many jobs are waiting or running at each. */
   public static Capacity of(Topology topology, Demand demand, String coordinator) {
     List<WorkerSpec> workers = topology.up().stream().map(Worker::spec).toList();
     long byCores = JOBS_PER_CORE * workers.stream().mapToLong(WorkerSpec::cores).sum();

@@ -7,9 +7,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The jobs that wait or run at each coordinator, by user. Every coordinator reads this from the
- * catalog and works out its own share, so they share the cluster without a scheduler. What they
- * read differs by moments, and for those moments the shares need not add up.
+ * How many jobs each user has waiting or running at each coordinator. Every coordinator reads this
+ * from the catalog and computes its own share of the cluster, so no central scheduler is needed.
+ * The coordinators read it at slightly different times, so their shares may briefly not add up.
  */
 public final class Demand {
   public static final Demand NONE = new Demand(Map.of());
@@ -28,14 +28,17 @@ public final class Demand {
     lines.sort(Comparator.comparingLong(line -> (long) line.jobs() * linesOf(line.user())));
   }
 
-  /** At how many coordinators a user has jobs. Each of those lines gets that part of a turn. */
+  /**
+   * At how many coordinators a user has jobs. With n, the user gets 1/n of a fair share at each.
+   */
   public int linesOf(String user) {
     return linesOfUser.getOrDefault(user, 1);
   }
 
   /**
-   * How many of the cluster's places are due to one coordinator. Users get equally many, what one
-   * does not need goes to the others, and what nobody needs is divided among the coordinators.
+   * How many of the jobs that the cluster can run at once ({@code places}) one coordinator may run.
+   * This is max-min fairness: users get equal shares, what one does not need goes to the others,
+   * and what nobody needs is divided equally among the coordinators.
    */
   double placesOf(String coordinator, long places, long coordinators) {
     double left = (double) places;

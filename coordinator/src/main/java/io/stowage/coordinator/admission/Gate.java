@@ -11,13 +11,13 @@ import java.util.concurrent.CountDownLatch;
 import java.util.function.LongSupplier;
 
 /**
- * Lets so many jobs run at once, and so many wait. The next to run belongs to the user with the
- * fewest running. When the queue is full, the user with the most waiting gives way, so that one
- * user's flood costs nobody else a place. A user who has jobs at n coordinators gets a turn here in
- * every n-th round.
+ * A fair queue that bounds how many jobs run at once and how many wait. The next job to run belongs
+ * to the user with the fewest running jobs. When the queue is full, the user with the most waiting
+ * jobs loses the newest of them, so a flood from one user never displaces another's jobs. A user
+ * who has jobs at n coordinators gets a turn here in every n-th round.
  */
 public final class Gate {
-  /** How much of the running average each new job's time makes up. */
+  /** The weight of the latest job in the moving average of job durations. */
   private static final double RECENT_WEIGHT = 0.1;
 
   private static final double LONG_WAIT_NANOS = 1e9;
@@ -60,7 +60,10 @@ public final class Gate {
     GONE
   }
 
-  /** A job's place, in the queue and then among those that run. */
+  /**
+   * A job's position, first in the queue and then among the running jobs. Closing it frees that
+   * position.
+   */
   public final class Place implements AutoCloseable {
     private final Line line;
     private final CountDownLatch decided = new CountDownLatch(1);
@@ -84,7 +87,7 @@ public final class Gate {
       }
     }
 
-    /** Returns when the job may run, and throws 53000 if it loses its place. */
+    /** Returns when the job may run. Throws SQLSTATE 53000 if it is pushed out of the queue. */
     public Place await() throws InterruptedException {
       decided.await();
       synchronized (Gate.this) {
@@ -102,7 +105,7 @@ public final class Gate {
   }
 
   /**
-   * A place, unless the queue is full and this user has a fair share of it: then it throws 53000.
+   * Queues a job. Throws SQLSTATE 53000 if the queue is full and this user has a fair share of it.
    */
   public synchronized Place enter(String user) {
     if (isFull()) {
@@ -139,14 +142,14 @@ public final class Gate {
     return typicalNanos * jobs / capacity >= LONG_WAIT_NANOS;
   }
 
-  /** A place among the running, room or not, for a job that was admitted once already. */
+  /** Starts a job that was already admitted by an earlier coordinator, even beyond the capacity. */
   public synchronized Place readmit(String user) {
     Place place = new Place(lineOf(user));
     start(place);
     return place;
   }
 
-  /** Jobs that run beyond a lower capacity go on to their end. */
+  /** Changes the capacity. If it shrinks, the jobs that are already running still finish. */
   public synchronized void resize(int jobsAtOnce, Demand everywhere) {
     capacity = jobsAtOnce;
     demand = everywhere;
@@ -205,7 +208,7 @@ public final class Gate {
     admit();
   }
 
-  /** Advises coming back when half of those that now wait should have run. */
+  /** The error suggests retrying when half of the jobs that are now waiting should have run. */
   private StowageException refusal(String user) {
     Line own = lines.get(user);
     long seconds = Math.max(1, Math.round(typicalNanos * (queued / 2.0 + 1) / capacity / 1e9));

@@ -37,7 +37,9 @@ public record MemoryEstimator(int workers) {
     return (long) (held + heaviestPath(plan.root()));
   }
 
-  /** An operator keeps its rows while those below it work, but its inputs take turns. */
+  /**
+   * An operator holds its rows while those below it work, but it reads its inputs one at a time.
+   */
   private double heaviestPath(PhysicalPlan node) {
     return kept(node) + node.inputs().stream().mapToDouble(this::heaviestPath).max().orElse(0);
   }

@@ -5,10 +5,10 @@ import java.util.Deque;
 import java.util.concurrent.CountDownLatch;
 
 /**
- * Shares a worker's memory among the jobs that the {@link Gate} has let in, which bounds their
- * number. A light job, one that needs no more than an equal share, never waits. Heavy jobs start in
- * the order that they came, each when it fits or no other heavy one runs. So none starves, and one
- * that is too large for the whole memory runs without the others, and spills.
+ * The second step of admission: shares worker memory among the jobs that the {@link Gate} has
+ * started. A light job, which needs no more than an equal share, never waits. Heavy jobs start in
+ * order of arrival, each as soon as it fits or no other heavy job is running. So no job starves,
+ * and one that is larger than the whole memory runs without other heavy jobs, and spills.
  */
 public final class Room {
   private final Deque<Claim> waiting = new ArrayDeque<>();
@@ -59,7 +59,7 @@ public final class Room {
     return claim;
   }
 
-  /** Takes it whether it fits or not. */
+  /** Grants the memory at once, even if it does not fit. */
   public synchronized Claim seize(long footprint) {
     Claim claim = new Claim(footprint);
     grant(claim);

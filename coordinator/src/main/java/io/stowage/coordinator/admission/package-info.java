@@ -1,4 +1,4 @@
-/** Who may run now, who waits, and who is turned away. */
+/** Admission control: which jobs run now, which wait in the queue, and which are refused. */
 @NullMarked
 package io.stowage.coordinator.admission;
 

@@ -7,7 +7,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Steps from one block's header to the next. */
+/** Splits input in the binary block format, by jumping from one block's header to the next. */
 final class BlockCutter implements Cutter {
   private final int stretchBytes;
   private final List<Stretch> stretches = new ArrayList<>();

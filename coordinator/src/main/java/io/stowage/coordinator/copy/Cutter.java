@@ -3,14 +3,16 @@ package io.stowage.coordinator.copy;
 import io.stowage.sql.statement.CopyOptions;
 import java.util.List;
 
-/** Finds where a COPY's input can be cut between records, without parsing them. */
+/** Finds where the input of a COPY can be split between records, without parsing the records. */
 sealed interface Cutter permits RecordCutter, BlockCutter {
   int MOST_RECORD_BYTES = 16 << 20;
 
-  /** Whole records, at {@code offset} of the input. */
+  /** A range of the input that holds only whole records. */
   record Stretch(long offset, int length, long firstLine) {}
 
-  /** Stretches end at the first chance after so many bytes. */
+  /**
+   * A splitter for the format. Each range ends at the first record boundary after the given size.
+   */
   static Cutter of(CopyOptions options, int stretchBytes) {
     return options.format() == CopyOptions.Format.BLOCKS
         ? new BlockCutter(stretchBytes)
@@ -20,6 +22,6 @@ sealed interface Cutter permits RecordCutter, BlockCutter {
   /** Reads the next bytes of the input. */
   void scan(byte[] bytes);
 
-  /** All the records. If the last is unfinished, whoever parses it says so. */
+  /** Ranges that cover all records. If the last record is incomplete, its parser reports that. */
   List<Stretch> finish();
 }

@@ -33,7 +33,10 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Has workers parse a spool, side by side, into a table that only their attempt can see. */
+/**
+ * Sends the spooled input of a COPY to the workers in chunks. They parse it in parallel into a
+ * temporary table that only this attempt can see.
+ */
 public final class Load {
   /** The name of that table. */
   public static final String TABLE = "system.stdin";
@@ -84,7 +87,9 @@ public final class Load {
     Collections.rotate(workers, Long.hashCode(attempt));
   }
 
-  /** Takes the answers in the input's order, so that the first bad line is the one reported. */
+  /**
+   * Collects the chunks' results in input order, so that the first bad line is the one reported.
+   */
   public Manifest run() throws InterruptedException {
     try {
       return manifest(sendAll());
@@ -160,7 +165,7 @@ public final class Load {
       try {
         return sent.outcome().get(WATCH.toMillis(), TimeUnit.MILLISECONDS);
       } catch (TimeoutException _) {
-        // A worker that has frozen is given up when the cluster gives it up.
+        // Keep waiting. A frozen worker is abandoned once the cluster declares it dead.
       } catch (ExecutionException _) {
         break;
       }

@@ -7,7 +7,9 @@ import io.stowage.sql.statement.CopyOptions;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Finds the line breaks that end records. */
+/**
+ * Splits CSV or text input at the line breaks that end records, skipping quoted and escaped ones.
+ */
 final class RecordCutter implements Cutter {
   private static final int END_MARK = '\\' << 8 | '.';
   private static final int END_MARK_BYTES = 2;

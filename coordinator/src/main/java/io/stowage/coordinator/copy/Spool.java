@@ -32,7 +32,7 @@ public final class Spool implements AutoCloseable {
   private static final int CHUNK_BYTES = 4 << 20;
   private static final int BUFFER_BYTES = 64 << 10;
 
-  /** What a spool leaves to whatever else lives on its disk. */
+  /** The disk space that a spool leaves free for other users of the disk. */
   private static final long SPARE_DISK_BYTES = 256 << 20;
 
   private final CopyOptions options;
@@ -108,7 +108,10 @@ public final class Spool implements AutoCloseable {
     }
   }
 
-  /** Of all the input's bytes, however they were cut into messages, once it has ended. */
+  /**
+   * The digest of the whole input, however it was split into messages. Empty until the input has
+   * ended.
+   */
   public Optional<HashCode> digest() {
     return digest;
   }

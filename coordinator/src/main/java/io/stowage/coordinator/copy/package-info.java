@@ -1,6 +1,6 @@
 /**
- * The input of a COPY FROM: kept on the coordinator's disk, cut into whole records, and parsed by
- * workers.
+ * The input of COPY FROM: spooled to the coordinator's disk, split at record boundaries, and parsed
+ * by the workers.
  */
 @NullMarked
 package io.stowage.coordinator.copy;

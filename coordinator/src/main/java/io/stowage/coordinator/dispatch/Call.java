@@ -5,7 +5,7 @@ import io.stowage.protocol.engine.TaskOutcome;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** The tasks of one stage that went to one worker in one message. */
+/** The tasks of one stage that were sent to one worker in one message. */
 record Call(
     WorkerId worker,
     List<SlotRun> slots,

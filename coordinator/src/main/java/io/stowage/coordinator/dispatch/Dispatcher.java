@@ -40,8 +40,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Runs one attempt's stages. A task that fails for its worker's sake runs again on another holder
- * of its data, and a piece that is lost is made again when something needs it, never waited for.
+ * Runs the stages of one attempt on the workers. A task that fails because of its worker is run
+ * again on another worker that holds its data. A task output that is lost is never waited for: it
+ * is recomputed when a later task needs it, and so are its own lost inputs, recursively.
  */
 public final class Dispatcher {
   private static final int MOST_LAUNCHES = 8;
@@ -80,9 +81,9 @@ public final class Dispatcher {
   }
 
   /**
-   * Runs these stages side by side until each of their slots has reported.
+   * Runs these stages concurrently until every task has reported.
    *
-   * @param fan as for {@link Relays#of}
+   * @param fan see {@link Relays#of}
    */
   public void run(List<StageRun> stages, int fan) throws InterruptedException {
     List<StageRun> relays =
@@ -120,13 +121,14 @@ public final class Dispatcher {
     return stages;
   }
 
-  /** Where the attempt's tasks had best run, as things stand now. */
+  /** Where the attempt's tasks should run, given the current state of the cluster. */
   public Homes homes() {
     return homes(attempt);
   }
 
   /**
-   * The assignment changes only with the placement, so that a slice's outputs stay on one worker.
+   * Workers are assigned to copysets anew only when the placement changes, so that all outputs of
+   * one slice stay on one worker.
    */
   private Homes homes(long seed) {
     Placement placement = holdings.topology().placement();
@@ -139,7 +141,7 @@ public final class Dispatcher {
     return new Homes(holdings.topology(), assignment, seed);
   }
 
-  /** Makes again whatever these finished stages have lost. */
+  /** Recomputes the lost task outputs of these finished stages. */
   public void restore(Collection<Integer> held) throws InterruptedException {
     holdings.refresh();
     complete(
@@ -147,7 +149,7 @@ public final class Dispatcher {
         run -> run.isAvailable(holdings));
   }
 
-  /** Frees a stage's output. Should a later output be lost, this one is made again too. */
+  /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */
   public void release(StageRun stage) {
     execution.release(stage.pieces());
     stage.runs().forEach(SlotRun::release);
@@ -173,7 +175,7 @@ public final class Dispatcher {
     return repeatedBytes;
   }
 
-  /** How many tasks were started beyond the first of their slot. */
+  /** How many tasks were started more than once, counting each repeat. */
   public int retries() {
     return retries;
   }
@@ -205,8 +207,8 @@ public final class Dispatcher {
   }
 
   /**
-   * Those of the wanted slots that can start now, and those that must be run again before the rest
-   * can.
+   * The wanted tasks that can start now, plus the earlier tasks that must be run again before the
+   * other wanted ones can start.
    */
   private Set<SlotRun> startable(List<SlotRun> wanted) {
     Set<SlotRun> startable = new LinkedHashSet<>();
@@ -250,7 +252,8 @@ public final class Dispatcher {
   }
 
   /**
-   * One message for each stage, set of cuts and worker. A slot that is not needed may find no seat.
+   * Sends one message for each stage, scheme and worker. If no worker can take a task, that is an
+   * error only when the task is {@code needed}; a speculative one is simply skipped.
    */
   private void launch(Collection<SlotRun> runs, boolean needed) {
     record Part(StageRun stage, Optional<Scheme> cuts) {}
@@ -297,7 +300,7 @@ public final class Dispatcher {
     var _ = call.outcomes().whenComplete((_, _) -> ended.add(call));
   }
 
-  /** Takes in a call's outcomes, and tells whether they leave nothing new to start. */
+  /** Records the outcomes of a batch. Returns true if they make no further task ready to start. */
   private boolean receive(Call call) {
     if (!running.remove(call)) {
       return true;
@@ -343,8 +346,8 @@ public final class Dispatcher {
   }
 
   /**
-   * While nothing ends: gives up on workers that are gone, and starts speculative tasks for
-   * stragglers.
+   * Called while no batch finishes. Abandons the batches of dead workers, and starts speculative
+   * tasks for stragglers.
    */
   private boolean watch() {
     holdings.refresh();

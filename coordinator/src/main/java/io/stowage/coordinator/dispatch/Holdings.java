@@ -19,8 +19,8 @@ import java.util.Set;
 import java.util.function.Supplier;
 
 /**
- * What one attempt knows of where things are: its pinned files, its pieces, and who has let it
- * down.
+ * Tracks where one attempt's data is: the replicas of its pinned files, the outputs of its finished
+ * tasks, and the workers and replicas that have failed during it.
  */
 public final class Holdings implements Whereabouts {
   private final Map<String, Manifest> manifests;
@@ -76,7 +76,7 @@ public final class Holdings implements Whereabouts {
     return Objects.requireNonNull(stages.get(id), () -> "stage " + id + " has not run");
   }
 
-  /** The copies that tasks found missing or damaged, for repair to hear of. */
+  /** The replicas that tasks found missing or damaged, to be reported for repair. */
   public Set<Copy> damaged() {
     return Set.copyOf(damaged);
   }
@@ -99,7 +99,8 @@ public final class Holdings implements Whereabouts {
   }
 
   /**
-   * Takes in the latest topology. A worker that has died or restarted since has none of its pieces.
+   * Reads the latest topology. A worker that has died or restarted since has lost all its task
+   * outputs.
    */
   void refresh() {
     Topology latest = topologies.get();

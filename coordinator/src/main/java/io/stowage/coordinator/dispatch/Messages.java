@@ -19,7 +19,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** Turns slots into what a worker is sent, as things stand now. */
+/**
+ * Builds the stage and task messages that workers are sent, from the current locations of the
+ * inputs.
+ */
 final class Messages {
   private final long attempt;
   private final Holdings holdings;
@@ -31,7 +34,7 @@ final class Messages {
     this.nextTask = firstTask;
   }
 
-  /** The stage for those of its slots that have these cuts and read these exchanges. */
+  /** The stage message for the tasks that share this scheme and read these exchanges. */
   Stage stage(StageRun run, Optional<Scheme> cuts, Map<Integer, Integer> exchanges) {
     Map<String, Stage.Shape> tables = new HashMap<>();
     run.plan()
@@ -86,7 +89,7 @@ final class Messages {
                             .noneMatch(file -> file.id().attempt() == attempt));
   }
 
-  /** The held output that each exchange of these slots reads, by node. */
+  /** The id of the materialized output that each exchange of these tasks reads, by node number. */
   static Map<Integer, Integer> exchanges(Collection<SlotRun> runs) {
     Map<Integer, Integer> exchanges = new TreeMap<>();
     for (SlotRun run : runs) {

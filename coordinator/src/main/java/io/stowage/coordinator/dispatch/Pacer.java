@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.TimeUnit;
 
-/** The passing of time, which a simulation replaces. */
+/** The clock and the waiting that dispatch depends on. Simulations replace it. */
 public interface Pacer {
   Pacer REAL =
       new Pacer() {
@@ -23,6 +23,6 @@ public interface Pacer {
 
   long nanos();
 
-  /** The next event, unless patience runs out first. */
+  /** The next event, or empty if none arrives in time. */
   <T> Optional<T> await(BlockingQueue<T> events, Duration patience) throws InterruptedException;
 }

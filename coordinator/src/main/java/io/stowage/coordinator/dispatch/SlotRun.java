@@ -14,13 +14,15 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** The runs of one slot so far. */
+/**
+ * The state of one task assignment across its first run, its retries and its speculative copies.
+ */
 final class SlotRun {
   private final StageRun stage;
   private final int index;
   private Slot slot;
 
-  /** Workers that run it now, or that declined it. */
+  /** The workers that are running it now. */
   private final Set<WorkerId> running = new HashSet<>();
 
   private final Set<WorkerId> declined = new HashSet<>();
@@ -64,11 +66,11 @@ final class SlotRun {
   }
 
   TaskReport report() {
-    return Objects.requireNonNull(report, "the slot has not run");
+    return Objects.requireNonNull(report, "the task has not run");
   }
 
   Piece piece() {
-    return Objects.requireNonNull(piece, "the slot has not run");
+    return Objects.requireNonNull(piece, "the task has not run");
   }
 
   /** Whether its output can be read. An empty one needs no worker. */
@@ -106,8 +108,9 @@ final class SlotRun {
   }
 
   /**
-   * Takes a run's output as the slot's. Others may have read part of an earlier run's, so the two
-   * must have the same rows; a LIMIT or a tie in a ranking may fall differently.
+   * Accepts a run's output as the task's output. Other tasks may have read part of an earlier run's
+   * output, so both must have the same rows. A LIMIT or a tie in a ranking can make them differ,
+   * and then the attempt fails.
    */
   void accept(TaskReport latest, WorkerId worker) {
     if (report == null) {

@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 
-/** One stage of an attempt: its slots, and what has come of each. */
+/** One stage of an attempt: its task assignments, and the state of each. */
 public final class StageRun {
   private final int id;
   private final PhysicalPlan plan;
@@ -59,12 +59,12 @@ public final class StageRun {
     return slots;
   }
 
-  /** Once the stage is finished: the first report of each slot. */
+  /** The first report of each task. Valid once the stage has finished. */
   public List<TaskReport> reports() {
     return runs.stream().map(SlotRun::report).toList();
   }
 
-  /** Once the stage is finished: where each slot's output is, or last was. */
+  /** Where each task's output is, or was before it was lost. Valid once the stage has finished. */
   public List<Piece> pieces() {
     if (pieces.isEmpty()) {
       pieces = runs.stream().map(SlotRun::piece).toList();
@@ -93,7 +93,7 @@ public final class StageRun {
     return planAsSent;
   }
 
-  /** The slots that read all senders of an exchange, by its node. */
+  /** The tasks that read from all senders of an exchange, by the exchange's node number. */
   Map<Integer, List<SlotRun>> receivers() {
     Map<Integer, List<SlotRun>> receivers = new TreeMap<>();
     for (SlotRun run : runs) {
@@ -109,7 +109,10 @@ public final class StageRun {
     return receivers;
   }
 
-  /** Has an exchange read relays in place of its senders, and returns the stage that they are. */
+  /**
+   * Makes an exchange read from relays instead of its senders, and returns the stage of those
+   * relays.
+   */
   StageRun reroute(int node, List<SlotRun> receivers, Relays relays, int relayId) {
     PhysicalPlan scan = relays.plan().input();
     // Relays hold just the columns that the exchange carries.

@@ -13,9 +13,9 @@ import java.util.OptionalLong;
 import java.util.stream.Collectors;
 
 /**
- * Tells which calls have taken so much longer than their stage's others that a second try is worth
- * it. Time in which a call may have waited for the network does not count: a second try would move
- * the same bytes over the same links.
+ * Finds the task batches that have taken so much longer than the others of their stage that a
+ * speculative copy is worth starting. Time in which a batch may have been waiting for the network
+ * does not count, because a second copy would move the same bytes over the same links.
  */
 final class Stragglers {
   static final Duration SAMPLE_INTERVAL = Duration.ofMillis(250);
@@ -77,7 +77,10 @@ final class Stragglers {
         && (!load.isComputing(worker) || (usesNetwork && load.isTransferring(worker)));
   }
 
-  /** When many are late the cluster is busy, and rivals would only make it busier. */
+  /**
+   * When many batches are late the cluster is busy, and speculative tasks would only make it
+   * busier.
+   */
   private static boolean areFew(int running, int ended) {
     return running <= ended && running <= Math.max(ALWAYS_FEW, ended / ENDED_FOR_EACH_STRAGGLER);
   }

@@ -1,4 +1,7 @@
-/** Gets a stage's tasks run in spite of workers that die, stall or lose what they held. */
+/**
+ * Sends the tasks of a stage to workers, and runs them again when workers die, stall or lose their
+ * outputs.
+ */
 @NullMarked
 package io.stowage.coordinator.dispatch;
 

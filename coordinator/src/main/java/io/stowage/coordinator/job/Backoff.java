@@ -6,7 +6,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 
-/** Pauses that double up to a ceiling, and add up to no more than some patience. */
+/**
+ * Exponential backoff with jitter, a longest pause, and a limit on the total time spent pausing.
+ */
 final class Backoff {
   private final Duration longest;
   private Duration next;
@@ -18,7 +20,10 @@ final class Backoff {
     this.left = patience;
   }
 
-  /** Waits, unless patience has run out. Jobs that one fault stopped together come back apart. */
+  /**
+   * Pauses, or returns false if the total time is used up. The jitter spreads out jobs that one
+   * fault stopped together.
+   */
   boolean pause(Cancellation cancellation) {
     if (!left.isPositive()) {
       return false;

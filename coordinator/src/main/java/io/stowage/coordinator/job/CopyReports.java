@@ -20,15 +20,19 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Tells the catalog, off the path of any job, of the copies that attempts made late or found
- * damaged. Reports that meet share a log entry. One that is lost only leaves the work to repair.
+ * Tells the catalog, in the background, about replicas that attempts made after publishing or found
+ * damaged. Reports that arrive together share a log entry. A lost report is harmless, because
+ * repair finds the same facts later.
  */
 final class CopyReports implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(CopyReports.class.getName());
   private static final int MOST_WAITING = 1024;
   private static final int MOST_IN_ONE_ENTRY = 64;
 
-  /** After each entry, so that a busy coordinator adds a few a second and not one for each job. */
+  /**
+   * The pause after each log entry, so that a busy coordinator adds a few a second and not one for
+   * each job.
+   */
   private static final Duration PAUSE = Duration.ofMillis(250);
 
   private record Report(List<Copies> added, List<Copies> damaged) {}
@@ -42,7 +46,9 @@ final class CopyReports implements AutoCloseable {
     this.sender = Thread.ofVirtual().name("copy-reports").start(this::send);
   }
 
-  /** Reports the holders that these published files gain from the copies still under way. */
+  /**
+   * Reports the further replicas of these published files once the copies in flight have finished.
+   */
   void awaitLateCopies(Site site, List<DataFile> published) {
     Map<FileId, List<WorkerId>> known =
         published.stream().collect(Collectors.toMap(DataFile::id, DataFile::holders));
@@ -77,7 +83,8 @@ final class CopyReports implements AutoCloseable {
   }
 
   /**
-   * In the name of the incarnations that the attempt began with: of later ones it knows nothing.
+   * Groups replicas by worker. It uses the incarnations that the attempt began with, since it knows
+   * nothing about later ones.
    */
   private static List<Copies> byWorker(Stream<Holdings.Copy> copies, Site site) {
     return copies

@@ -26,15 +26,21 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/** A result on its way to the client. It ends once: read to its end, broken, or given up. */
+/**
+ * Streams a query's result from the workers to the client. It ends exactly once: when it is read to
+ * its end, fails, or is closed early.
+ */
 final class Delivery implements RowStream {
-  /** What had been sent when it ended, and why it ended early if that was not the client's wish. */
+  /** What had been sent when the delivery ended, and the error that ended it, if any. */
   record Sent(long rows, long bytes, Optional<StowageException> failure) {}
 
-  /** A part fetches its first page when it is opened, so small ones arrive side by side. */
+  /**
+   * Each part (one task's output) fetches its first page when it is opened, so small parts arrive
+   * in parallel.
+   */
   private static final int MOST_PARTS_AHEAD = 16;
 
-  /** Bounds those first pages together. */
+  /** The most bytes that those first pages may take together. */
   private static final long BYTES_AHEAD = 1 << 20;
 
   /** About the size at which workers end a page. */
@@ -57,7 +63,7 @@ final class Delivery implements RowStream {
   private Iterator<TextRows> pages;
   private boolean exhausted;
 
-  /** Closes the site when it ends. */
+  /** The delivery closes the attempt's context when it ends. */
   Delivery(
       Statement statement,
       Answer answer,
@@ -160,7 +166,7 @@ final class Delivery implements RowStream {
     try {
       end(cancellation.error());
     } catch (StowageException _) {
-      // Whoever gives a result up has no use for its outcome.
+      // A client that abandons a result does not need to hear how the job ended.
     }
   }
 

@@ -23,8 +23,12 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.Function;
 
-/** One job's dealings with the catalog. Whichever of them comes first submits the job. */
-final class Docket {
+/**
+ * Sends one job's commands to the catalog: Submit, Begin, Commit, Finish and Abort. The first
+ * command that is sent also submits the job, which saves a log entry for a job that never had to
+ * queue.
+ */
+public final class Docket {
   private static final int MOST_INCARNATIONS = 3;
   private static final Duration BETWEEN_BIDS_FOR_ISOLATION = Duration.ofMillis(500);
 
@@ -39,50 +43,48 @@ final class Docket {
   private boolean suspect;
   private boolean isolated;
 
-  Docket(Submission submission, Office office) {
-    this.catalog = office.catalog();
-    this.errands = office.errands();
-    this.standing = office.standing();
+  public Docket(Submission submission, Catalog catalog, Errands errands, Standing standing) {
+    this.catalog = catalog;
+    this.errands = errands;
+    this.standing = standing;
     this.submission = submission;
     this.owner = submission.coordinator();
   }
 
-  /** The docket of a job that this coordinator has taken over. */
-  static Docket adopting(Job job, Office office) {
-    Docket docket = new Docket(job.submission(), office);
-    docket.owner = job.owner();
-    docket.id = OptionalLong.of(job.id());
-    docket.sent = true;
-    docket.suspect = job.suspicion().needsIsolation();
-    docket.turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
-    return docket;
+  /** Continues a job that this coordinator has taken over from a dead one. */
+  public void adopt(Job job) {
+    owner = job.owner();
+    id = OptionalLong.of(job.id());
+    sent = true;
+    suspect = job.suspicion().needsIsolation();
+    turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
   }
 
-  /** Known once the job is recorded. Any thread may ask. */
-  OptionalLong id() {
+  /** The job's id, known once the job is recorded. Safe to call from any thread. */
+  public OptionalLong id() {
     return id;
   }
 
   /** Whether the catalog may know of the job. */
-  boolean wasSent() {
+  public boolean wasSent() {
     return sent;
   }
 
   /** Whether this coordinator, or one before it, has tried to begin the job. */
-  boolean hasBegun() {
+  public boolean hasBegun() {
     return turn > 0;
   }
 
   /**
-   * Has the job recorded, if it is not yet. Returns the job that answers for it if it is not to be
-   * run.
+   * Records the job, if it is not recorded yet. If the job must not run, because it has ended or an
+   * earlier job has its key, returns the job whose outcome the client gets.
    */
-  Optional<Job> submit() {
+  public Optional<Job> submit() {
     return submit(catalog::call);
   }
 
-  /** The same, for a job that has time to share a log entry. */
-  Optional<Job> submitAtLeisure() {
+  /** Like {@link #submit()}, but waits briefly to share a log entry with other jobs. */
+  public Optional<Job> submitAtLeisure() {
     return submit(errands::record);
   }
 
@@ -92,8 +94,8 @@ final class Docket {
         : answering(send(own -> new JobCommand.Submit(own, Optional.empty()), route));
   }
 
-  /** One log entry, even for a job that was not yet recorded. */
-  Beginning begin(Intent intent) {
+  /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
+  public Beginning begin(Intent intent) {
     if (sent) {
       return submit()
           .<Beginning>map(Beginning.Superseded::new)
@@ -108,16 +110,16 @@ final class Docket {
         .orElseGet(() -> ((Admission.Recorded) admission).beginning().orElseThrow());
   }
 
-  /** Whether it was taken over as a job that may run only in isolation. */
-  boolean isSuspect() {
+  /** Whether the job was taken over after so many crashes that it may run only in isolation. */
+  public boolean isSuspect() {
     return suspect;
   }
 
   /**
-   * Waits until this recorded job is the one suspect that may run. Returns the job if it has ended
-   * or been taken over meanwhile.
+   * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
+   * if it has ended or been taken over meanwhile.
    */
-  Optional<Job> awaitIsolation(Cancellation cancellation) {
+  public Optional<Job> awaitIsolation(Cancellation cancellation) {
     while (!isolated) {
       Job job = catalog.call(new JobCommand.Isolate(id.orElseThrow(), owner));
       if (job.ended() || !job.owner().equals(owner)) {
@@ -131,28 +133,33 @@ final class Docket {
     return Optional.empty();
   }
 
-  /** If that was its last try, the next wait for isolation finds the job failed. */
-  void reportCrash(long attempt) {
+  /**
+   * Reports a crash in isolation. If that was the job's last try, {@link #awaitIsolation} next
+   * finds it failed.
+   */
+  public void reportCrash(long attempt) {
     catalog.call(new JobCommand.ReportCrash(id.orElseThrow(), attempt));
     isolated = false;
   }
 
-  /** The whole life of a job that is a decree. */
-  Job enact(Decree decree) {
+  /** Records and carries out an access command, such as GRANT, in one log entry. */
+  public Job enact(Decree decree) {
     return answering(send(own -> new JobCommand.Enact(own, decree), catalog::call)).orElseThrow();
   }
 
-  Publication commit(long attempt, Change change, Figures figures) {
+  public Publication commit(long attempt, Change change, Figures figures) {
     return catalog.call(
         new JobCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), figures));
   }
 
-  Job finish(Figures figures) {
+  public Job finish(Figures figures) {
     return catalog.call(new JobCommand.Finish(id.orElseThrow(), owner, figures));
   }
 
-  /** Ends the job, unless it has an outcome already, and returns the job that answers for it. */
-  Job abort(StowageException reason, Figures figures) {
+  /**
+   * Ends the job, unless it has an outcome already. Returns the job whose outcome the client gets.
+   */
+  public Job abort(StowageException reason, Figures figures) {
     Failure failure = Failure.of(reason);
     JobState state = stateAfter(reason.state());
     if (state == JobState.REFUSED && !sent) {
@@ -168,10 +175,10 @@ final class Docket {
   }
 
   /**
-   * Waits for a job that runs elsewhere, for as long as a client does. To cancel the wait is to
-   * cancel that job.
+   * Waits for a job that runs elsewhere, for as long as the client stays. Cancelling the wait
+   * cancels that job.
    */
-  Job await(Job job, Cancellation cancellation) {
+  public Job await(Job job, Cancellation cancellation) {
     try {
       return job.ended()
           ? job
@@ -192,7 +199,9 @@ final class Docket {
     }
   }
 
-  /** A refusal frees the job's key, so whatever is for want of resources counts as one. */
+  /**
+   * A refusal frees the job's key for another try, so every lack of resources counts as a refusal.
+   */
   private static JobState stateAfter(SqlState error) {
     if (error == SqlState.INSUFFICIENT_RESOURCES) {
       return JobState.REFUSED;
@@ -224,7 +233,7 @@ final class Docket {
       case Admission.Repeated(Job first) -> Optional.of(first);
       case Admission.Disowned _ ->
           throw new Silence(
-              SqlState.ADMIN_SHUTDOWN, "the cluster keeps taking this coordinator for dead");
+              SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");
     };
   }
 }

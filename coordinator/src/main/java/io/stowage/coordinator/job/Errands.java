@@ -22,12 +22,14 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The catalog's business for jobs that do not run here: refused, far back in the queue, or awaited
- * from afar. A flood multiplies it, and no worker waits for it, so it shares a few calls a second
- * and leaves the catalog to the jobs that run.
+ * Batches the catalog requests of jobs that are not running here: those that are refused, far back
+ * in the queue, or running at another coordinator. Overload multiplies these requests and no worker
+ * waits for them, so they share a few calls a second and leave the catalog to the running jobs.
  */
-final class Errands implements AutoCloseable {
-  /** Keeps a shared log entry to a few megabytes. A longer text makes its own. */
+public final class Errands implements AutoCloseable {
+  /**
+   * Keeps a shared log entry to a few megabytes. A job with a longer text gets an entry of its own.
+   */
   private static final int MOST_SHARED_CHARS = 8 << 10;
 
   private static final Duration BETWEEN_LOOKS_AT_CLIENT = Duration.ofSeconds(2);
@@ -36,13 +38,16 @@ final class Errands implements AutoCloseable {
   private final Shuttle<JobCommand.Arrival, Optional<Admission>> arrivals;
   private final Shuttle<Long, Optional<Job>> endings;
 
-  Errands(Catalog catalog) {
+  public Errands(Catalog catalog) {
     this.catalog = catalog;
     arrivals = new Shuttle<>("arrivals", this::recordAll);
     endings = new Shuttle<>("endings", ids -> catalog.call(new Query.FindEnded(ids)));
   }
 
-  /** One that the catalog rejects among others is sent by itself, to be told why. */
+  /**
+   * Records an arrival. If the catalog rejects it within a batch, it is sent again alone to learn
+   * why.
+   */
   Admission record(JobCommand.Arrival arrival) {
     Optional<Admission> shared =
         arrival.submission().chars() <= MOST_SHARED_CHARS
@@ -68,7 +73,10 @@ final class Errands implements AutoCloseable {
     }
   }
 
-  /** The job once it has ended, unless its client goes first or the history forgets it. */
+  /**
+   * Waits for a job to end. Returns empty if its client leaves first, or the job history has
+   * dropped it.
+   */
   Optional<Job> awaitEnd(long id, Cancellation cancellation) {
     CompletableFuture<Optional<Job>> end = endings.ask(id);
     try {

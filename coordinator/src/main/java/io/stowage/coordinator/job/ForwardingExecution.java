@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
-/** Passes on every call that a subclass does not override. */
+/** A decorator that forwards every call that a subclass does not override. */
 public abstract class ForwardingExecution implements Execution {
   private final Execution execution;
 

@@ -9,17 +9,17 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * Asks again when the catalog's answer is lost, which any request allows, and ends in {@link
- * Silence}.
+ * Repeats a catalog request whose reply was lost, which is safe because every request is
+ * idempotent. After a few tries it throws {@link Silence}.
  */
-final class InsistentCatalog implements Catalog {
-  /** The client underneath is patient itself, and outlasts an election each time. */
+public final class InsistentCatalog implements Catalog {
+  /** Few tries are needed, because the underlying client already waits out an election on each. */
   private static final int ASKS = 3;
 
   private final Catalog catalog;
   private volatile boolean hungUp;
 
-  InsistentCatalog(Catalog catalog) {
+  public InsistentCatalog(Catalog catalog) {
     this.catalog = catalog;
   }
 
@@ -59,9 +59,10 @@ final class InsistentCatalog implements Catalog {
   }
 
   /**
-   * Says no more, so that unfinished jobs stay as they are for another coordinator to take over.
+   * Stops sending requests, so that unfinished jobs stay as they are for another coordinator to
+   * take over.
    */
-  void hangUp() {
+  public void hangUp() {
     hungUp = true;
   }
 }

@@ -17,7 +17,7 @@ final class Intake implements CopySink {
   private final Consumer<StowageException> onFailure;
   private final Cancellation cancellation;
 
-  /** Whether the spool has gone to the job, or been deleted. */
+  /** Whether the spool has been handed to the job, or deleted. */
   private boolean over;
 
   /** Exactly one of {@code job} and {@code onFailure} is called. */

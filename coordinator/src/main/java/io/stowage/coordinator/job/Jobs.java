@@ -41,7 +41,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 
-/** Takes a coordinator's orders, and turns each into a job and its outcome into a reply. */
+/**
+ * A coordinator's entry point for statements. It turns each request into a job, and the job's
+ * outcome into a reply.
+ */
 public final class Jobs implements Backend, AutoCloseable {
   private static final int MOST_LOOKUPS = 8;
   private static final int MOST_WAITING_LOOKUPS = 1000;
@@ -55,7 +58,7 @@ public final class Jobs implements Backend, AutoCloseable {
   private final Gate lookups = new Gate(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
   private final Recovery recovery;
 
-  /** {@code engines} go by the names that {@code SET engine} takes. */
+  /** The keys of {@code engines} are the names that {@code SET engine} takes. */
   public Jobs(Catalog catalog, View view, Map<String, Engine> engines, JobOptions options) {
     Standing standing = new Standing(view);
     Capacity capacity = Capacity.of(standing.topology());
@@ -79,8 +82,8 @@ public final class Jobs implements Backend, AutoCloseable {
   }
 
   /**
-   * Follows the topology and the other coordinators' load: to be called a few times a second, by
-   * one thread.
+   * Adjusts admission to the topology and the other coordinators' load, takes over orphaned jobs,
+   * and stops cancelled ones. One thread must call this a few times a second.
    */
   public void tend() {
     Topology topology = office.standing().topology();
@@ -148,9 +151,12 @@ public final class Jobs implements Backend, AutoCloseable {
     record(Submissions.of(terms, text, office.standing().self()), failure);
   }
 
-  /** It needs no worker, so it does not queue: a job can be cancelled however full the queue is. */
+  /**
+   * An access command needs no worker and skips the queue, so CANCEL JOB works however full the
+   * queue is.
+   */
   private Reply enact(Order order, Decree decree, Cancellation cancellation) {
-    Docket docket = new Docket(Submissions.of(order, office.standing().self()), office);
+    Docket docket = office.newJobClient(Submissions.of(order, office.standing().self()));
     return Replies.of(
         order.statement(), new Step.Settled(docket.await(docket.enact(decree), cancellation)));
   }
@@ -171,7 +177,7 @@ public final class Jobs implements Backend, AutoCloseable {
         });
   }
 
-  /** Sees a job to its outcome, wherever that is decided. */
+  /** Runs a job and waits for its outcome, even if another coordinator decides that. */
   private Reply see(
       Order order,
       Optional<Spool> input,
@@ -180,7 +186,7 @@ public final class Jobs implements Backend, AutoCloseable {
     Instant now = Instant.now();
     Submission submission =
         Submissions.of(order, input.flatMap(Spool::digest), office.standing().self());
-    Docket docket = new Docket(submission, office);
+    Docket docket = office.newJobClient(submission);
     Step.Last last =
         course.apply(
             new Life(
@@ -214,8 +220,9 @@ public final class Jobs implements Backend, AutoCloseable {
   }
 
   /**
-   * The key may belong to a COPY that did get its rows, before its table was dropped. Then only the
-   * rows can tell whether this is a repeat of it.
+   * Fails a COPY before its input is read. However, its key may belong to an earlier COPY that
+   * succeeded before the table was dropped. Only the rows can tell whether this one repeats that
+   * one, so in that case the input is read after all.
    */
   private Reply failBeforeInput(
       Order order, CopyOptions options, StowageException failure, Cancellation cancellation) {
@@ -241,9 +248,9 @@ public final class Jobs implements Backend, AutoCloseable {
                 record(Submissions.of(order.withoutKey(), office.standing().self()), failure)));
   }
 
-  /** The client hears of the failure itself, whether or not it can be recorded. */
+  /** Records a failed job if possible. The client gets the original failure either way. */
   private void record(Submission submission, StowageException failure) {
-    Docket docket = new Docket(submission, office);
+    Docket docket = office.newJobClient(submission);
     try {
       docket.abort(failure, Figures.NONE);
     } catch (Silence _) {

@@ -26,7 +26,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** One job, from its place in the queue to its outcome. */
+/**
+ * Takes one job from the admission queue to its outcome. Each attempt plans the statement, claims
+ * memory, begins in the catalog, runs the plan, and then commits the output or streams the rows.
+ */
 final class Life {
   private final Office office;
   private final Order order;
@@ -41,7 +44,7 @@ final class Life {
   /** Whether a {@link Delivery} has taken the job over, and will end it. */
   private boolean delivering;
 
-  /** {@code onDoubt} is told if the job is left unfinished because the catalog fell silent. */
+  /** {@code onDoubt} is called if the job is left unfinished because the catalog is unreachable. */
   Life(
       Office office,
       Order order,
@@ -60,7 +63,9 @@ final class Life {
     this.tally = new Tally(System::nanoTime, order.parsing());
   }
 
-  /** Runs the job from a place, which it gives up before its client has any rows. */
+  /**
+   * Waits for admission and runs the job. The ticket is released before the client reads any rows.
+   */
   Step.Last live(Gate.Place place) {
     office.recalls().watch(docket, cancellation);
     try (place) {
@@ -86,7 +91,7 @@ final class Life {
   }
 
   /**
-   * Throws the error once it is recorded. If the job has another outcome, then that is the answer.
+   * Records the error and throws it. If the job already has another outcome, returns that instead.
    */
   Step.Last fail(StowageException error) {
     StowageException definite = definite(error);
@@ -97,7 +102,10 @@ final class Life {
     return new Step.Settled(job);
   }
 
-  /** A worker's broken connection must not reach the client as if it were the client's own. */
+  /**
+   * Changes the SQLSTATE of an error that clients would take for an unknown outcome, such as a
+   * broken connection to a worker, since this job is known to have published nothing.
+   */
   static StowageException definite(StowageException error) {
     boolean soundsUnknown = error.state().code().matches("08...|57P0.|40003");
     return soundsUnknown
@@ -124,7 +132,7 @@ final class Life {
     try {
       work = cancellation.polled(() -> office.prepare(order, input, now, settings, tally, reader));
     } catch (Unavailable e) {
-      // Before it waits, the job must be on record, where its key may have an outcome already.
+      // Record the job before it waits for workers: its key may have an outcome already.
       return new Step.Settled(docket.submit().orElseThrow(() -> e));
     }
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.

@@ -20,9 +20,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * A read of system tables, which is not a job: it neither queues nor writes to the log. Any
- * ordinary tables in it are verified but not pinned, so if one is replaced meanwhile the read
- * starts again.
+ * Runs a query that reads system tables. Such a query is not a job: it bypasses the job queue and
+ * writes nothing to the catalog's log. Ordinary tables in it are verified but not pinned, so the
+ * query starts again if one of them is replaced meanwhile.
  */
 record Lookup(Office office, Order order, Cancellation cancellation, Instant now, Tally tally) {
   Step.Last run() {

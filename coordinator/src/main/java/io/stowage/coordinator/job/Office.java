@@ -1,6 +1,7 @@
 package io.stowage.coordinator.job;
 
 import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.Submission;
 import io.stowage.catalog.request.Query;
 import io.stowage.coordinator.admission.Room;
 import io.stowage.coordinator.copy.Spool;
@@ -26,7 +27,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 
-/** What the jobs of one coordinator share. */
+/** The services that all jobs of one coordinator share. */
 record Office(
     Catalog catalog,
     Standing standing,
@@ -37,6 +38,10 @@ record Office(
     CopyReports reports,
     Recalls recalls,
     Duration patience) {
+  Docket newJobClient(Submission submission) {
+    return new Docket(submission, catalog, errands, standing);
+  }
+
   Snapshot snapshot(Statement statement, Principal user, Instant now) {
     return Snapshot.read(statement, user, now, catalog, standing::topology);
   }
@@ -59,7 +64,9 @@ record Office(
     return tally.planning(() -> preparation.of(order, input));
   }
 
-  /** The admin has no limits, and so needs no answer from the catalog. */
+  /**
+   * The user's quota for temporary files. The admin has no limits, so that needs no catalog read.
+   */
   TempQuota tempQuotaOf(Principal user) {
     return user.equals(Principal.ADMIN)
         ? TempQuota.UNLIMITED

@@ -34,7 +34,10 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Commits an attempt's change, making up for lost copies on the way. */
+/**
+ * Commits an attempt's output. If the catalog finds files with too few live replicas, it copies
+ * them again and retries the commit.
+ */
 record Publishing(Office office, Docket docket, Site site, Tally tally, Cancellation cancellation) {
   private static final int MOST_RECOPIES = 3;
   private static final Duration COPY_TIME = Duration.ofMinutes(1);
@@ -121,7 +124,10 @@ record Publishing(Office office, Docket docket, Site site, Tally tally, Cancella
             .toList());
   }
 
-  /** Fills the file's copyset up. Only a worker older than the attempt can vouch for a copy. */
+  /**
+   * Brings a file back to its full number of replicas. The catalog accepts a replica only from a
+   * worker whose incarnation is older than the attempt.
+   */
   private CompletableFuture<DataFile> copy(DataFile file, Topology topology) {
     Predicate<WorkerId> vouches =
         id ->

@@ -14,10 +14,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /** Tells the workers whose quota an attempt's temporary files count against. */
-final class QuotaExecution extends ForwardingExecution {
+public final class QuotaExecution extends ForwardingExecution {
   private final Supplier<TempQuota> quota;
 
-  /** By identity. A stage is encoded once for all its workers only if it is one object. */
+  /**
+   * Keyed by identity, because a stage is encoded once for all its workers only if it is one
+   * object.
+   */
   private final Map<Stage, Stage> limited = new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
 
   private QuotaExecution(Execution execution, Supplier<TempQuota> quota) {
@@ -25,8 +28,8 @@ final class QuotaExecution extends ForwardingExecution {
     this.quota = quota;
   }
 
-  /** The quota is asked for only if a worker is needed. */
-  static Engine engine(Engine engine, Supplier<TempQuota> quota) {
+  /** Wraps an engine. The quota is looked up only when a task is actually sent to a worker. */
+  public static Engine engine(Engine engine, Supplier<TempQuota> quota) {
     return attempt -> new QuotaExecution(engine.open(attempt), quota);
   }
 

@@ -12,30 +12,30 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Stops the work of jobs that were cancelled in the catalog, through any coordinator. They could no
- * longer publish, but would keep their places, and their clients waiting.
+ * Stops local jobs that were cancelled in the catalog, through any coordinator. They can no longer
+ * publish, but would otherwise keep using resources and keep their clients waiting.
  */
-final class Recalls {
+public final class Recalls {
   private static final int TICKS_PER_LOOK = 2;
 
   private final Catalog catalog;
   private final Map<Docket, Cancellation> watched = new ConcurrentHashMap<>();
   private long ticks;
 
-  Recalls(Catalog catalog) {
+  public Recalls(Catalog catalog) {
     this.catalog = catalog;
   }
 
-  void watch(Docket docket, Cancellation cancellation) {
+  public void watch(Docket docket, Cancellation cancellation) {
     watched.put(docket, cancellation);
   }
 
-  void forget(Docket docket) {
+  public void forget(Docket docket) {
     watched.remove(docket);
   }
 
   /** To be called a few times a second, by one thread. One read serves all the jobs. */
-  void tend() {
+  public void tend() {
     if (++ticks % TICKS_PER_LOOK != 0) {
       return;
     }

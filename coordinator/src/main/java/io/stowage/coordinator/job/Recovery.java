@@ -24,8 +24,8 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 
 /**
- * Sees to the jobs that no client's thread is seeing to: those of dead coordinators, and this one's
- * own that were left in doubt while the catalog was silent.
+ * Finishes the jobs that no client thread is running: those of dead coordinators, and this
+ * coordinator's own jobs whose outcome was left in doubt while the catalog was unreachable.
  */
 final class Recovery implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Recovery.class.getName());
@@ -36,7 +36,10 @@ final class Recovery implements AutoCloseable {
   private static final int MOST_IN_DOUBT = 10_000;
   private static final Duration PAUSE = Duration.ofMillis(250);
 
-  /** A job may be adopted again, under a new incarnation, while the last one is still at it. */
+  /**
+   * One takeover of a job. This coordinator may adopt the job again under a new incarnation while
+   * the earlier adoption is still running.
+   */
   private record Adoption(long job, CoordinatorId heir) {}
 
   private final Office office;
@@ -47,7 +50,7 @@ final class Recovery implements AutoCloseable {
   private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
   private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
 
-  /** The coordinators when it was last certain that none of them had left a job behind. */
+  /** The list of coordinators at the last time when no orphaned job was left. */
   private List<Coordinator> cleared = List.of();
 
   Recovery(Office office, Gate gate) {
@@ -55,7 +58,10 @@ final class Recovery implements AutoCloseable {
     this.gate = gate;
   }
 
-  /** Writes to the log only after a coordinator has come or gone, and until its jobs are done. */
+  /**
+   * Takes over the jobs of dead coordinators. It writes to the log only after a coordinator has
+   * come or gone, and only until no orphans are left.
+   */
   void adoptOrphans() {
     List<Coordinator> coordinators = office.standing().topology().coordinators();
     int room = MOST_ADOPTED - adopted.size();
@@ -70,7 +76,8 @@ final class Recovery implements AutoCloseable {
       Adoption adoption = new Adoption(job.id(), self);
       if (adopted.add(adoption)) {
         taken++;
-        Docket docket = Docket.adopting(job, office);
+        Docket docket = office.newJobClient(job.submission());
+        docket.adopt(job);
         persist(
             () -> resume(job.submission(), docket, Instant.ofEpochMilli(job.submittedAt())),
             () -> adopted.remove(adoption));
@@ -79,7 +86,10 @@ final class Recovery implements AutoCloseable {
     cleared = taken < room ? coordinators : cleared;
   }
 
-  /** Settles a job whose client was told that its outcome is unknown. Only a key keeps it alive. */
+  /**
+   * Resolves a job whose client was told that its outcome is unknown: one with a key runs on, and
+   * any other is cancelled.
+   */
   void settle(Submission submission, Docket docket, Instant now) {
     if (submission.key().isPresent()) {
       pursue(docket, () -> resume(submission, docket, now));
@@ -88,7 +98,7 @@ final class Recovery implements AutoCloseable {
           docket,
           new StowageException(
               SqlState.QUERY_CANCELED,
-              "the job was cancelled because it had no key, and its client was told that the catalog is silent"));
+              "the job was cancelled because it had no key, and its client was told that the catalog is unreachable"));
     }
   }
 
@@ -110,7 +120,10 @@ final class Recovery implements AutoCloseable {
     persist(work, inDoubt::release);
   }
 
-  /** Runs a write to its end. Any other job needed a client that is no longer there. */
+  /**
+   * Runs a write to its end. Any other job fails, because it needs a client that is no longer
+   * there.
+   */
   private void resume(Submission submission, Docket docket, Instant now) {
     Optional<Order> order = selfContained(submission);
     if (order.isEmpty()) {
@@ -143,7 +156,7 @@ final class Recovery implements AutoCloseable {
         .filter(order -> order.input().isEmpty());
   }
 
-  /** Nobody else will end the job, so this goes on for as long as the catalog is silent. */
+  /** Retries for as long as the catalog is unreachable, because nobody else will end the job. */
   private void persist(Runnable work, Runnable afterwards) {
     threads.execute(
         () -> {
@@ -152,7 +165,7 @@ final class Recovery implements AutoCloseable {
               Thread.sleep(PAUSE);
             }
           } catch (InterruptedException _) {
-            // The coordinator is shutting down, and its heir will go on.
+            // The coordinator is shutting down, and another will take the job over.
           } finally {
             afterwards.run();
           }

@@ -10,11 +10,11 @@ import io.stowage.model.error.StowageException;
 import io.stowage.sql.statement.Statement;
 import java.util.Optional;
 
-/** Puts the end of a job in the form that its statement calls for. */
+/** Builds the reply that a statement calls for from the outcome of its job. */
 final class Replies {
   private Replies() {}
 
-  /** The job of a settled step must have ended. */
+  /** If the outcome is a recorded job, that job must have ended. */
   static Reply of(Statement statement, Step.Last last) {
     return switch (last) {
       case Step.Delivering(RowStream rows) -> rows(statement, rows);
@@ -31,7 +31,10 @@ final class Replies {
     return statement instanceof Statement.CopyOut ? new Reply.CopyOut(rows) : new Reply.Rows(rows);
   }
 
-  /** Results are not kept, and a query that was sent again must not seem to have had none. */
+  /**
+   * Results are not kept, so a repeated query gets an error. An empty result would be a wrong
+   * answer.
+   */
   private static Reply done(Statement statement, Job job) {
     if (statement instanceof Statement.Explain) {
       Answer.AtHand note =

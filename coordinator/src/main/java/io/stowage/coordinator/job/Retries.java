@@ -16,7 +16,10 @@ import java.util.function.Function;
 final class Retries {
   private static final System.Logger LOGGER = System.getLogger(Retries.class.getName());
 
-  /** A race is lost only to a job that was published, so the next try needs no pause. */
+  /**
+   * A race is lost only to a job that was published, so the system makes progress and a retry needs
+   * no pause.
+   */
   private static final int MOST_LOST_RACES = 64;
 
   private static final int STALE_PLANS_BEFORE_DISTRUST = 2;
@@ -39,7 +42,7 @@ final class Retries {
     this.settings = order.terms().settings();
   }
 
-  /** Makes attempts until one is the last, or throws the reason for giving up. */
+  /** Makes attempts until one has a final outcome, or throws the reason for giving up. */
   Step.Last run(Function<Settings, Step> attempt) {
     while (true) {
       cancellation.check();
@@ -97,14 +100,14 @@ final class Retries {
     if (++lostRaces > MOST_LOST_RACES) {
       throw new StowageException(
           SqlState.SERIALIZATION_FAILURE,
-          "%s, and so it went %d times; send the job again when its tables are quieter"
+          "%s, and the job has now lost %d races with other writers; send it again when its tables change less often"
               .formatted(reason, MOST_LOST_RACES));
     }
   }
 
   /**
-   * Our own fault, such as a plan that the checker rejects. The naive plan takes the fewest
-   * liberties.
+   * Handles an internal error, such as a plan that the checker rejects, by retrying with the naive
+   * plan, which relies on the fewest optimizations.
    */
   private void fallBack(StowageException fault) {
     LOGGER.log(

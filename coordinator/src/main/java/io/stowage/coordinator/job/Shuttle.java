@@ -9,9 +9,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.function.Function;
 
-/** Takes the questions that meet to the catalog together, on no more than ten trips a second. */
+/**
+ * Batches catalog requests that arrive close together, so that many jobs share one round trip. It
+ * sends at most ten batches a second.
+ */
 final class Shuttle<Q, A> implements AutoCloseable {
-  /** A lone question does not wait for this. Clients that ask again at once are slowed by it. */
+  /**
+   * A single request does not wait for this pause. It only slows clients that ask again at once.
+   */
   private static final Duration BETWEEN_TRIPS = Duration.ofMillis(100);
 
   private static final int SEATS = 512;
@@ -20,19 +25,21 @@ final class Shuttle<Q, A> implements AutoCloseable {
 
   private final Function<List<Q>, Map<Q, A>> trip;
 
-  /** The limit on sessions bounds this, since each waits for its answer. */
+  /** Bounded by the limit on sessions, since each session waits for its answer. */
   private final BlockingQueue<Rider<Q, A>> waiting = new LinkedBlockingQueue<>();
 
   private final Thread driver;
   private volatile boolean closed;
 
-  /** A question that {@code trip} leaves unanswered goes again, until its answer is cancelled. */
+  /**
+   * A request that a batch leaves unanswered is sent again with the next, until it is cancelled.
+   */
   Shuttle(String name, Function<List<Q>, Map<Q, A>> trip) {
     this.trip = trip;
     this.driver = Thread.ofVirtual().name(name).start(this::drive);
   }
 
-  /** The answer fails with whatever its trip throws. */
+  /** The answer fails with whatever the call for its batch throws. */
   CompletableFuture<A> ask(Q question) {
     Rider<Q, A> rider = new Rider<>(question, new CompletableFuture<>());
     board(rider);
@@ -72,8 +79,8 @@ final class Shuttle<Q, A> implements AutoCloseable {
       }
     } catch (RuntimeException e) {
       if (e instanceof Silence) {
-        // Those behind would only wait out the same silence, one trip after another. They are
-        // taken before anyone is told, so that whoever asks again gets a trip.
+        // Fail the waiting requests too, or each batch would wait for the same timeout in turn.
+        // Drain them before completing any, so that a caller who retries gets a fresh batch.
         waiting.drainTo(riders);
       }
       riders.forEach(rider -> rider.answer().completeExceptionally(e));

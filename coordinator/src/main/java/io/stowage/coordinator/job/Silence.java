@@ -3,8 +3,8 @@ package io.stowage.coordinator.job;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** The catalog has stopped answering, so nothing can be said of a job's outcome. */
-final class Silence extends StowageException {
+/** The catalog has stopped answering, so the job's outcome is unknown. */
+public final class Silence extends StowageException {
   private static final long serialVersionUID = 1;
 
   Silence(SqlState state, String reason) {

@@ -4,29 +4,35 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.Topology;
 import io.stowage.coordinator.membership.View;
 
-/** Who this coordinator is and what it knows of the other nodes, as fresh as a job needs it. */
-record Standing(View view) {
-  CoordinatorId self() {
+/**
+ * A job's access to this coordinator's identity and the cluster's topology. It refreshes them, with
+ * retries, when the job needs a newer version.
+ */
+public record Standing(View view) {
+  public CoordinatorId self() {
     return view.self();
   }
 
-  /** The incarnation that follows one which the catalog has disowned. */
+  /**
+   * Registers this coordinator again after the catalog has declared it dead, and returns its new
+   * id.
+   */
   CoordinatorId successor() {
     refresh();
     return view.self();
   }
 
-  /** As last heard of. It never blocks. */
-  Topology topology() {
+  /** The last topology that was read. This never blocks. */
+  public Topology topology() {
     return view.topology();
   }
 
-  Topology topology(long atLeast) {
+  public Topology topology(long atLeast) {
     Topology known = view.topology();
     return known.version() >= atLeast ? known : refresh();
   }
 
-  Topology refresh() {
+  public Topology refresh() {
     return InsistentCatalog.insist(view::refresh);
   }
 }

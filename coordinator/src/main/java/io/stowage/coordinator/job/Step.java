@@ -7,13 +7,13 @@ import java.util.Optional;
 
 /** How an attempt ended. */
 sealed interface Step {
-  /** There will be no other attempt here. */
+  /** This coordinator will make no further attempt. */
   sealed interface Last extends Step {}
 
   /**
-   * The catalog has the job's outcome, or will have it from someone else.
+   * The catalog has recorded the job's outcome, or another coordinator will record it.
    *
-   * @param rows those that the client gets if the job is done
+   * @param rows the rows that the client gets if the job succeeded
    */
   record Settled(Job job, Optional<RowStream> rows) implements Last {
     Settled(Job job) {
@@ -30,6 +30,6 @@ sealed interface Step {
   /** Another job changed the target first. */
   record Overtaken(String reason) implements Step {}
 
-  /** Workers died under it, so the job must wait for its turn in isolation. */
+  /** Workers died while running the job, so it must wait for its turn to run in isolation. */
   record Suspected() implements Step {}
 }

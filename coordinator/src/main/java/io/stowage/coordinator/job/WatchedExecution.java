@@ -19,16 +19,20 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
- * An attempt's execution that tells {@link WorkerDeaths} of the workers that die under its calls.
+ * Wraps an attempt's execution, and tells {@link WorkerDeaths} about workers that die while running
+ * its tasks.
  */
 final class WatchedExecution extends ForwardingExecution {
-  /** In place of a stage's id. */
+  /** Stands for the stage id of the tasks that load the input of a COPY. */
   private static final int LOADING = -1;
 
   private final WorkerDeaths deaths;
   private final Supplier<Topology> topologies;
 
-  /** For each stage that has lost a worker, the chain of deaths that its next calls continue. */
+  /**
+   * For each stage that has lost a worker, the length of the chain of deaths that its next calls
+   * continue.
+   */
   private final Map<Integer, Integer> chains = new ConcurrentHashMap<>();
 
   WatchedExecution(Execution execution, WorkerDeaths deaths, Supplier<Topology> topologies) {

@@ -8,15 +8,16 @@ import io.stowage.protocol.engine.Engine;
 import java.util.function.Supplier;
 
 /**
- * Counts the workers that die in turn under one job's work. A death lengthens a chain only if the
- * work was sent after the chain's last death, to a worker that had just answered a ping.
+ * Detects a poison job, one whose tasks kill workers, by counting the workers that die one after
+ * another while running its tasks. A death lengthens such a chain only if the task was sent after
+ * the chain's last death, to a worker that had just answered a ping.
  *
- * <p>For example, a task kills w0, is retried on w1 and kills that: a chain of two, so the job is
- * isolated. But if w0 and w1 are cut off together, w1 answers no ping, and the chain stays at one.
- * So it does if w1 dies an hour later under another stage, or under tasks that it had from the
- * start.
+ * <p>For example, a task kills w0, is retried on w1 and kills that too. This is a chain of two, so
+ * the job is isolated. But if w0 and w1 are cut off together, w1 answers no ping, and the chain
+ * stays at one. It also stays at one if w1 dies an hour later in another stage, or while running
+ * tasks that it had from the start.
  */
-final class WorkerDeaths {
+public final class WorkerDeaths {
   private static final int SUSPECT = Suspicion.DEATHS_BEFORE_ISOLATION;
 
   /** The chain that ended the last attempt, which all the work of the next one continues. */
@@ -25,24 +26,24 @@ final class WorkerDeaths {
   private int longest;
   private boolean isolated;
 
-  Engine watching(Engine engine, Supplier<Topology> topologies) {
+  public Engine watching(Engine engine, Supplier<Topology> topologies) {
     return attempt -> new WatchedExecution(engine.open(attempt), this, topologies);
   }
 
-  synchronized boolean needIsolation() {
+  public synchronized boolean needIsolation() {
     return longest >= SUSPECT;
   }
 
-  synchronized void noteIsolation() {
+  public synchronized void noteIsolation() {
     isolated = true;
   }
 
-  synchronized boolean crashedInIsolation() {
+  public synchronized boolean crashedInIsolation() {
     return longest > SUSPECT;
   }
 
   /** Notes that an attempt has failed, and tells whether the job must now ask for isolation. */
-  synchronized boolean endAttempt() {
+  public synchronized boolean endAttempt() {
     isolated &= !crashedInIsolation();
     longest = Math.min(longest, SUSPECT);
     inherited = longest;
@@ -53,7 +54,9 @@ final class WorkerDeaths {
     return inherited;
   }
 
-  /** Deaths beside other suspects prove nothing more. */
+  /**
+   * Outside isolation the count stops at the threshold, since another suspect job may be the cause.
+   */
   synchronized void noteChain(int deaths) {
     longest = Math.max(longest, isolated ? deaths : Math.min(deaths, SUSPECT));
   }

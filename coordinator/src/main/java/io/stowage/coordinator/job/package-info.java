@@ -1,6 +1,6 @@
 /**
- * The life of a job: admitted, planned, begun, run and committed, tried again or taken over, until
- * it has an outcome.
+ * The life cycle of a job: it is admitted, planned, begun, run and committed, and retried or taken
+ * over by another coordinator until it has an outcome.
  */
 @NullMarked
 package io.stowage.coordinator.job;

@@ -10,8 +10,9 @@ import io.stowage.model.error.StowageException;
 import java.util.List;
 
 /**
- * A catalog that is not believed about tables until a worker has joined it. To a coordinator with
- * an empty folder, one that was founded again looks new, and only the workers know better.
+ * Refuses requests about tables until a worker has joined the catalog. A catalog that lost its data
+ * and was bootstrapped again looks like a new, empty cluster to a coordinator with an empty folder.
+ * Only the workers remember the earlier one, and they stop the new one when they join.
  */
 public record CorroboratedCatalog(Catalog catalog, View view) implements Catalog {
   @Override

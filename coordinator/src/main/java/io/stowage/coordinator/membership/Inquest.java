@@ -14,8 +14,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Decides whom to declare dead. A wrong declaration costs time and never a right answer, but a
- * coordinator that is itself cut off must not keep throwing everyone else out.
+ * Decides which nodes to declare dead. A wrong declaration costs time and never a right answer, but
+ * a coordinator that is itself cut off must not keep declaring everyone else dead.
  */
 final class Inquest {
   static final Duration PATIENCE = CoordinatorLink.HEARTBEAT.multipliedBy(6);
@@ -23,7 +23,10 @@ final class Inquest {
 
   private Inquest() {}
 
-  /** A node is dead if neither this coordinator nor any that testified has heard of it. */
+  /**
+   * A node is dead if neither this coordinator nor any other that replied has heard from it in
+   * time.
+   */
   static List<NodeCommand<?>> findings(
       Topology topology, CoordinatorId self, Silences silences, List<Testimony> testimonies) {
     Set<Long> silent = silences.longerThan(PATIENCE);
@@ -48,8 +51,9 @@ final class Inquest {
   }
 
   /**
-   * There are other coordinators, who may see better, and most workers have gone quiet. That takes
-   * less than the full patience, or the first node to reach it would be judged as if it were alone.
+   * This coordinator seems isolated if most workers have gone quiet and there are other
+   * coordinators, which may hear them. It uses half the timeout. Otherwise the first worker to
+   * reach the full timeout would look like a single failure.
    */
   private static boolean seemsIsolated(Topology topology, CoordinatorId self, Silences silences) {
     Set<Long> silent = silences.longerThan(PATIENCE.dividedBy(2));

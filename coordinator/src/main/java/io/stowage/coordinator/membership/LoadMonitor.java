@@ -14,7 +14,7 @@ public final class LoadMonitor implements ClusterLoad {
   /** A worker waits for its peers' links too, so a busy tenth of the cluster can delay any. */
   private static final int WORKERS_FOR_EACH_BUSY_ONE = 10;
 
-  /** How much of a worker's average count of tasks each heartbeat makes up. */
+  /** The weight of the latest heartbeat in the moving average of a worker's tasks. */
   private static final double RECENT_WEIGHT = 0.15;
 
   private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();

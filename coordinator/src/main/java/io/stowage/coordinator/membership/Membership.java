@@ -20,7 +20,10 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
-/** A coordinator's place in the cluster, with the sockets and threads that keep it. */
+/**
+ * Keeps a coordinator registered in the cluster. It owns the connections to workers, and the
+ * threads that refresh the topology and detect failures.
+ */
 public final class Membership implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(500);
 
@@ -54,7 +57,7 @@ public final class Membership implements AutoCloseable {
     workers = new RemoteWorkers(transport, view);
   }
 
-  /** To be served at the address given to {@link #start}. */
+  /** The RPC service to serve at the address that is given to {@link #start}. */
   public Service service() {
     return CoordinatorService.of(registrar);
   }
@@ -67,12 +70,14 @@ public final class Membership implements AutoCloseable {
     judging.start();
   }
 
-  /** A coordinator that has been declared dead gets a new one with the next refresh. */
+  /**
+   * This coordinator's id. If it has been declared dead, it gets a new id with the next refresh.
+   */
   public CoordinatorId self() {
     return view.self();
   }
 
-  /** Under a second old while the catalog answers. Never blocks. */
+  /** The topology, which is under a second old while the catalog answers. This never blocks. */
   public Topology topology() {
     return view.topology();
   }

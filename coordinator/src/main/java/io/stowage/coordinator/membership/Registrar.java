@@ -28,8 +28,9 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
- * A coordinator's end of its dealings with other nodes, without sockets or threads of its own.
- * Heartbeats end here; only what is concluded from them reaches the catalog.
+ * Answers the registrations, heartbeats and garbage queries of other nodes. It has no sockets or
+ * threads of its own. Heartbeats stay here, and only the conclusions drawn from them reach the
+ * catalog.
  */
 public final class Registrar implements CoordinatorLink {
   private final Catalog catalog;
@@ -39,7 +40,7 @@ public final class Registrar implements CoordinatorLink {
   private final Silences silences = new Silences();
   private final LoadMonitor loadMonitor = new LoadMonitor();
 
-  /** The clock need only be steady. */
+  /** The clock must be monotonic, and may have any origin. */
   public Registrar(
       Catalog catalog,
       View view,
@@ -51,7 +52,7 @@ public final class Registrar implements CoordinatorLink {
     this.clock = clock;
   }
 
-  /** Refreshes the view, and starts listening for the nodes that are new in it. */
+  /** Refreshes the topology, and starts expecting heartbeats from the nodes that are new in it. */
   public void survey() {
     silences.survey(view.refresh(), view.self(), clock.get());
     loadMonitor.retain(view.topology());
@@ -61,7 +62,10 @@ public final class Registrar implements CoordinatorLink {
     return loadMonitor;
   }
 
-  /** Declares dead whoever has been silent for too long, unless a fellow has heard of them. */
+  /**
+   * Declares dead the nodes that have been silent for too long, unless another coordinator has
+   * heard from them.
+   */
   public void judge(Executor threads) {
     if (silences.longerThan(Inquest.PATIENCE).isEmpty()) {
       return;
@@ -154,7 +158,10 @@ public final class Registrar implements CoordinatorLink {
     return new Testimony(view.self().incarnation(), silences.longerThan(Inquest.PATIENCE));
   }
 
-  /** A coordinator that has lost the catalog can finish no job, so nobody should vouch for it. */
+  /**
+   * A coordinator that cannot reach the catalog can finish no job, so it must not appear alive to
+   * others.
+   */
   private void requireAttentive() {
     if (!silences.isAttentive(clock.get())) {
       throw new StowageException(
@@ -162,14 +169,20 @@ public final class Registrar implements CoordinatorLink {
     }
   }
 
-  /** The catalog rejects any other origin than its own, and must learn of it. */
+  /**
+   * If a worker belongs to a different catalog, tells this one, which then rejects the worker or
+   * stops itself.
+   */
   private void requireOwn(Origin origin) {
     if (!origin.equals(view.origin())) {
       catalog.call(new NodeCommand.Present(origin));
     }
   }
 
-  /** The copy of the topology may be older than the incarnation, so a no is checked. */
+  /**
+   * The cached topology may be older than the worker's incarnation, so a mismatch is checked
+   * against a fresh one.
+   */
   private boolean isCurrent(Member member) {
     Predicate<Worker> same =
         worker ->

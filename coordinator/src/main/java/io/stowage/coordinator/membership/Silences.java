@@ -13,18 +13,21 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For how long each node that should be alive has not been heard of, by incarnation. Time counts
- * only while this coordinator is attentive: after a pause of its own, or an outage of the catalog,
- * everyone starts afresh. Times are those of any steady clock.
+ * Tracks, by incarnation, how long each node that should be alive has been silent. Time counts only
+ * while this coordinator is itself up to date: after a pause of its own, or an outage of the
+ * catalog, every node's timer starts again. Times come from any monotonic clock.
  */
 final class Silences {
-  /** A longer gap between two surveys is this coordinator's own lapse. */
+  /**
+   * A longer gap between two refreshes of the topology means that this coordinator was paused or
+   * cut off.
+   */
   static final Duration LAPSE = Duration.ofSeconds(4);
 
   private final Map<Long, Duration> heardAt = new HashMap<>();
   private @Nullable Duration surveyedAt;
 
-  /** News of an incarnation that no survey has seen yet changes nothing. */
+  /** Records a heartbeat. One from an incarnation that is not tracked yet is ignored. */
   synchronized void heard(long incarnation, Duration now) {
     heardAt.replace(incarnation, now);
   }
@@ -33,7 +36,7 @@ final class Silences {
     return surveyedAt != null && now.minus(surveyedAt).compareTo(LAPSE) < 0;
   }
 
-  /** Watches, from now on, exactly the nodes that a fresh topology has alive. */
+  /** From now on, tracks exactly the nodes that are alive in this fresh topology. */
   synchronized void survey(Topology topology, CoordinatorId self, Duration now) {
     Set<Long> alive = new HashSet<>();
     topology.workers().values().stream()
@@ -47,7 +50,7 @@ final class Silences {
     surveyedAt = now;
   }
 
-  /** Those that had been silent for longer than this at the last survey. */
+  /** The incarnations that had been silent for longer than this at the last refresh. */
   synchronized Set<Long> longerThan(Duration patience) {
     Duration cutoff = Objects.requireNonNullElse(surveyedAt, Duration.ZERO).minus(patience);
     return heardAt.entrySet().stream()

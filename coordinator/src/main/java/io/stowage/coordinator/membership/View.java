@@ -68,7 +68,7 @@ public final class View implements Directory {
   }
 
   /**
-   * The topology as of some moment after this call began; callers that come together share a read.
+   * Reads the topology as of some moment after this call began. Concurrent callers share one read.
    * A coordinator that finds itself declared dead registers again, under a new id.
    */
   public Topology refresh() {

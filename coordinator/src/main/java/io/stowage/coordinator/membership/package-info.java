@@ -1,5 +1,5 @@
 /**
- * Who is in the cluster: a coordinator's view of the nodes, and its part in declaring them dead.
+ * Cluster membership: a coordinator's view of the nodes, their heartbeats, and failure detection.
  */
 @NullMarked
 package io.stowage.coordinator.membership;

@@ -28,9 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 
-/**
- * A running coordinator: its connection to the catalog, its watch over the cluster, and its jobs.
- */
+/** A running coordinator: its catalog client, its cluster membership, and its jobs. */
 public final class CoordinatorNode implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(250);
 
@@ -42,7 +40,7 @@ public final class CoordinatorNode implements AutoCloseable {
   private final Address address;
   private final CompletableFuture<Running> running = new CompletableFuture<>();
 
-  /** What can start only once the catalog has answered. */
+  /** The services that can start only once the catalog has answered. */
   private record Running(Jobs jobs, Routine tending, Upkeep upkeep) {
     void close() {
       jobs.close();

@@ -14,7 +14,9 @@ import java.util.concurrent.Semaphore;
  * as its statement returns.
  */
 final class Logins {
-  /** Those who ask have proved nothing yet, and while the catalog is silent they would pile up. */
+  /**
+   * These callers are not authenticated yet, and would pile up while the catalog is unreachable.
+   */
   private static final int MOST_AT_ONCE = 1024;
 
   private final Catalog catalog;

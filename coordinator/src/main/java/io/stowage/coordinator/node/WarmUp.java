@@ -19,8 +19,8 @@ import java.time.Instant;
 import java.util.List;
 
 /**
- * Plans jobs over made-up tables until the planner is loaded and compiled. The first real ones come
- * all at once after an outage, when the machine is at its busiest.
+ * Plans jobs over made-up tables until the JVM has loaded and compiled the planner. After an outage
+ * the first real jobs arrive all at once, when the machine is at its busiest.
  */
 final class WarmUp {
   private static final Cluster CLUSTER = Cluster.even(4, 8, 64 << 20);

@@ -9,7 +9,10 @@ import io.stowage.sql.statement.Statement;
 import java.util.List;
 import java.util.Optional;
 
-/** What sessions hand their statements to, other than those about the session itself. */
+/**
+ * Executes the statements of sessions, except those that concern only the session itself, such as
+ * SET.
+ */
 public interface Backend {
   Description describe(Principal user, Statement statement, List<Optional<DataType>> declared);
 

@@ -9,8 +9,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Calls one statement off, from any thread. It interrupts the statement's thread only where that
- * has said that it may, and so never in the middle of a word with the catalog.
+ * Cancels one statement, from any thread. It interrupts the statement's thread only inside {@link
+ * #during}, and so never in the middle of a call to the catalog.
  */
 public final class Cancellation {
   private @Nullable String reason;
@@ -23,7 +23,10 @@ public final class Cancellation {
     T run() throws InterruptedException;
   }
 
-  /** The first reason stands. It completes the words "the statement was cancelled". */
+  /**
+   * Cancels the statement. Only the first reason is kept. It completes the sentence "the statement
+   * was cancelled ...".
+   */
   public synchronized void cancel(String why) {
     if (reason == null) {
       reason = why;
@@ -35,8 +38,8 @@ public final class Cancellation {
   }
 
   /**
-   * Says how to free what the statement holds while it waits for its client, who may never read or
-   * send again. That may block, so a cancellation runs it on a thread of its own.
+   * Registers how to free what the statement holds while it waits for its client, who may never
+   * read or send again. Freeing may block, so a cancellation runs it on a thread of its own.
    */
   public synchronized void onCancel(Runnable release) {
     this.release = release;
@@ -51,7 +54,7 @@ public final class Cancellation {
     }
   }
 
-  /** Notes that the client has gone from a job that is to run on without it. */
+  /** Notes that the client has disconnected from a job that keeps running without it. */
   public void desert() {
     deserted = true;
   }
@@ -60,19 +63,19 @@ public final class Cancellation {
     return deserted;
   }
 
-  /** Throws QUERY_CANCELED if the statement has been called off. */
+  /** Throws QUERY_CANCELED if the statement has been cancelled. */
   public synchronized void check() {
     if (reason != null) {
       throw cancelled();
     }
   }
 
-  /** The error to end with, if the statement has been called off. */
+  /** The error to end with, if the statement has been cancelled. */
   public synchronized Optional<StowageException> error() {
     return reason == null ? Optional.empty() : Optional.of(cancelled());
   }
 
-  /** Runs work that a cancellation ends with QUERY_CANCELED. */
+  /** Runs blocking work. A cancellation interrupts it, and it then throws QUERY_CANCELED. */
   public <T> T during(Interruptible<T> work) {
     admit(Thread.currentThread());
     try {

@@ -30,7 +30,10 @@ public record Order(
         : Optional.empty();
   }
 
-  /** For an order that never arrived whole, and so leaves its key free to be sent again. */
+  /**
+   * The same request without its job key. A request that never arrived whole must leave its key
+   * free for another try.
+   */
   public Order withoutKey() {
     return new Order(
         new Terms(
@@ -40,7 +43,7 @@ public record Order(
         parsing);
   }
 
-  /** A look at system tables is not a job, so that it is answered however busy the cluster is. */
+  /** A query of system tables is not a job, so that it is answered however busy the cluster is. */
   public static boolean isJob(Statement statement) {
     return statement.writes().isPresent()
         || statement.reads().stream().noneMatch(table -> table.startsWith(SYSTEM_SCHEMA));

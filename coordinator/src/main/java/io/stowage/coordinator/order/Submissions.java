@@ -23,7 +23,10 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.stream.Stream;
 
-/** An order as the catalog keeps it, complete enough for another coordinator to carry it out. */
+/**
+ * Converts between a request and the form that the catalog stores, which is complete enough for
+ * another coordinator to run the job.
+ */
 public final class Submissions {
   public static final String PLANNER = "planner";
   public static final String ENGINE = "engine";
@@ -46,7 +49,7 @@ public final class Submissions {
         coordinator);
   }
 
-  /** For a text that cannot be run. */
+  /** The submission of a text that could not be parsed or bound. */
   public static Submission of(Terms terms, String text, CoordinatorId coordinator) {
     return submission(terms, text, List.of(), Optional.empty(), Optional.empty(), coordinator);
   }
@@ -112,8 +115,8 @@ public final class Submissions {
   }
 
   /**
-   * Takes in the parameters' values but not their types, which a driver may declare on one
-   * connection and leave open on the next.
+   * The fingerprint covers the parameters' values but not their types, which a driver may declare
+   * on one connection and leave open on the next.
    */
   private static Fingerprint fingerprint(
       String text, List<String> parameters, Optional<HashCode> input) {

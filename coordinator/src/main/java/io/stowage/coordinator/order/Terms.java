@@ -5,7 +5,7 @@ import io.stowage.optimizer.Planner;
 import io.stowage.optimizer.Settings;
 import java.util.Optional;
 
-/** Whose a job is, and the settings that it runs under. */
+/** The user of a job, and the session settings that it runs under. */
 public record Terms(
     Principal user, Optional<String> key, Planner planner, boolean broadcast, String engine) {
   public static final String NATIVE = "native";

@@ -1,4 +1,7 @@
-/** A statement as a client ordered it: by whom, on what terms, and how it is called off. */
+/**
+ * A client's request to run a statement: its user, its settings and parameters, and its
+ * cancellation.
+ */
 @NullMarked
 package io.stowage.coordinator.order;
 

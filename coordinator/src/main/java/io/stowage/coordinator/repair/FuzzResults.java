@@ -14,9 +14,9 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * What was learnt about copies, to be told to the catalog. Both the topology and {@code asOf} date
- * from before the copies were made or examined, so news of a worker that has restarted or discarded
- * files meanwhile is ignored. Safe for many threads.
+ * Collects replicas that were made, found damaged or found surplus, to report them to the catalog.
+ * Both the topology and {@code asOf} date from before the replicas were examined, so the catalog
+ * ignores news about a worker that has restarted or discarded files since. Safe for many threads.
  */
 final class FuzzResults {
   private final Topology topology;
@@ -34,7 +34,10 @@ final class FuzzResults {
     }
   }
 
-  /** Sends nothing if nothing was found. News that comes late does not wait for the catalog. */
+  /**
+   * Sends what has been collected so far, if anything. It holds no lock during the call, so {@link
+   * #add} never waits for the catalog.
+   */
   void report(Catalog catalog, Function<List<Copies>, CopyCommand> command) {
     List<Copies> copies = soFar();
     if (!copies.isEmpty()) {
@@ -48,9 +51,7 @@ final class FuzzResults {
         .toList();
   }
 
-  /**
-   * One worker's copies, if there are any, in the name of the incarnation that the topology has.
-   */
+  /** One worker's replicas, if there are any, under the incarnation that it has in the topology. */
   static Stream<Copies> of(WorkerId id, List<FileId> files, Topology topology, long asOf) {
     return topology.worker(id).stream()
         .filter(_ -> !files.isEmpty())

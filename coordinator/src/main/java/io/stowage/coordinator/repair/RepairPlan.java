@@ -25,7 +25,7 @@ record RepairPlan(
   /** The files of one route go in one call. */
   record Route(WorkerId from, WorkerId to) {}
 
-  /** What each worker may still send and take in. One file may overdraw it. */
+  /** How much each worker may still send and receive in this round. The last file may exceed it. */
   static final class Budget {
     private final long bytesPerWorker;
     private final Map<WorkerId, Long> sent = new HashMap<>();

@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 
-/** Files that one worker has been told to copy to another, and what has come of it. */
+/** One worker's copying of some files to another, and its outcome. */
 final class RepairTransfer {
   private static final Duration LEAST_WAIT = Duration.ofSeconds(30);
   private static final long SLOWEST_BYTES_PER_SECOND = 1 << 20;

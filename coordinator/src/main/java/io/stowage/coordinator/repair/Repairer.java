@@ -41,8 +41,8 @@ public final class Repairer {
   private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
 
   /**
-   * So many rounds after an attempt and its writers' copying have ended, the catalog knows its
-   * copies.
+   * The catalog knows an attempt's replicas this many rounds after the attempt and its writers'
+   * copying have ended.
    */
   private static final int ROUNDS_LEFT_TO_WRITERS = 3;
 
@@ -56,7 +56,7 @@ public final class Repairer {
   private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
   private int round;
 
-  /** The clock need only be steady. */
+  /** The clock must be monotonic, and may have any origin. */
   public Repairer(
       Catalog catalog, Workers workers, LoadMonitor load, Pace pace, Supplier<Duration> clock) {
     this.catalog = catalog;
@@ -67,7 +67,9 @@ public final class Repairer {
     this.deadline = new CopyDeadline(pace.copyDeadline());
   }
 
-  /** Does one round, and returns how long it should have taken to keep to the pace. */
+  /**
+   * Runs one round, and returns how long it should have taken to stay within the bandwidth limit.
+   */
   public Duration round(Topology topology, Instant now) {
     if (hasOverdueMember(topology, now)) {
       catalog.call(new NodeCommand.Rebalance(pace.patience().toMillis()));
@@ -104,7 +106,10 @@ public final class Repairer {
     }
   }
 
-  /** The catalog's own clock decides. This only spares its log the commands that change nothing. */
+  /**
+   * The catalog decides by its own clock. This check only avoids log entries that would change
+   * nothing.
+   */
   private boolean hasOverdueMember(Topology topology, Instant now) {
     return topology.placement().members().stream()
         .flatMap(member -> topology.worker(member).stream())

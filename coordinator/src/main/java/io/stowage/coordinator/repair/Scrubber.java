@@ -20,9 +20,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Has every holder read every file of every table in turn, and gives up the copies that are damaged
- * or missing, for repair to replace. It runs here because only the catalog knows which files a
- * worker should have, and their checksums. For one thread.
+ * Has every worker verify the checksums of its replicas, table by table, and reports those that are
+ * damaged or missing so that repair replaces them. The coordinator drives this because only the
+ * catalog knows which files a worker should have, and their checksums. For one thread.
  */
 public final class Scrubber {
   private static final Duration SHORTEST_STEP = Duration.ofSeconds(1);

@@ -10,8 +10,9 @@ import java.time.Instant;
 import java.util.function.Function;
 
 /**
- * Repair and scrub, in the background. Every coordinator has them, and the longest-serving one does
- * them. If two do for a moment, work is done twice and nothing is harmed.
+ * Runs repair and scrubbing in the background. Every coordinator has one of these, but only the
+ * longest-serving coordinator does the work. If two briefly do it at once, work is repeated and
+ * nothing is harmed.
  */
 public final class Upkeep implements AutoCloseable {
   private static final Duration OFF_DUTY = Duration.ofSeconds(1);

@@ -1,4 +1,7 @@
-/** Keeping every file whole, on enough machines and at home: repair, rebalancing and the scrub. */
+/**
+ * Keeps every file intact, on enough machines, and on its own copyset: repair, rebalancing and
+ * scrubbing.
+ */
 @NullMarked
 package io.stowage.coordinator.repair;
 

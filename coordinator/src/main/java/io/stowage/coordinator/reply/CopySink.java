@@ -2,7 +2,10 @@ package io.stowage.coordinator.reply;
 
 import java.nio.ByteBuffer;
 
-/** Takes the input of a COPY FROM, cut anywhere. Nothing is loaded before it has all arrived. */
+/**
+ * Receives the input of a COPY FROM, in messages that may end anywhere. Nothing is loaded before
+ * all of it has arrived.
+ */
 public interface CopySink extends AutoCloseable {
   /** Takes all that remains of the buffer. */
   void write(ByteBuffer bytes);

@@ -14,9 +14,10 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * How a statement wants its rows.
+ * The format in which a statement returns its rows.
  *
- * @param header the line of names that COPY TO sends first, if asked to; it counts as no row
+ * @param header the line of column names that COPY TO sends first, if asked to; it does not count
+ *     as a row
  */
 public record Presentation(RowForm form, Optional<TextRows> header) {
   /** Refuses options that do not suit the fields. */

@@ -19,7 +19,8 @@ public interface RowStream extends AutoCloseable {
   Optional<TextRows> next();
 
   /**
-   * About the most that it fetches ahead of its reader. Nothing is fetched before the first read.
+   * About the most bytes that it fetches ahead of its reader. Nothing is fetched before the first
+   * read.
    */
   default long bufferBytes() {
     return 0;
@@ -29,7 +30,7 @@ public interface RowStream extends AutoCloseable {
   @Override
   void close();
 
-  /** Rows that the coordinator has at hand. */
+  /** A stream over rows that are in the coordinator's memory. */
   static RowStream of(List<Field> fields, List<List<Value>> rows) {
     Iterator<TextRows> pages = Pages.encode(fields, rows, RowForm.VALUES).iterator();
     return new RowStream() {

@@ -25,7 +25,27 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 
-/** Decides, from what has been measured, whether a fragment may run as planned. */
+/**
+ * Decides, from what has been measured so far, whether a ready fragment may run as planned, and
+ * what must happen first if it may not. It checks, in order, whether range bounds are still to be
+ * chosen, whether a sample shows hot keys, whether every task can find its inputs on one worker,
+ * and whether the {@link Ledger} can pay for the fragment's exchanges.
+ *
+ * <p>For example, the optimizer broadcasts a filtered {@code depots} to a join with a filtered
+ * {@code scans} on 8 workers. The build side has run and measures 1 MB, so the broadcast moves 8
+ * MB. The naive plan would move that 1 MB and the whole probe side, but the probe side has not run
+ * and nothing about it is proven. The shortfall is 7 MB. What happens depends on the probe side's
+ * estimate:
+ *
+ * <ul>
+ *   <li>At 500 MB, a few of its rows are enough. {@link Move.Count} reads them in place until 7 MB
+ *       are proven, and then the join is launched.
+ *   <li>At 20 MB, counting would read much of it twice. {@link Move.Launch} runs the probe side as
+ *       a stage of its own, which measures it exactly.
+ *   <li>At 3 MB, or if the measurement falls short, {@link Move.RefuseBroadcast} has the join
+ *       planned again with both sides repartitioned.
+ * </ul>
+ */
 record Adaptation(
     Holdings holdings, Ledger ledger, Homes homes, Limits limits, boolean mayBroadcast) {
   /** Counting reads rows twice, so it is only worth it for a small part of an input. */
@@ -101,7 +121,9 @@ record Adaptation(
   }
 
   /**
-   * Proves more of what the inputs that stay in place save, or else gives up the dearest broadcast.
+   * Covers a shortfall in the budget. If the inputs that stay in place are expected to be large
+   * enough, one of them is counted or run first to prove that. Otherwise the costliest broadcast is
+   * refused.
    */
   private Move makeUp(long shortfall, PhysicalPlan subtree, PhysicalPlan stage, List<Slot> slots) {
     List<PhysicalPlan> unproven =
@@ -130,7 +152,7 @@ record Adaptation(
         : runFirst(input, subtree, stage);
   }
 
-  /** Makes a stage of an input, as it stood before anything in it was aligned. */
+  /** Runs one input as a stage of its own, without the aligning exchanges that were added to it. */
   private Move runFirst(PhysicalPlan input, PhysicalPlan subtree, PhysicalPlan stage) {
     List<PhysicalPlan> aligned =
         stage
@@ -157,7 +179,7 @@ record Adaptation(
             () -> new IllegalStateException("only a broadcast can move more than the naive plan"));
   }
 
-  /** What measuring an input is expected to add to the proof. */
+  /** How many more bytes measuring this input is expected to prove. */
   private long hope(PhysicalPlan input) {
     return input.estimate().bytes() - ledger.proven(input);
   }
@@ -166,7 +188,9 @@ record Adaptation(
     return input.nodes().noneMatch(node -> node.operator() instanceof Exchange);
   }
 
-  /** Whether the first rows of an input come at little cost. */
+  /**
+   * Whether an input produces its first rows cheaply, without an exchange or a blocking operator.
+   */
   private static boolean streams(PhysicalPlan input) {
     return movesNothing(input)
         && input

@@ -16,14 +16,17 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Finds the parts of a plan that can run now, and cuts them out. */
+/**
+ * Finds the fragments of a plan that are ready to run, and replaces finished ones by scans of their
+ * outputs.
+ */
 final class Fragments {
   private Fragments() {}
 
   /**
-   * A subtree that waits for nothing.
+   * A subtree whose inputs are all available.
    *
-   * @param exchange the exchange that it feeds, if it is not a whole held plan or the root
+   * @param exchange the exchange that it feeds; empty for the root or a whole shared subplan
    */
   record Fragment(PhysicalPlan plan, Optional<Exchange> exchange) {}
 
@@ -39,7 +42,7 @@ final class Fragments {
     return ready;
   }
 
-  /** The held outputs that the rest of the job reads. */
+  /** The materialized outputs that the rest of the job reads. */
   static Set<Integer> stillRead(JobPlan plan, Set<Integer> finished) {
     return unfinished(plan, finished)
         .flatMap(top -> heldInputs(top).stream())
@@ -73,7 +76,7 @@ final class Fragments {
     return free;
   }
 
-  /** The held outputs that a subtree reads. */
+  /** The materialized outputs that a subtree reads. */
   static Set<Integer> heldInputs(PhysicalPlan plan) {
     return plan.nodes()
         .flatMap(
@@ -88,7 +91,7 @@ final class Fragments {
     return new JobPlan(held, plan.root().replacing(node, replacement));
   }
 
-  /** The id under which a subtree is held, if it is a whole held plan. */
+  /** The id under which a subtree is materialized, if it is a whole shared subplan. */
   static Optional<Integer> idOf(JobPlan plan, PhysicalPlan subtree) {
     return plan.held().entrySet().stream()
         .filter(held -> isSame(held.getValue(), subtree))
@@ -97,7 +100,8 @@ final class Fragments {
   }
 
   /**
-   * The plan in which a subtree has become the held output {@code id}, computed by {@code stage}.
+   * The plan in which a subtree has become the materialized output {@code id}, computed by {@code
+   * stage}.
    */
   static JobPlan hold(
       JobPlan plan, PhysicalPlan subtree, int id, PhysicalPlan stage, Set<Integer> finished) {

@@ -20,14 +20,16 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Finds, in the samples of what exchanges are about to route, the keys that would overload a task.
+ * Finds hot keys, which would overload one task, in the samples of rows that are about to be
+ * repartitioned.
  */
 record HotSpots(Holdings holdings, Limits limits) {
   /** A key is hot if it alone would give its task this many times its share. */
   private static final double HOT_SHARES = 2;
 
   /**
-   * Those at the inputs of an operator that can do its work on a hot key without moving the rows.
+   * The hot keys in the inputs of a join or an aggregate that could process their rows without
+   * moving them.
    */
   Stream<HotKeys> at(PhysicalPlan node) {
     if (node.operator() instanceof PhysicalJoin joining) {

@@ -36,14 +36,17 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * Runs one attempt of a job, in waves. Each wave runs every stage that waits for nothing and leaves
- * its output where it was produced. With those outputs measured, and before a byte of them has
- * moved, the rest of the job is planned and checked again.
+ * Runs the plan of one attempt, in waves. A wave runs every stage whose inputs are ready, and
+ * leaves each stage's output on the workers that produced it. Those outputs are then measured, and
+ * the rest of the job is planned and checked again before any of their bytes move.
  */
 public final class JobRunner {
   private static final int MOST_STEPS = 10_000;
 
-  /** An output that has been read stays, as long as so many like it would fit a worker. */
+  /**
+   * An output that has been read is kept, for cheap recovery, if this many of its size would fit in
+   * a worker's memory.
+   */
   private static final int LINGERING_OUTPUTS = 32;
 
   /** Stages that only count rows have ids of their own, apart from the plan's. */
@@ -95,7 +98,7 @@ public final class JobRunner {
   }
 
   /**
-   * Runs a checked plan. The caller closes the execution when it is done with the product.
+   * Runs a checked plan. The caller closes the execution when it is done with the output.
    *
    * @throws Unavailable if another attempt may succeed where this one could not
    * @throws InterruptedException if the thread is interrupted, which is how a job is cancelled
@@ -165,7 +168,9 @@ public final class JobRunner {
     return new Adaptation(holdings, ledger, dispatcher.homes(), limits, mayBroadcast);
   }
 
-  /** Reads an input where it lies until it seems to have shown so many bytes. Nothing moves. */
+  /**
+   * Reads the first rows of an input in place, until about {@code bytes} are proven. No rows move.
+   */
   private void countFirstRows(PhysicalPlan input, long bytes) throws InterruptedException {
     Measure shown = Measure.ZERO;
     PhysicalPlan any = limited(input, 1);

@@ -23,14 +23,33 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Keeps the byte bound. It sets what the job's exchanges move against what the naive plan is proven
- * to move at the same operators, from measurements alone. No stage starts that could leave the job
- * in debt, and what has not started can always repartition at no loss; so no job ends in debt.
+ * Enforces the byte bound: a job never shuffles more than the naive plan would. It compares what
+ * the job's exchanges move with what the naive plan is proven to move at the same operators, using
+ * only measurements and never estimates. A stage may start only if the balance cannot become
+ * negative. Any stage that has not started can still repartition its inputs exactly as the naive
+ * plan does, which leaves the balance unchanged. So the job can always finish within the bound.
+ *
+ * <p>For example, on 8 workers:
+ *
+ * <pre>
+ *   stage                                   naive moves   job moves   balance
+ *   1. join of two co-located tables           100 MB        0 MB     100 MB
+ *   2. join, broadcasting 10 MB; nothing
+ *      is proven yet about the probe side       10 MB       80 MB      30 MB
+ *   3. another broadcast of 10 MB               10 MB       80 MB     -40 MB
+ * </pre>
+ *
+ * Stage 2 is paid for by the savings of stage 1. Stage 3 has a {@link #shortfall} of 40 MB, so it
+ * may not start until its probe side is proven to have at least 40 MB. If that fails, it
+ * repartitions both inputs.
  */
 final class Ledger {
   private final Holdings holdings;
 
-  /** The outputs of nodes that have run, wholly or far enough to prove something. */
+  /**
+   * The measured output of each node that has run, or a lower bound if only its first rows were
+   * counted.
+   */
   private final IdentityHashMap<PhysicalPlan, Measure> measured = new IdentityHashMap<>();
 
   private long naiveBytes;
@@ -43,7 +62,10 @@ final class Ledger {
     this.holdings = holdings;
   }
 
-  /** How far the job would be in debt, at worst, if this stage ran; zero or less if it may. */
+  /**
+   * By how many bytes the job could exceed the bound if this stage ran. Zero or less means that it
+   * may run.
+   */
   long shortfall(PhysicalPlan stage, List<Slot> slots) {
     return -(naiveBytes - shuffledBytes + promised + saving(stage, slots));
   }
@@ -53,8 +75,8 @@ final class Ledger {
   }
 
   /**
-   * Settles the stages that were opened. An exchange is charged in full even if its reader stopped
-   * early, so that every planner is charged alike.
+   * Charges the stages that have finished, and releases their reservations. An exchange is charged
+   * in full even if its reader stopped early, so that every planner is charged alike.
    *
    * @return the bytes that workers counted beyond the charge, because tasks were run again
    *     elsewhere
@@ -79,7 +101,7 @@ final class Ledger {
     return excess;
   }
 
-  /** Takes note that a node produces at least this much. */
+  /** Records that a node produces at least this much. */
   void prove(PhysicalPlan node, Measure atLeast) {
     measured.put(node, atLeast);
   }
@@ -112,7 +134,9 @@ final class Ledger {
         : Math.max(derived, measured.getOrDefault(input, Measure.ZERO).bytes());
   }
 
-  /** Whether a scan reads every column of its held output, whose size is then its own. */
+  /**
+   * Whether a scan reads every column of its materialized output, so that both have the same size.
+   */
   boolean isWhole(HeldScan scan) {
     return scan.columns().size() == holdings.stage(scan.held()).plan().columns().size();
   }
@@ -137,7 +161,7 @@ final class Ledger {
         .sum();
   }
 
-  /** What one node moves when each slot runs on the worker that it prefers. */
+  /** The bytes that one node moves when each task runs on its preferred worker. */
   long moved(PhysicalPlan node, int number, List<Slot> slots) {
     if (!(node.operator() instanceof Exchange(Movement movement))) {
       return 0;

@@ -3,13 +3,13 @@ package io.stowage.coordinator.run;
 import java.time.Duration;
 
 /**
- * The thresholds of a running job.
+ * The thresholds that adaptive execution uses.
  *
  * @param hotKeyRows the fewest rows of one key that are worth splitting a join or an aggregate for
- * @param replicatedBytes the largest table that may be replicated
- * @param workerMemory what one job may count on at one worker
- * @param fan how many workers one may deal with in an exchange of few bytes, before relays step in
- * @param replanning how long a job may spend on new plans that it could do without
+ * @param replicatedBytes the size of the largest table that may be replicated
+ * @param workerMemory the memory that one job may count on at one worker
+ * @param fan how many peers a worker may have in an exchange of few bytes before relays are used
+ * @param replanning how long a job may spend on re-planning that is optional
  */
 public record Limits(
     long hotKeyRows, long replicatedBytes, long workerMemory, int fan, Duration replanning) {

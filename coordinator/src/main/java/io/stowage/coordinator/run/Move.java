@@ -8,7 +8,7 @@ import io.stowage.optimizer.HotKeys;
 import java.util.List;
 import java.util.Optional;
 
-/** What to do next about a fragment that waits for nothing. */
+/** What to do next about a fragment whose inputs are ready. */
 sealed interface Move {
   /**
    * Run a subtree as a stage: the fragment, or one of its inputs that must be measured or fetched.
@@ -22,7 +22,7 @@ sealed interface Move {
   /** Count the first rows of an input, to prove that leaving it in place pays for a broadcast. */
   record Count(PhysicalPlan input, long bytes) implements Move {}
 
-  /** The rest all need a new plan. */
+  /** A decision that needs the rest of the job to be planned again. */
   sealed interface Replan extends Move {}
 
   record CloseBounds(Scheme scheme) implements Replan {}

@@ -5,9 +5,9 @@ import io.stowage.model.stage.Piece;
 import io.stowage.model.table.Field;
 import java.util.List;
 
-/** What a plan made. */
+/** The output of a plan that has run. */
 public sealed interface Product {
-  /** A result, still on the workers, in the order of its pieces. */
+  /** A query's result, still on the workers. Its rows are in the order of the task outputs. */
   record Rows(List<Field> fields, List<Piece> pieces) implements Product {}
 
   /** A table's files, synced on two machines but not yet published. */

@@ -37,9 +37,11 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /**
- * What a node is certain to produce, known without running it.
+ * A lower bound on a plan node's output that is known without running it, such as the size of an
+ * unfiltered table.
  *
- * @param columnBytes in the fixed measure, for the columns of which anything is known
+ * @param columnBytes the bytes of each column for which a bound is known, in the measure of the
+ *     byte bound
  */
 record Proof(long rows, Map<Column, Long> columnBytes) {
   private static final Proof NOTHING = new Proof(0, Map.of());

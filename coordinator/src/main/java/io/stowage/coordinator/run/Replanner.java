@@ -31,10 +31,11 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * The plan of a running job, and what the job has learned that the next version of it must heed.
+ * Holds the current plan of a running job, and plans its remainder again from what has been
+ * measured and decided so far.
  */
 final class Replanner {
-  /** To plan so many operators once more would take about all the time that is allowed for it. */
+  /** Re-planning more operators than this would take about all the time that is allowed. */
   private static final int MOST_OPERATORS_REPLANNED = 1000;
 
   private final Holdings holdings;
@@ -90,9 +91,9 @@ final class Replanner {
   }
 
   /**
-   * Replaces finished stages by their measured outputs, and plans the rest again. A job of very
-   * many waves stops doing that when it has taken long {@code enough}, and keeps the plan that it
-   * has. So does a very large job from the start.
+   * Replaces finished stages by their measured outputs, and plans the rest again. Once re-planning
+   * has taken {@code enough} time in total, the job keeps the plan that it has. A very large job
+   * keeps its plan from the start.
    */
   void advance(List<StageRun> stages, Duration enough) {
     for (StageRun stage : stages) {
@@ -105,9 +106,9 @@ final class Replanner {
   }
 
   /**
-   * Each refused broadcast costs a new plan, and a large job can have hundreds. So once re-planning
-   * has taken twice long {@code enough}, or would take that, the next plan has no broadcasts at
-   * all.
+   * Plans the rest again under a decision. Each refused broadcast costs a new plan, and a large job
+   * can have hundreds. So once re-planning has taken twice {@code enough}, or if the job is very
+   * large, the next plan has no broadcasts at all.
    */
   void heed(Move.Replan move, Duration enough) {
     if (move instanceof Move.RefuseBroadcast

@@ -21,16 +21,19 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 
-/** The keys that a stage's tasks sampled, each standing for so many rows. */
+/**
+ * The exchange keys that a stage's tasks sampled from their output, each weighted by the rows that
+ * it stands for.
+ */
 record Sample(List<Column> keys, List<Weighted> rows, long total) {
   private static final int ROWS = 1024;
   private static final int ROWS_PER_PARTITION = 32;
   private static final int FEWEST_PER_TASK = 4;
 
-  /** Each range is a task, which reads from every sender. More would be asked for in vain. */
+  /** Each range is a task that reads from every sender, so more ranges than this would not help. */
   private static final int MOST_RANGES = 10_000;
 
-  /** In all keys of all rows. */
+  /** The most values in one sample, over all keys of all rows. */
   private static final int MOST_VALUES = 1 << 18;
 
   record Weighted(List<Value> values, double weight) {}
@@ -73,8 +76,8 @@ record Sample(List<Column> keys, List<Weighted> rows, long total) {
   }
 
   /**
-   * An open scheme, closed at the quantiles. Equal keys never straddle a bound, so there may be
-   * fewer.
+   * Chooses the bounds of an open range scheme at the sample's quantiles. Equal keys never straddle
+   * a bound, so there may be fewer partitions than were asked for.
    */
   Scheme close(Movement.Repartition open) {
     Routing routing = open.scheme().routing();

@@ -12,7 +12,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Merges what the tasks of a write learned about each field. */
+/** Merges the statistics that the tasks of a write collected for each field. */
 public final class Summaries {
 
   private static final int MOST_HEAVY_VALUES = 8;

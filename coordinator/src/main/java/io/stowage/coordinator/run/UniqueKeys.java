@@ -14,9 +14,10 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Finds a key that nobody declared. Writers compare each row with the one before it anyway, so they
- * know how many sort keys it takes to tell a file's rows apart. The partitioning keys tell those of
- * different files apart, unless two files share an interval.
+ * Detects an undeclared unique key of a table that has just been written. Writers compare each row
+ * with the one before it anyway, so they know how many sort keys it takes to tell a file's rows
+ * apart. The partitioning keys tell the rows of different files apart, unless two files share an
+ * interval.
  */
 final class UniqueKeys {
   private UniqueKeys() {}

@@ -1,6 +1,6 @@
 /**
- * Runs a checked plan stage by stage, adapting what remains to what was measured, within the byte
- * bound.
+ * Adaptive execution: runs a checked plan stage by stage, re-plans the rest from the measured
+ * sizes, and enforces the bound on shuffled bytes. See docs/execution.md.
  */
 @NullMarked
 package io.stowage.coordinator.run;

@@ -6,7 +6,7 @@ import io.stowage.protocol.engine.TextRows;
 import java.util.List;
 import java.util.Optional;
 
-/** A result that its session can cancel, and closes if the client goes. */
+/** A result that its session can cancel, and closes if the client disconnects. */
 record OpenRows(RowStream rows, Underway.Entry entry) implements RowStream {
   static RowStream of(RowStream rows, Underway.Entry entry) {
     RowStream open = new OpenRows(rows, entry);

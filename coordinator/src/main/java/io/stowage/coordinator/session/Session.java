@@ -21,8 +21,9 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * What one connection talks to. Its calls block, and come from one thread at a time, which must not
- * be interrupted: {@link #cancel} and {@link #close} may come from any other.
+ * The server side of one client connection. Its calls block, and must come from one thread at a
+ * time, which must not be interrupted. {@link #cancel} and {@link #close} may be called from any
+ * other thread.
  */
 public final class Session implements AutoCloseable {
   private final Principal user;
@@ -31,7 +32,10 @@ public final class Session implements AutoCloseable {
   private final Transaction transaction = new Transaction();
   private final Underway underway = new Underway();
 
-  /** Of the latest text, until the first order after it is charged with it. */
+  /**
+   * How long the latest text took to parse. The first statement that runs after it counts this as
+   * planning time.
+   */
   private Duration parsing = Duration.ZERO;
 
   public Session(Principal user, Backend backend) {
@@ -58,7 +62,10 @@ public final class Session implements AutoCloseable {
     return transaction.isOpen();
   }
 
-  /** The statements of a text, at least one. A text that has none to run is a failed job. */
+  /**
+   * Parses a text into one or more statements. A text that does not parse is recorded as a failed
+   * job.
+   */
   public List<Statement> parse(String text) {
     try {
       long start = System.nanoTime();
@@ -75,8 +82,9 @@ public final class Session implements AutoCloseable {
   }
 
   /**
-   * Such a text need not be checked before it is let in, and checking is most of a refusal's cost.
-   * If its query is unsound, nothing but settings has been done by the time that its job fails.
+   * Whether a text is one write, after any SETs. Under overload such a text is not fully parsed
+   * before admission, since parsing is most of the cost of a refusal. If its query turns out to be
+   * invalid, only settings have been changed by the time its job fails.
    */
   private static boolean isOneWrite(List<Statement> statements) {
     return statements.getLast().writes().isPresent()

@@ -37,7 +37,7 @@ final class SessionSettings {
     values.put(setting.name(), setting.accept(value));
   }
 
-  /** Without a name, all of them. */
+  /** Resets one setting, or all of them if no name is given. */
   void reset(Optional<String> name) {
     name.ifPresentOrElse(one -> values.remove(Setting.named(one).name()), values::clear);
   }
@@ -71,7 +71,7 @@ final class SessionSettings {
         .filter(Duration::isPositive);
   }
 
-  /** The terms of the next statement. A job uses the key up. */
+  /** The settings for the next statement. A job consumes the job key. */
   Terms take(Principal user, boolean isJob) {
     Optional<String> key =
         Optional.ofNullable(isJob ? values.remove(Setting.JOB_KEY.name()) : null);

@@ -11,11 +11,11 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A name that SET and SHOW know.
+ * A setting that SET and SHOW know.
  *
- * @param reported whether PostgreSQL tells clients its value unasked
- * @param canonical the value as it is kept, or empty if the text is not acceptable
- * @param expected what would be
+ * @param reported whether PostgreSQL tells clients its value without being asked
+ * @param canonical gives the value as it is stored, or empty if the text is not acceptable
+ * @param expected describes the acceptable values, for error messages
  */
 record Setting(
     String name,
@@ -32,7 +32,7 @@ record Setting(
   static final Setting TIMEOUT =
       new Setting("statement_timeout", "0", false, Setting::milliseconds, "a time such as 30s");
 
-  /** Ours, and those that drivers send or ask for. The latter change nothing. */
+  /** Stowage's own settings, and those that drivers send or ask for. The latter have no effect. */
   static final List<Setting> ALL =
       List.of(
           PLANNER,

@@ -13,7 +13,8 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A session's statements that have not ended: the one running, and those with rows still to pass.
+ * A session's statements that have not ended: the one that is running, and those with rows still to
+ * send or receive.
  */
 final class Underway {
   private static final int MOST = 64;
@@ -50,13 +51,19 @@ final class Underway {
                   });
     }
 
-    /** Does some of the statement's work, as the one that {@link Underway#cancel} means. */
+    /**
+     * Does some of the statement's work, and makes it the statement that {@link Underway#cancel}
+     * cancels.
+     */
     <T> T resume(Supplier<T> work) {
       activate(this);
       return work.get();
     }
 
-    /** Says what to free on a cancellation or when the client goes, even if that has happened. */
+    /**
+     * Registers what to free on a cancellation or a disconnect. If that has happened already, it is
+     * freed now.
+     */
     void holding(Runnable resource) {
       boolean late;
       synchronized (Underway.this) {

@@ -21,8 +21,9 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * Answers a query that only picks and orders values written into it. So {@code SELECT 1} and a
- * plain look at a system table need no worker, and still work when none is up.
+ * Evaluates, on the coordinator, a query that only projects, sorts and limits constant rows. So
+ * {@code SELECT 1} and a simple query of a system table need no worker, and still work when none is
+ * up.
  */
 public final class ConstantQuery {
   /** A larger answer is left to the workers, whose memory is bounded. */

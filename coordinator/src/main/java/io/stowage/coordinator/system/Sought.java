@@ -18,15 +18,15 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * What a scan's filter says of single columns, so that the catalog need not list everything, and
- * what its reader may see.
+ * The filter and limit of a system table scan, in a form that can be pushed down to the catalog so
+ * that it need not list everything, and which rows the user may see.
  *
  * @param limit which of the rows that pass the filter are wanted
  */
 record Sought(Scan scan, Limit limit, List<Field> fields, Sight sight) {
   private static final int MOST_VALUES = 100;
 
-  /** The few values, of one kind, among which a column's must be, if the filter names them. */
+  /** The values that the filter allows for a column, if it names a few with = or IN. */
   <V extends Value> Optional<Stream<V>> values(String field, Class<V> kind) {
     return constantsIn(field, Set.of(ScalarFunction.EQUAL, ScalarFunction.IN))
         .filter(values -> values.size() <= MOST_VALUES)
@@ -34,14 +34,17 @@ record Sought(Scan scan, Limit limit, List<Field> fields, Sight sight) {
         .map(values -> values.stream().distinct().filter(kind::isInstance).map(kind::cast));
   }
 
-  /** The texts among which a column's must be, or none if the filter does not say. */
+  /**
+   * The texts that the filter allows for a column. An empty list means that it does not restrict
+   * the column.
+   */
   List<String> texts(String field) {
     return values(field, Value.Text.class)
         .map(texts -> texts.map(Value.Text::value).toList())
         .orElse(List.of());
   }
 
-  /** A number that the values of a column of whole numbers or timestamps must reach. */
+  /** The filter's lower bound on a column of whole numbers or timestamps. */
   long atLeast(String field) {
     return bounds(field, ScalarFunction.GREATER, ScalarFunction.GREATER_OR_EQUAL)
         .max()

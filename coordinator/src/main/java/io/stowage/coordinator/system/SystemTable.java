@@ -17,9 +17,9 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * A system table: its columns, and how to fetch the things that its rows describe.
+ * A system table: its columns, and how to fetch the objects that its rows describe.
  *
- * @param orderedBy a unique column in whose order, either way, the source can give its things
+ * @param orderedBy a unique column by which the source can sort its objects, in either direction
  */
 record SystemTable<T>(
     String name,
@@ -31,7 +31,7 @@ record SystemTable<T>(
     this(name, attributes, source, Optional.empty());
   }
 
-  /** A column, and its value for one thing. */
+  /** A column, and how to get its value from one object. */
   record Attribute<T>(Field field, Function<T, Value> value) {}
 
   /** Its definition, for the binder. */

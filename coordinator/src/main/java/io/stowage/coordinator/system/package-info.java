@@ -1,5 +1,5 @@
 /**
- * The system tables, which are read from the catalog and written into a query as its own values.
+ * The system tables. Their rows are read from the catalog and inlined into a query as constants.
  */
 @NullMarked
 package io.stowage.coordinator.system;

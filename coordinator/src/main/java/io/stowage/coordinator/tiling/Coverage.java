@@ -12,7 +12,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
 
-/** Checks, apart from how they were made, that a stage's slots read every row exactly once. */
+/**
+ * Checks, independently of the task planner, that the tasks of a stage read every row exactly once.
+ */
 final class Coverage {
   private Coverage() {}
 
@@ -44,8 +46,8 @@ final class Coverage {
   }
 
   /**
-   * One slot without an interval, or one for each partition that the rows can be in; and in place
-   * of any of these, one for each stretch.
+   * The readers must be one task without an interval, or one task for each partition that the rows
+   * can be in. Any of these may be replaced by a complete set of tasks that each read a portion.
    */
   private static void require(Leaf leaf, List<Slot> readers, Interval rows) {
     List<Integer> partitions =

@@ -5,7 +5,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Chooses the intervals of a partitioned stage's tasks. */
+/** Chooses the boundaries between the tasks of a partitioned stage. */
 final class Cuts {
   /** A task with fewer rows costs more than the merge that it saves. */
   private static final long FEWEST_ROWS = 1 << 15;
@@ -13,8 +13,8 @@ final class Cuts {
   private Cuts() {}
 
   /**
-   * The plan's scheme, cut again wherever all the leaves are cut already. Two tables of 64
-   * partitions on 16 slices then join file by file, and merge no runs.
+   * The plan's scheme, with a further boundary wherever all leaves already have one. Two tables of
+   * 64 partitions on 16 slices then join file by file, and merge no runs.
    */
   static Scheme of(Scheme planned, List<Leaf> leaves) {
     List<Leaf.Item> items = leaves.stream().flatMap(leaf -> leaf.items().stream()).toList();

@@ -11,21 +11,25 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * What a leaf reads in one slot. Pieces go by position, since a lost one is made again elsewhere.
+ * What one leaf of a stage reads in one task assignment. Task outputs are identified by their
+ * position in their stage, because a lost one is recomputed on another worker.
  */
 public sealed interface Feed {
   record Files(String table, List<DataFile> files, Source.Stretch stretch) implements Feed {}
 
-  /** Pieces that must be on the task's worker. */
+  /** Task outputs that must be on the reading task's own worker. */
   record Local(int held, List<Integer> pieces) implements Feed {}
 
-  /** Pieces that are fetched if they are not. */
+  /** Task outputs that are fetched if they are on another worker. */
   record Aligned(int held, List<Integer> pieces) implements Feed {}
 
-  /** The task's share of every piece. */
+  /** The task's shuffle partition of every output of the sending stage. */
   record Senders(int held) implements Feed {}
 
-  /** The task's share of these pieces, on the way to or from {@link Relays}. */
+  /**
+   * The task's shuffle partition of these outputs, on the way to or from a relay (see {@link
+   * Relays}).
+   */
   record Shares(int held, List<Integer> pieces, boolean inTransit) implements Feed {}
 
   record Stretch(int index, int count) implements Feed {}
@@ -39,8 +43,8 @@ public sealed interface Feed {
   }
 
   /**
-   * The only workers that can read all of these; empty if any can. It starts from whatever is in
-   * the fewest places, since a replicated file is in all.
+   * The workers that can read all of these inputs, or an empty Optional if any worker can. It
+   * starts from the item with the fewest holders, since a replicated file is on all workers.
    */
   static Optional<List<WorkerId>> confinement(Collection<Feed> feeds, Whereabouts whereabouts) {
     return feeds.stream()
@@ -57,7 +61,7 @@ public sealed interface Feed {
     return feeds.stream().allMatch(feed -> feed.isReadableOn(worker, whereabouts));
   }
 
-  /** Whether no one worker can read all of these. */
+  /** Whether no single worker can read all of these inputs. */
   static boolean areApart(Collection<Feed> feeds, Whereabouts whereabouts) {
     return confinement(feeds, whereabouts).filter(List::isEmpty).isPresent();
   }
@@ -79,7 +83,7 @@ public sealed interface Feed {
     };
   }
 
-  /** For each thing that must be read where it is, the workers that were given it. */
+  /** The holders of each file or task output that must be read where it is. */
   private Stream<List<WorkerId>> places(Whereabouts whereabouts) {
     return switch (this) {
       case Files files -> files.files().stream().map(DataFile::holders);

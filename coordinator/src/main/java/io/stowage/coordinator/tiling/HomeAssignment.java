@@ -50,13 +50,14 @@ public final class HomeAssignment {
   private static final int ELIGIBLE_MEMBERS = Copyset.SAFE_COPIES;
 
   /**
-   * A worker is relieved once its queue is this many times the median, and this much longer still.
+   * Work is moved off a worker once its queue exceeds this many times the median, plus the constant
+   * below.
    */
   private static final double TOLERATED_RATIO = 3;
 
   private static final double TOLERATED_TASKS_PER_CORE = 1;
 
-  /** Of every so many workers, an attempt passes over one at most. */
+  /** An attempt avoids at most one worker in this many. */
   private static final int WORKERS_FOR_EACH_RELIEVED = 4;
 
   private final ToDoubleFunction<WorkerId> queue;
@@ -66,7 +67,7 @@ public final class HomeAssignment {
   private final List<WorkerId> leaders = new ArrayList<>();
   private final Map<WorkerId, List<Integer>> homesLed = new TreeMap<>();
 
-  /** One step of a chain: a home goes from its leader to another of its members. */
+  /** One step of a chain: the work of a copyset moves from its leader to another of its members. */
   private record Handover(int home, WorkerId from, WorkerId to) {}
 
   /**
@@ -122,13 +123,16 @@ public final class HomeAssignment {
         .collect(Collectors.toSet());
   }
 
-  /** The members of a home, with the one that should compute first. */
+  /** The members of a copyset, starting with the one that should run its tasks. */
   List<WorkerId> members(int home) {
     WorkerId leader = leaders.get(home);
     return Stream.concat(Stream.of(leader), homes.get(home).without(leader).stream()).toList();
   }
 
-  /** Moves one share of a worker's to one of the least busy workers nearby, which may be itself. */
+  /**
+   * Moves one share of a worker's load to one of the least busy workers nearby, which may be the
+   * worker itself.
+   */
   private void passOn(WorkerId giver) {
     Map<WorkerId, Handover> reachedBy = chainsFrom(giver);
     ToIntFunction<WorkerId> load = worker -> ledBy(worker).size() - (worker.equals(giver) ? 1 : 0);

@@ -22,7 +22,10 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Where an attempt's tasks had best run, and where the files that they write belong. */
+/**
+ * Chooses the preferred workers for an attempt's tasks, and the workers that get replicas of the
+ * files they write.
+ */
 public final class Homes {
   private static final int SPARES = 2;
 
@@ -44,7 +47,7 @@ public final class Homes {
     this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
   }
 
-  /** For an interval within a partition of the scheme. */
+  /** The preferred workers for an interval that lies within one partition of the scheme. */
   List<WorkerId> of(Scheme scheme, Interval interval) {
     int partition = partitionOf(scheme, interval);
     return placement.binds(scheme)
@@ -52,14 +55,14 @@ public final class Homes {
         : anywhere(partition, scheme.partitions());
   }
 
-  /** For a stage's only task. */
+  /** The preferred workers for a stage's only task. */
   List<WorkerId> ofSingle(PhysicalPlan stage) {
     return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
         ? placement.homeOfPartition(write.write().table(), 0, 1).members()
         : anywhere(0, 1);
   }
 
-  /** For one of several tasks that no data draws to any worker. */
+  /** The preferred worker for one of several tasks that read no stored data. */
   List<WorkerId> anywhere(int index, int count) {
     return up.isEmpty()
         ? List.of()
@@ -67,7 +70,8 @@ public final class Homes {
   }
 
   /**
-   * The parts of the table that one of a stage's slots fills, if it runs on this worker.
+   * The parts of the table that one task writes, and where their replicas go, if it runs on this
+   * worker.
    *
    * @param recomputable whether the rows could be computed again from other tables
    */
@@ -120,7 +124,10 @@ public final class Homes {
     return interval.from().map(scheme::partitionOf).orElse(0);
   }
 
-  /** Chooses who gets copies of one writer's files. Only another machine makes a second copy. */
+  /**
+   * Chooses the workers that get replicas of one writer's files. A replica counts only on another
+   * machine.
+   */
   private final class Copier {
     private final WorkerId writer;
     private final Predicate<WorkerId> usable;
@@ -160,8 +167,8 @@ public final class Homes {
     }
 
     /**
-     * The job waits for the first copy. If no member is in another rack, a stand-in there comes
-     * first.
+     * The job waits for the first copy, so that should go to another rack. If no member of the
+     * copyset is in one, a worker from outside the copyset comes first.
      */
     private List<WorkerId> anotherRackFirst(List<WorkerId> members) {
       Stream<WorkerId> candidates =

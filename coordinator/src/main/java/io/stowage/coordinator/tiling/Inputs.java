@@ -8,13 +8,16 @@ import io.stowage.model.property.Distribution;
 import io.stowage.model.stage.Metering;
 import java.util.stream.Stream;
 
-/** The places in a plan where the naive plan has an exchange, and so where ours may. */
+/**
+ * Finds the operator inputs at which the naive plan has an exchange, which are the only places
+ * where any plan may have one.
+ */
 public final class Inputs {
   private Inputs() {}
 
   /**
-   * What feeds an operator that has a naive twin, beneath whatever only sorts, shrinks or unites it
-   * for that operator.
+   * The inputs of an operator that has a naive twin, looking through the sorts, partial aggregates
+   * and unions that only prepare rows for it.
    */
   public static Stream<PhysicalPlan> of(PhysicalPlan twin) {
     return twin.inputs().stream().flatMap(Inputs::beneath);

@@ -23,17 +23,17 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * A leaf of a stage with the stored things that it reads: files or pieces, but no empty ones.
+ * A leaf of a stage's plan, with the non-empty files or task outputs that it reads.
  *
- * @param number of its node
+ * @param number the number of its node in the stage
  */
 record Leaf(PhysicalPlan node, int number, List<Item> items, Function<List<Item>, Feed> feed) {
 
   /**
-   * A file or a piece.
+   * A file or a task output.
    *
-   * @param position among its table's files, or its stage's pieces
-   * @param group the slice or partition whose other items are kept on the same workers
+   * @param position its position among its table's files, or its stage's outputs
+   * @param group the slice or partition whose items are all kept on the same workers
    */
   record Item(int position, Interval interval, int group, long rows) {}
 
@@ -65,7 +65,7 @@ record Leaf(PhysicalPlan node, int number, List<Item> items, Function<List<Item>
     return node.inputs().isEmpty() || node.operator() instanceof Exchange;
   }
 
-  /** Whether it has rows that are not among its items. */
+  /** Whether it gets rows from an exchange or generates them, instead of reading stored items. */
   boolean receives() {
     Feed whole = whole();
     return whole instanceof Feed.Senders || whole instanceof Feed.Stretch;

@@ -12,8 +12,9 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Shares a slot that reads far more than its part of a table among the cores of a worker. Each task
- * takes a stretch of the files' row groups, so this is only for rows that are independent.
+ * Splits a task that would scan far more than its share of a table into several, one for each core
+ * of its worker. Each reads a portion of the files' row groups, so this is only valid where rows
+ * are processed independently.
  */
 final class LongScans {
   /** Two row groups. */
@@ -43,7 +44,7 @@ final class LongScans {
     int cores =
         Objects.requireNonNull(whereabouts.topology().workers().get(seat.get())).spec().cores();
     int count = Math.clamp(wanted, 1, cores);
-    // A later stage may rely on a partition's pieces being together.
+    // A later stage may rely on all outputs of one partition being on one worker.
     Slot seated =
         leaf.node().distribution() instanceof Distribution.Scattered
             ? slot

@@ -19,16 +19,16 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
- * A detour for an exchange among many workers. Each relay is a task that collects, from one group
- * of senders, what they have for one group of receivers, and holds it like any other output. Among
- * 600 workers, 360,000 calls with a few rows each become some 20,000 with full blocks, and a
- * broadcast leaves its holder 25 times instead of 600.
+ * Routes an exchange among many workers through intermediate tasks, called relays. Each relay
+ * collects what one group of senders has for one group of receivers, and keeps it like any other
+ * task output. Among 600 workers, 360,000 calls with a few rows each become some 20,000 with full
+ * blocks, and a broadcast leaves its holder 25 times instead of 600.
  *
  * <p>Groups of senders are consecutive, and a relay merges if the exchange does, so order is kept.
  *
- * @param plan of the stage that the relays make up
- * @param slots one for each pair of groups
- * @param readBy for each receiver, the positions of its relays among the slots
+ * @param plan the plan of the relays' stage
+ * @param slots one task for each pair of a sender group and a receiver group
+ * @param readBy for each receiver, the positions of its relays among those tasks
  */
 public record Relays(PhysicalPlan plan, List<Slot> slots, List<List<Integer>> readBy) {
   /** A call costs about as much as passing on so many bytes of rows. */
@@ -38,11 +38,11 @@ public record Relays(PhysicalPlan plan, List<Slot> slots, List<List<Integer>> re
   private static final long RELAY_BYTES = 512 << 10;
 
   /**
-   * The relays of an exchange, if it is better off with them.
+   * The relays for an exchange, or empty if it is cheaper without them.
    *
-   * @param senders all pieces of its input
-   * @param receivers the slots that read it, in order
-   * @param fan how many workers one worker may deal with, if it has little for each
+   * @param senders all task outputs of its input
+   * @param receivers the tasks that read it, in order
+   * @param fan how many peers one worker may have when it has few bytes for each
    */
   public static Optional<Relays> of(
       PhysicalPlan exchange, List<Piece> senders, List<Slot> receivers, int fan, Homes homes) {

@@ -13,11 +13,11 @@ import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /**
- * The work of one task, however often and wherever it is run.
+ * One task's share of a stage. It stays the same however often and wherever the task is run.
  *
- * @param cuts the scheme that it is a partition of, if it has an interval
- * @param feeds by node
- * @param preferred where it had best run, the best first
+ * @param cuts the scheme of which the task handles one partition, if the stage is partitioned
+ * @param feeds what each leaf reads, by node number
+ * @param preferred the workers on which it should run, the best first
  */
 public record Slot(
     Optional<Scheme> cuts, int partition, Map<Integer, Feed> feeds, List<WorkerId> preferred) {
@@ -26,7 +26,7 @@ public record Slot(
     return cuts.map(scheme -> scheme.interval(partition)).orElse(Interval.ALL);
   }
 
-  /** The workers that could run it, the best first; {@code load} settles ties. */
+  /** The workers that could run it, the best first. {@code load} breaks ties. */
   public Stream<WorkerId> seats(Whereabouts whereabouts, ToLongFunction<WorkerId> load) {
     Supplier<Stream<WorkerId>> others =
         () ->

@@ -24,9 +24,23 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Cuts one stage into slots. Below an operator that needs equal keys together, a slot reads one
- * partition of every leaf. Above all such operators rows are independent, so a partition whose
- * files have no common holder is simply read by several slots.
+ * Cuts one stage into task assignments, and chooses a worker for each. Below an operator that needs
+ * equal keys together, such as a join, one task reads one partition of every leaf. Above all such
+ * operators rows are independent, so a partition whose files have no common holder is simply read
+ * by several tasks.
+ *
+ * <p>For example, a stage joins {@code shipments} and {@code scans}, which have the same two hash
+ * partitions:
+ *
+ * <pre>
+ *   partition   shipments   scans                  task
+ *   0           a on w1,w2  c on w1,w2; d on w2,w3  reads a, c and d on w2
+ *   1           b on w3,w4  e on w3,w4              reads b and e on w3
+ * </pre>
+ *
+ * If w2 dies, no worker holds all files of partition 0. The result is then {@link Tiling.Apart},
+ * naming {@code scans}. The caller runs that input as a stage of its own, in which c and d are read
+ * by separate tasks, and the join's tasks fetch only those outputs that are on another worker.
  */
 public final class Tiler {
   private static final long SERIES_ROWS_PER_TASK = 1 << 16;
@@ -76,7 +90,7 @@ public final class Tiler {
     return new Tiling.Tiled(seated);
   }
 
-  /** The slots of a node above which no operator cares which rows share a task. */
+  /** The tasks for a node above which no operator cares which rows share a task. */
   private List<Slot> independent(PhysicalPlan node) {
     if (Inputs.joinsCopies(node)) {
       Map<Integer, Feed> copies =
@@ -118,7 +132,7 @@ public final class Tiler {
     return slots;
   }
 
-  /** One slot for each partition that has any rows, reading that partition of every leaf. */
+  /** One task for each partition that has any rows. It reads that partition of every leaf. */
   private List<Slot> together(PhysicalPlan node) {
     List<Leaf> spread = spreadLeaves(node);
     Map<Integer, Feed> copies = copies(node);
@@ -203,7 +217,7 @@ public final class Tiler {
     return slots;
   }
 
-  /** The items in their order, broken wherever no one worker holds them all. */
+  /** The items in their order, split wherever no single worker holds them all. */
   private List<Feed> byHolder(Leaf leaf, List<Leaf.Item> items) {
     if (items.isEmpty()) {
       return List.of();
@@ -220,8 +234,8 @@ public final class Tiler {
   }
 
   /**
-   * At the lowest operator whose inputs do not meet in this slot, the one that is cheapest to bring
-   * over.
+   * Finds the lowest operator whose inputs have no common worker in this task, and returns the
+   * input that is cheapest to fetch.
    */
   private Optional<PhysicalPlan> strayInput(PhysicalPlan node, Slot slot) {
     if (Leaf.isLeaf(node) || !Feed.areApart(feeds(node, slot), whereabouts)) {
@@ -257,7 +271,7 @@ public final class Tiler {
         .orElseThrow(Unavailable::noWorker);
   }
 
-  /** A slot that fetches pieces had best run where they are. */
+  /** A task that fetches outputs prefers the worker that holds the largest of them. */
   private Slot slot(
       Optional<Scheme> cuts, int partition, Map<Integer, Feed> feeds, List<WorkerId> home) {
     Stream<WorkerId> nearPieces =

@@ -3,14 +3,15 @@ package io.stowage.coordinator.tiling;
 import io.stowage.model.plan.PhysicalPlan;
 import java.util.List;
 
-/** A stage's slots, or what stands in their way. */
+/** The task assignments of a stage, or the reason why it cannot run as planned. */
 public sealed interface Tiling {
   /**
-   * In the order of the stage's output. Each slot prefers first the worker that it was seated on.
+   * The tasks in the order of the stage's output. The first preferred worker of each is the one
+   * chosen for it.
    */
   record Tiled(List<Slot> slots) implements Tiling {}
 
-  /** Some partition of this input is not where the rest of its task's rows are. */
+  /** Some partition of this input is on a different worker from the rest of its task's rows. */
   record Apart(PhysicalPlan input) implements Tiling {}
 
   /** A replicated table has no copy on any worker that could run some task. */

@@ -3,7 +3,7 @@ package io.stowage.coordinator.tiling;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** An attempt cannot go on with the workers that it has. A later attempt may fare better. */
+/** An attempt cannot continue with the workers that are available. A later attempt may succeed. */
 public final class Unavailable extends StowageException {
   private static final long serialVersionUID = 1;
 

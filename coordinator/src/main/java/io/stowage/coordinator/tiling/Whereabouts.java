@@ -7,18 +7,18 @@ import io.stowage.model.table.Manifest;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 
-/** Where an attempt's inputs are just now. */
+/** The current locations of an attempt's input files and task outputs. */
 public interface Whereabouts {
   Topology topology();
 
   Manifest manifest(String table);
 
-  /** Whether a worker serves, and has not failed this attempt. */
+  /** Whether a worker is up, and has not failed during this attempt. */
   boolean isUsable(WorkerId worker);
 
-  /** Whether a worker is usable, and has a sound copy. */
+  /** Whether a worker is usable, and has an undamaged replica of the file. */
   boolean holds(WorkerId worker, DataFile file);
 
-  /** The pieces of a finished stage, one for each of its slots. */
+  /** The outputs of a finished stage, one for each of its tasks. */
   List<Piece> pieces(int held);
 }

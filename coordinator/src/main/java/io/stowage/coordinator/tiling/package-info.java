@@ -1,4 +1,7 @@
-/** Cuts a stage into tasks and seats each on a worker that holds what it reads. Pure functions. */
+/**
+ * Task planning: cuts a stage into tasks, and assigns each to a worker that holds what it reads.
+ * These are pure functions.
+ */
 @NullMarked
 package io.stowage.coordinator.tiling;
 

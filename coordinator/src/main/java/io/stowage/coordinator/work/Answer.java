@@ -6,7 +6,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 
-/** The rows that a statement has for its client. */
+/** The rows that a statement returns to its client. */
 public sealed interface Answer {
   Answer NONE = new None();
 
@@ -23,10 +23,10 @@ public sealed interface Answer {
     }
   }
 
-  /** Rows that the coordinator has. */
+  /** Rows that are in the coordinator's memory. */
   record AtHand(List<Field> fields, List<List<Value>> rows) implements Answer {}
 
-  /** Rows that the attempt's workers have. */
+  /** Rows that are still on the attempt's workers. */
   record Held(List<Field> fields, List<Piece> pieces) implements Answer {}
 
   static AtHand plan(String text) {

@@ -13,7 +13,10 @@ import io.stowage.sql.statement.Statement;
 import io.stowage.sql.statement.StatementParser;
 import java.util.List;
 
-/** COPY FROM and CREATE TABLE FROM: a load, and then an ordinary write of what was loaded. */
+/**
+ * Plans COPY FROM and CREATE TABLE FROM: the input is loaded into a temporary table, and an
+ * ordinary write then reads that.
+ */
 record Import(Snapshot snapshot, Settings settings, Targets targets, Statement statement) {
   private static final QueryText LOADED =
       ((Statement.Select) StatementParser.parseOne("SELECT * FROM " + Load.TABLE)).query();

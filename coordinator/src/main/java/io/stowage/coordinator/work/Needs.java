@@ -6,11 +6,11 @@ import io.stowage.sql.statement.Statement;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The rights that a statement takes. To explain one takes the same as to run it. */
+/** The privileges that a statement requires. EXPLAIN requires the same as running the statement. */
 final class Needs {
   private Needs() {}
 
-  /** Every stored table that it names is among them. */
+  /** The result names every stored table that the statement reads or writes. */
   static List<Need> of(Statement statement) {
     if (statement instanceof Statement.Explain explain) {
       return of(explain.statement());

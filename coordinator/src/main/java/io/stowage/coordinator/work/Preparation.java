@@ -37,7 +37,7 @@ public final class Preparation {
     this.targets = new Targets(catalog, snapshot);
   }
 
-  /** The work of an order, with its input if it is a COPY FROM. */
+  /** Plans a request. A COPY FROM also brings its input. */
   public Work of(Order order, Optional<Spool> input) {
     Statement statement = order.statement();
     if (targets.isNeedless(statement)) {

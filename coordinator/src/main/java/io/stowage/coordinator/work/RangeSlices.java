@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Chooses the slices of a new range table, so that tables whose bounds nest lie together. */
+/** Chooses the slices of a new range table, so that tables whose bounds nest are co-located. */
 final class RangeSlices {
   /** How much more crowded, or how much finer, adopted slices may be than the table's own. */
   private static final int TOLERANCE = 2;

@@ -25,7 +25,10 @@ import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 
-/** Where one attempt runs: its pinned inputs, and its part of an engine. */
+/**
+ * The context in which one attempt runs its plans: its pinned inputs, and its session with the
+ * execution engine.
+ */
 public final class Site implements AutoCloseable {
   private final long attempt;
   private final Map<String, Manifest> inputs;
@@ -68,7 +71,7 @@ public final class Site implements AutoCloseable {
     return topologyAtStart;
   }
 
-  /** The copies that tasks found missing or damaged. */
+  /** The replicas that tasks found missing or damaged. */
   public Set<Holdings.Copy> damaged() {
     return Set.copyOf(damaged);
   }
@@ -90,12 +93,15 @@ public final class Site implements AutoCloseable {
     return run(plan, inputs, attempt, execution, 0);
   }
 
-  /** Runs a plan over one table of the attempt's own making. */
+  /** Runs a plan over one table that the attempt has made itself. */
   Run run(Plan plan, Manifest input, int firstTask) throws InterruptedException {
     return run(plan, Map.of(input.table().name(), input), attempt, execution, firstTask);
   }
 
-  /** The few rows of a query that prepares the attempt's real work. */
+  /**
+   * Runs a small query that prepares the attempt's real work, such as finding a median, and returns
+   * its rows.
+   */
   List<List<Value>> ask(Plan plan, Manifest input) throws InterruptedException {
     long aside = unlistedAttempt();
     try (Execution own = engine.open(aside)) {

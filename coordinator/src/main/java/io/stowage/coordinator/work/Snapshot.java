@@ -28,19 +28,19 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 
 /**
- * One state of the catalog, as far as a statement needs it.
+ * The tables and the topology that a statement is planned against.
  *
- * @param now the job's time, which stays the same through all its attempts
+ * @param now the job's current time, which stays the same through all its attempts
  */
 public record Snapshot(Tables tables, Topology topology, Instant now, Principal user) {
   /** How many jobs a plan expects to share a worker's memory with, itself included. */
   private static final int JOBS_SHARING_A_WORKER = 4;
 
   /**
-   * Reads the tables that a statement names, in one call at most. Throws unless the user has the
-   * rights that it takes.
+   * Reads the tables that a statement names, in at most one call. Throws unless the user has the
+   * required privileges.
    *
-   * @param topologies gives a topology of at least some version
+   * @param topologies gives a topology of at least the given version
    */
   public static Snapshot read(
       Statement statement,
@@ -63,7 +63,7 @@ public record Snapshot(Tables tables, Topology topology, Instant now, Principal 
     return new Binder(tables, cluster(), now, user.name());
   }
 
-  /** What each line holds of the input to a COPY FROM or a CREATE TABLE FROM. */
+  /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
   public List<Field> inputFields(Statement statement) {
     if (statement instanceof Statement.CopyIn copy) {
       return binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList();

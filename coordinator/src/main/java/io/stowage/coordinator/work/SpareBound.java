@@ -9,7 +9,7 @@ import java.math.BigDecimal;
 import java.util.Optional;
 import java.util.stream.Stream;
 
-/** A bound for a range partition whose rows suggest none, as when it is empty. */
+/** Chooses where to split a range partition that has no median, for example because it is empty. */
 final class SpareBound {
   private SpareBound() {}
 

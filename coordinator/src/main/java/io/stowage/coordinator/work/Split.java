@@ -39,8 +39,9 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * ALTER TABLE ... SPLIT PARTITION. Only the files that lie across the new bound are written again,
- * and the slices stay as they are, so the table still meets the tables that it met before.
+ * Plans and runs ALTER TABLE ... SPLIT PARTITION. Only the files that span the new bound are
+ * rewritten. The slices stay as they are, so the table remains co-located with the same tables as
+ * before.
  */
 record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
   Work work() {
@@ -192,8 +193,9 @@ record Split(Snapshot snapshot, Settings settings, Table table, int partition) {
   }
 
   /**
-   * The table as if it had only these files, and unless it is routed only their partition. Its
-   * fields' bytes must be proven, so none is claimed.
+   * A manifest of the table with only these files. An unpartitioned table is reduced to one
+   * partition. It claims no bytes for its fields, because the shuffle budget would take those as
+   * proven.
    */
   private Manifest part(List<DataFile> files) {
     long rows = files.stream().mapToLong(DataFile::rows).sum();

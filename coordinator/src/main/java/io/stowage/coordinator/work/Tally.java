@@ -14,7 +14,7 @@ import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
-/** Adds up a job's figures over all its attempts. */
+/** Adds up a job's metrics over all its attempts. */
 public final class Tally {
   /** The catalog keeps the reason for a fallback, and the coordinator's log has all of it. */
   private static final int LONGEST_REASON = 500;
@@ -30,10 +30,13 @@ public final class Tally {
   private int retries;
   private Optional<String> fallback = Optional.empty();
 
-  /** Of the latest attempt alone, as the bytes of earlier ones are outside the byte bound. */
+  /**
+   * The metrics of the latest attempt only. The bytes of earlier attempts count as retry bytes,
+   * outside the byte bound.
+   */
   private final List<Figures> runs = new ArrayList<>();
 
-  /** The job arrives now, and {@code parsing} came before. */
+  /** The job arrives now, after {@code parsing} was spent on its text. */
   public Tally(LongSupplier nanoClock, Duration parsing) {
     this.parsing = parsing;
     this.nanoClock = nanoClock;
@@ -44,7 +47,7 @@ public final class Tally {
     admittedAt = OptionalLong.of(nanoClock.getAsLong());
   }
 
-  /** A wait after admission that counts as time in the queue all the same. */
+  /** Runs a wait that comes after admission, but still counts as time in the queue. */
   public void queueing(Runnable wait) {
     long start = nanoClock.getAsLong();
     try {
@@ -65,8 +68,8 @@ public final class Tally {
   }
 
   /**
-   * The catalog for use while planning. To wait for its answer, as through an election, is not to
-   * plan.
+   * Wraps the catalog for use while planning, so that waiting for it, as during an election, does
+   * not count as planning time.
    */
   public Catalog offTheClock(Catalog catalog) {
     return new Catalog() {
@@ -115,17 +118,17 @@ public final class Tally {
     runs.add(run);
   }
 
-  /** Bytes that a run had moved when a fault stopped it. */
+  /** Records the bytes that a run had moved when a fault stopped it. */
   void wasted(long bytes) {
     retryBytes += bytes;
   }
 
-  /** The plan was out of date. */
+  /** Records that the plan was out of date at Begin. */
   public void replanned() {
     replans++;
   }
 
-  /** An attempt's work was in vain. */
+  /** Records that an attempt failed and the job is tried again. */
   public void retried() {
     retries++;
     retryBytes += counters().shuffledBytes();
@@ -138,7 +141,7 @@ public final class Tally {
     retried();
   }
 
-  /** The figures of a job that sends no rows. */
+  /** The metrics of a job that sends no rows to its client. */
   public Figures figures() {
     return figures(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
   }

@@ -20,7 +20,7 @@ import io.stowage.sql.statement.Statement;
 import java.util.List;
 import java.util.Optional;
 
-/** What statements demand of the tables that they write, and the changes that they make to them. */
+/** Checks the table that a statement writes, and builds the change that Commit applies to it. */
 record Targets(Catalog catalog, Snapshot snapshot) {
   /** Whether IF EXISTS or IF NOT EXISTS leaves the statement nothing to do. */
   boolean isNeedless(Statement statement) {
@@ -56,7 +56,10 @@ record Targets(Catalog catalog, Snapshot snapshot) {
     return new Change.Drop();
   }
 
-  /** The query, with a newly declared range layout laid where those that it aligns with lie. */
+  /**
+   * The query, with a newly declared range layout placed on the same slices as the tables that it
+   * aligns with.
+   */
   Query placed(Statement.Planned statement, Query query) {
     boolean declares =
         statement instanceof Statement.CreateTableAs
@@ -70,7 +73,10 @@ record Targets(Catalog catalog, Snapshot snapshot) {
     return query;
   }
 
-  /** What a run has to publish. An INSERT of no rows has nothing, and so chooses no bounds. */
+  /**
+   * The change to publish after a run. An INSERT of no rows has none, and so does not choose range
+   * bounds.
+   */
   Optional<Change> change(Statement.Planned statement, Query query, Run run, Site site) {
     if (!(run.product() instanceof Product.Files(Change.Contents files))) {
       return Optional.empty();
@@ -149,7 +155,10 @@ record Targets(Catalog catalog, Snapshot snapshot) {
         written.files());
   }
 
-  /** Without rows, a declared spread stays as it was declared, open or not. */
+  /**
+   * Without rows, a declared partitioning stays as it was declared, even if its bounds are still
+   * open.
+   */
   private static Change.Contents openIfEmpty(Change.Contents written, Write write) {
     if (!written.files().isEmpty() || write.spread().isEmpty()) {
       return written;

@@ -1,6 +1,6 @@
 /**
- * What each kind of statement does in one attempt: what it needs at Begin, what it runs, and what
- * it would publish.
+ * Plans each kind of statement for one attempt: what Begin must verify, what runs on the workers,
+ * and what Commit publishes.
  */
 @NullMarked
 package io.stowage.coordinator.work;

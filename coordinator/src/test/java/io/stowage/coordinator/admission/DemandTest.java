@@ -14,13 +14,13 @@ class DemandTest {
   }
 
   @Test
-  void placesThatNobodyNeedsAreDividedEqually() {
+  void unusedCapacityIsDividedEqually() {
     assertShares(Map.of(), 6, 6);
     assertShares(Map.of("A", Map.of("ann", 4)), 8, 4);
   }
 
   @Test
-  void anIdleCoordinatorLendsAllItsPlaces() {
+  void anIdleCoordinatorLendsAllItsCapacity() {
     assertShares(Map.of("A", Map.of("ann", 100)), 12, 0);
   }
 

@@ -84,7 +84,7 @@ class GateTest {
   }
 
   @Test
-  void aQueueIsLongByItsTimeAndAPlaceFarBackOnlyBehindItsOwnUsersJobs() {
+  void crowdingIsMeasuredInTimeAndOnlyAUsersOwnJobsPutATicketFarBack() {
     Gate gate = gate(1, 100);
     Gate.Place first = gate.enter("a");
     nanos += Duration.ofSeconds(6).toNanos();
@@ -98,7 +98,7 @@ class GateTest {
   }
 
   @Test
-  void capacityFollowsTheClusterAndAPlaceGivenUpIsFree() {
+  void capacityFollowsTheClusterAndAClosedTicketFreesItsPosition() {
     Gate gate = gate(1, 1);
     gate.enter("a");
     gate.enter("a").close();

@@ -53,7 +53,7 @@ class RoomTest {
   }
 
   @Test
-  void seizedMemoryCountsAndTheRoomFollowsTheCluster() {
+  void memoryClaimedWithoutWaitingCountsAndCapacityFollowsTheCluster() {
     room.claim(600);
     Room.Claim seized = room.seize(600);
     Room.Claim next = room.claim(300);

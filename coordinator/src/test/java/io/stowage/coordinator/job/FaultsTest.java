@@ -54,7 +54,7 @@ class FaultsTest extends OnCluster {
   }
 
   @Test
-  void aSilentCatalogMeansAnUnknownOutcomeThatIsSettledLater() {
+  void anUnreachableCatalogMeansAnUnknownOutcomeThatIsResolvedLater() {
     makeT("");
     for (String key : List.of("", "k")) {
       cluster.first().tap =
@@ -156,7 +156,7 @@ class FaultsTest extends OnCluster {
   }
 
   @Test
-  void aFaultOfOurOwnIsTriedOnceMoreWithTheNaivePlan() {
+  void anInternalErrorIsRetriedWithTheNaivePlan() {
     makeT("PARTITIONED BY HASH (k)");
     cluster
         .first()
@@ -173,7 +173,7 @@ class FaultsTest extends OnCluster {
   }
 
   @Test
-  void anHeirThatIsTakenForDeadAdoptsTheSameJobAgain() {
+  void aSuccessorThatIsDeclaredDeadAdoptsTheSameJobAgain() {
     makeT("");
     TestCluster.Node heir = cluster.addCoordinator(0);
     try (var owner = new TestCluster.Hold();
@@ -192,7 +192,7 @@ class FaultsTest extends OnCluster {
   }
 
   @Test
-  void aLateQuestionAboutGarbageDoesNotBringADiscardedCopyBack() {
+  void aDelayedGarbageQueryDoesNotBringADiscardedReplicaBack() {
     makeT("");
     TestCluster.eventually(() -> cluster.manifest("t").files().getFirst().holders().size() == 3);
     DataFile file = cluster.manifest("t").files().getFirst();

@@ -88,7 +88,7 @@ class KeysTest extends OnCluster {
   }
 
   @Test
-  void aQuerySentAgainNeverSeemsEmpty() {
+  void aRepeatedQueryGetsAnErrorAndNotAnEmptyResult() {
     client.run("SET job_key = 'q'; SELECT 1");
     assertThat(client.error("SET job_key = 'q'; SELECT 1")).contains("results are not kept");
   }

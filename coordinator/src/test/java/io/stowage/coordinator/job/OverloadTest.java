@@ -47,7 +47,7 @@ class OverloadTest extends OnCluster {
   }
 
   @Test
-  void refusalsThatMeetShareALogEntryAndEachHasItsRow() {
+  void concurrentRefusalsShareALogEntryAndEachHasItsRow() {
     makeT("");
     try (var _ = cluster.holdTasks()) {
       TestCluster.Node node = full();
@@ -68,7 +68,7 @@ class OverloadTest extends OnCluster {
   }
 
   @Test
-  void aBusyCoordinatorBorrowsThePlacesOfAnIdleOne() {
+  void aBusyCoordinatorBorrowsTheCapacityOfAnIdleOne() {
     makeT("");
     try (var _ = cluster.holdTasks()) {
       TestCluster.Node busy = cluster.addCoordinator(100);
@@ -97,7 +97,7 @@ class OverloadTest extends OnCluster {
   }
 
   @Test
-  void aWriteThatIsLetInUnparsedFailsOnRecordIfItIsUnsound() {
+  void aWriteAdmittedUnparsedIsRecordedAsFailedIfItIsInvalid() {
     makeT("");
     String unsound = "CREATE TABLE u AS SELECT FROM WHERE";
     Client late;

@@ -37,7 +37,7 @@ class SystemTablesTest extends OnCluster {
   }
 
   @Test
-  void aPlainLookNeedsNoWorker() {
+  void aSimpleQueryNeedsNoWorker() {
     cluster.engine().workers().forEach(cluster::bury);
     assertThat(
             client.run(

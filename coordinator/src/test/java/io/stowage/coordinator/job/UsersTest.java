@@ -147,7 +147,7 @@ class UsersTest extends OnCluster {
   }
 
   @Test
-  void aDecreeSentAgainUnderItsKeyIsNotCarriedOutAgain() {
+  void anAccessCommandSentAgainUnderItsKeyIsNotCarriedOutAgain() {
     makeT("");
     String grant = "SET job_key = 'g'; GRANT SELECT ON t TO eve";
     client.run(grant + "; REVOKE SELECT ON t FROM eve");

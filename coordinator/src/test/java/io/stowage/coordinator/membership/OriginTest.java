@@ -61,7 +61,7 @@ final class OriginTest {
   }
 
   @Test
-  void aServingWorkerOfAnEarlierCatalogGetsNoVerdictThoughItsNumberFits() {
+  void aWorkerOfAnEarlierCatalogIsRejectedEvenIfItsIncarnationMatches() {
     Member stranger = new Member(WORKER, register(Optional.empty()).incarnation(), EARLIER);
     assertThat(registrar.heartbeat(stranger, List.of(), WorkerLoad.IDLE).current()).isFalse();
     assertThatThrownBy(() -> registrar.findGarbage(stranger, 0, List.of()))

@@ -108,7 +108,7 @@ class RegistrarTest {
   }
 
   @Test
-  void aCoordinatorThatWasPausedAccusesNobodyAndComesBackAsAnother() {
+  void aPausedCoordinatorDeclaresNobodyDeadAndRegistersAgain() {
     CoordinatorId before = viewOfB.self();
     pass(10, List.of(a), () -> beat(a, workers));
     assertThat(catalog.topology().coordinators())
@@ -123,7 +123,7 @@ class RegistrarTest {
   }
 
   @Test
-  void aCoordinatorThatIsCutOffFromAllButTheCatalogThrowsNobodyOut() {
+  void aCoordinatorCutOffFromAllButTheCatalogDeclaresNobodyDead() {
     reachable.clear();
     pass(30, List.of(a, b), () -> beat(a, workers));
     assertThat(serving()).containsOnly(true);

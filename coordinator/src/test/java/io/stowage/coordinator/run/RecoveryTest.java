@@ -54,7 +54,7 @@ final class RecoveryTest {
   }
 
   @Test
-  void piecesLostWithAWorkerAreMadeAgainThroughEveryEarlierStage() throws InterruptedException {
+  void outputsLostWithAWorkerAreRecomputedThroughEveryEarlierStage() throws InterruptedException {
     AtomicBoolean killed = new AtomicBoolean();
     rig.interceptor =
         (stage, _, send) -> {
@@ -98,7 +98,7 @@ final class RecoveryTest {
   }
 
   @Test
-  void aStragglerGetsARival() throws InterruptedException {
+  void aStragglerGetsASpeculativeTask() throws InterruptedException {
     rig.interceptor =
         (stage, tasks, send) ->
             stage.id() == 1 && tasks.getFirst().worker().name().equals("w2")

@@ -43,7 +43,7 @@ class HomeAssignmentTest {
   }
 
   @Test
-  void andStaysSpreadWhenItHasLostItsPlace() {
+  void aDeadWorkersShareStaysSpreadAfterItLeavesThePlacement() {
     assertSpread(
         placement.adjustedTo(workers.stream().filter(it -> !it.id().equals(DEAD)).toList()));
   }

@@ -18,8 +18,9 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Carries out decrees. Every check comes before the first change, so one that fails leaves no
- * trace.
+ * Executes access commands: CREATE, ALTER and DROP USER, GRANT, REVOKE, a change of owner, and the
+ * cancelling of a job. Every check comes before the first change, so a command that fails changes
+ * nothing.
  */
 public final class Decrees {
   private static final int MAX_USERS = 10_000;
@@ -35,7 +36,7 @@ public final class Decrees {
     this.cancel = cancel;
   }
 
-  /** Acts for the user who sent {@code job}, or throws. */
+  /** Executes the command with the rights of the user who submitted {@code job}, or throws. */
   public void enact(Decree decree, Job job) {
     User actor = rights.acting(job.submission().principal());
     switch (decree) {
@@ -121,7 +122,10 @@ public final class Decrees {
     rights.grants.addAll(fresh);
   }
 
-  /** A REVOKE that would leave its grantee with the privilege must not seem to have worked. */
+  /**
+   * Fails if the grantee would keep the privilege through a grant on ALL TABLES, so that such a
+   * REVOKE does not seem to have worked.
+   */
   private void revoke(User actor, Decree.Privileges privileges) {
     Set<Grant> named = spelledOut(actor, privileges).collect(Collectors.toCollection(TreeSet::new));
     if (privileges.tables().isEmpty()) {
@@ -145,7 +149,10 @@ public final class Decrees {
         : Optional.of(new Grant(Grant.ALL_TABLES, grant.grantee(), grant.privilege()));
   }
 
-  /** The single grants, once the actor is known to have a say in them. */
+  /**
+   * Checks that the actor may grant these privileges, and returns one grant for each table, grantee
+   * and privilege.
+   */
   private Stream<Grant> spelledOut(User actor, Decree.Privileges privileges) {
     List<String> tables =
         privileges.tables().isEmpty() ? List.of(Grant.ALL_TABLES) : privileges.tables();

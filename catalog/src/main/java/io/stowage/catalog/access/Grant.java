@@ -3,10 +3,13 @@ package io.stowage.catalog.access;
 import io.stowage.model.access.Privilege;
 import java.util.Comparator;
 
-/** A row of {@code system.grants}. A table's grants sort together. */
+/**
+ * One privilege of one user on one table: a row of {@code system.grants}. Grants sort by table
+ * first.
+ */
 public record Grant(String table, String grantee, Privilege privilege)
     implements Comparable<Grant> {
-  /** In place of a table: all of them, other than {@code system.jobs}. No table has this name. */
+  /** Stands for all tables other than {@code system.jobs}. No real table has this name. */
   public static final String ALL_TABLES = "";
 
   private static final Comparator<Grant> ORDER =

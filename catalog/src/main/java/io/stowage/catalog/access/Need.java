@@ -2,11 +2,13 @@ package io.stowage.catalog.access;
 
 import io.stowage.catalog.job.Change;
 
-/** What a statement needs of a table, if the table exists. */
+/**
+ * A privilege that a statement requires on a table. It is not required if the table does not exist.
+ */
 public record Need(String table, Right right) {
-  /** An owner has them all. */
+  /** The kinds of privilege. A table's owner has all of them. */
   public enum Right {
-    /** Anybody may learn that a name is taken. */
+    /** No privilege is required, since anybody may learn that a table's name is taken. */
     NONE,
     SELECT,
     INSERT,

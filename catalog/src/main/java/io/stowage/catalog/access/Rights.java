@@ -17,9 +17,11 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
-/** The users, the tables' owners and the grants, and what follows from them. */
+/**
+ * Stores the users, the owners of tables and the grants, and decides from them what a user may do.
+ */
 public final class Rights {
-  /** A table that is not listed is the admin's. */
+  /** The owner of a table. A table without such a record belongs to the admin. */
   public record Ownership(String table, String owner) {}
 
   final NavigableMap<String, User> users = new TreeMap<>();
@@ -58,7 +60,7 @@ public final class Rights {
     return owners.getOrDefault(table, Users.ADMIN);
   }
 
-  /** Throws unless the user has all that is needed. */
+  /** Throws unless the user has all the required privileges. */
   public void require(Principal principal, List<Need> needs) {
     User user = acting(principal);
     for (Need need : needs) {
@@ -76,7 +78,10 @@ public final class Rights {
     return allows(user, Need.of(table, change));
   }
 
-  /** Notes a change that is about to be published. A table that is replaced keeps its rights. */
+  /**
+   * Updates owners and grants for a change that is about to be published. A table that is replaced
+   * keeps its owner and its grants.
+   */
   public void follow(String user, String table, Change change) {
     if (change instanceof Change.Drop) {
       owners.remove(table);
@@ -95,7 +100,10 @@ public final class Rights {
         tablesOpenTo(user, Privilege.SELECT::equals));
   }
 
-  /** Those that the user owns or has one of these privileges on, unless that is all of them. */
+  /**
+   * Returns the tables that the user owns or has one of these privileges on, or empty if that is
+   * true of all tables.
+   */
   private Optional<Set<String>> tablesOpenTo(User user, Predicate<Privilege> counts) {
     Set<String> tables = new TreeSet<>();
     grants.stream()
@@ -110,7 +118,10 @@ public final class Rights {
     return Optional.of(tables);
   }
 
-  /** A session outlives its user, but can do no more, even if another user gets the name. */
+  /**
+   * Returns the user, or throws if that user has been dropped. A session can outlive its user, but
+   * it can do nothing more, even if a new user is created under the same name.
+   */
   public User acting(Principal principal) {
     return find(principal)
         .orElseThrow(

@@ -5,14 +5,15 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Which rows of the system tables a user is shown.
+ * Decides which rows of the system tables a user is shown.
  *
- * @param tables those that the user owns or has a privilege on, unless that is all of them
- * @param readable likewise, those whose rows the user may read
+ * @param tables the tables that the user owns or has a privilege on, or empty if that is true of
+ *     all tables
+ * @param readable the tables whose rows the user may read, or empty if the user may read all tables
  */
 public record Sight(
     User user, boolean allJobs, Optional<Set<String>> tables, Optional<Set<String>> readable) {
-  /** Known without asking. */
+  /** The admin sees everything, so the catalog need not be asked. */
   public static final Sight OF_ADMIN =
       new Sight(User.ADMIN, true, Optional.empty(), Optional.empty());
 
@@ -24,7 +25,9 @@ public record Sight(
     return tables.map(names -> names.contains(table)).orElse(true);
   }
 
-  /** Range bounds are values of rows. */
+  /**
+   * The bounds of range partitions are values from the table's rows, so only its readers see them.
+   */
   public boolean seesBoundsOf(String table) {
     return readable.map(names -> names.contains(table)).orElse(true);
   }

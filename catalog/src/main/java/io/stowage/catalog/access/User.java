@@ -14,9 +14,10 @@ import java.util.stream.Stream;
 /**
  * A row of {@code system.users}.
  *
- * @param password without one, the catalog cannot log the user in
- * @param since the job that created the user. Older jobs under this name were somebody else's.
- * @param limits those that differ from the defaults
+ * @param password a user without a password cannot log in through the catalog
+ * @param since the id of the job that created the user. Older jobs under this name belong to an
+ *     earlier user of the same name.
+ * @param limits the limits that differ from the defaults
  */
 public record User(
     String name,

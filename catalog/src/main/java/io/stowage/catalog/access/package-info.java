@@ -1,4 +1,4 @@
-/** Users, owners and grants, and who may do what. */
+/** Users, table owners and grants, and the checks of privileges that follow from them. */
 @NullMarked
 package io.stowage.catalog.access;
 

@@ -15,7 +15,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
-/** The catalog: {@code catalog.call(new Begin(...))}. Calls block, and are safe from any thread. */
+/**
+ * The client interface of the catalog, used as in {@code catalog.call(new Begin(...))}. Calls
+ * block, and may be made from any thread.
+ */
 public interface Catalog {
   /**
    * Sends a request and returns its answer.
@@ -27,12 +30,12 @@ public interface Catalog {
    */
   <R> R call(Request<R> request);
 
-  /** The processes that keep the catalog, each asked now. A catalog in memory has none. */
+  /** Asks each member of the catalog for its status. An in-memory catalog has no members. */
   default List<CatalogMember> members() {
     return List.of();
   }
 
-  /** The tables of these names that exist, from one state of the catalog. */
+  /** Returns those of the named tables that exist, all from one consistent state of the catalog. */
   default Tables tables(Collection<String> names) {
     List<Need> needs = names.stream().map(name -> new Need(name, Need.Right.NONE)).toList();
     return Tables.of(call(new Query.ReadTables(Principal.ADMIN, needs)).tables());
@@ -56,7 +59,7 @@ public interface Catalog {
     return jobs(new Query.ListJobs(JobFilter.ALL, false, true, Query.MAX_PAGE));
   }
 
-  /** Likewise, those of this page and of the pages after it. */
+  /** The jobs of this page and of all pages after it, read as the stream is consumed. */
   default Stream<Job> jobs(Query.ListJobs first) {
     return new JobScan(this::call, first).jobs();
   }

@@ -4,7 +4,10 @@ import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
 import java.util.Optional;
 
-/** A member of the catalog, as a client finds it. One never heard from goes by its address. */
+/**
+ * A member of the catalog, as a client sees it. A member that has never answered is named by its
+ * address.
+ */
 public record CatalogMember(
     String name, String machine, Address address, State state, Optional<Release> release) {
   public enum State {

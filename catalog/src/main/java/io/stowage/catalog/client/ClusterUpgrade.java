@@ -15,7 +15,8 @@ public record ClusterUpgrade(int clusterVersion, List<NodeRelease> nodes) {
   /**
    * One node.
    *
-   * @param release the last that it was seen to run. That of a member which is down is not known.
+   * @param release the release that the node was last seen to run. It is unknown for a catalog
+   *     member that is down.
    */
   public record NodeRelease(String name, boolean up, Optional<Release> release) {}
 
@@ -55,8 +56,8 @@ public record ClusterUpgrade(int clusterVersion, List<NodeRelease> nodes) {
   }
 
   /**
-   * Raises the cluster's version to the target, for good. The catalog checks its live workers and
-   * coordinators again as it does so. It cannot check its own members: one that has been rolled
+   * Raises the cluster's version to the target, permanently. The catalog checks its live workers
+   * and coordinators again as it does so. It cannot check its own members: one that has been rolled
    * back since stops at this command.
    *
    * @param ignoreDown whether to go on without nodes that are down; they are refused from then on,

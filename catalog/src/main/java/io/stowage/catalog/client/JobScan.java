@@ -11,10 +11,12 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Reads jobs in the order of their ids. Decoding them is what takes the time, so after the first
- * page it asks for several at once. After job 1000, a round asks for ids 1001 to 2000, 2001 to 3000
- * and so on, none of which can overflow a page. The round's last page is open at its far end, so it
- * crosses any gap in the ids, and is short only when there are no more jobs.
+ * Reads the job history in the order of job ids. Decoding jobs is the slow part, so after the first
+ * page it requests several pages at once.
+ *
+ * <p>For example, after job 1000 one round requests ids 1001 to 2000, 2001 to 3000 and so on. None
+ * of these ranges can overflow a page. The last range of a round has no upper end, so it crosses
+ * any gap in the ids, and its page is short only when there are no more jobs.
  */
 record JobScan(Function<ListJobs, List<Job>> read, ListJobs first) {
   private static final int PAGES_PER_ROUND = 8;

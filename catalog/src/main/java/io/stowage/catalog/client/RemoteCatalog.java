@@ -40,16 +40,16 @@ import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /**
- * The catalog's members, as one catalog. It finds the leader, and sends a request again until it is
- * answered or patience ends.
+ * A client of the replicated catalog. It finds the leader among the members, and retries a request
+ * until it is answered or the timeout has passed.
  */
 public final class RemoteCatalog implements Catalog {
-  /** Outlasts several elections. */
+  /** Long enough for several leader elections. */
   public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
 
   /**
-   * Short, so that a frozen leader is soon left; doubled for a member that lets it pass, so that a
-   * slow request still ends.
+   * The first deadline is short, so that the client soon gives up on a frozen leader. It is doubled
+   * each time a member misses it, so that a slow request still completes.
    */
   private static final Duration FIRST_DEADLINE = Duration.ofSeconds(2);
 
@@ -71,7 +71,7 @@ public final class RemoteCatalog implements Catalog {
     this(transport, members, patience, Optional::empty);
   }
 
-  /** Once there is an {@code origin}, a catalog of any other rejects every call. */
+  /** Once {@code origin} supplies a value, a catalog with any other origin rejects every call. */
   public RemoteCatalog(
       Transport transport,
       List<Address> members,
@@ -108,7 +108,10 @@ public final class RemoteCatalog implements Catalog {
     return members.stream().map(this::member).toList();
   }
 
-  /** Writes the catalog as it now is to a file, which appears whole and checked or not at all. */
+  /**
+   * Writes the catalog's current state to a file. The file appears only when it is complete and its
+   * checksum has been verified.
+   */
   public void backUp(Path file) {
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
@@ -123,7 +126,7 @@ public final class RemoteCatalog implements Catalog {
     }
   }
 
-  /** What one member says of itself; empty if it does not answer. */
+  /** Returns the status that one member reports, or empty if it does not answer. */
   public Optional<MemberStatus> describe(Address member) {
     try {
       MemberStatus status =
@@ -204,7 +207,10 @@ public final class RemoteCatalog implements Catalog {
             .formatted(patience.toSeconds(), String.join("; ", excuses.values())));
   }
 
-  /** Lets the first tries follow each other at once. False if the caller is interrupted. */
+  /**
+   * Waits before a retry, except during the first pass over the members. Returns false if the
+   * thread is interrupted.
+   */
   private boolean pause(int tries) {
     try {
       Thread.sleep(tries <= members.size() ? 0 : Math.min(tries, 4 * PAUSE_MILLIS) + PAUSE_MILLIS);

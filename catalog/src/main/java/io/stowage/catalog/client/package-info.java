@@ -1,4 +1,4 @@
-/** The catalog as coordinators use it. */
+/** The client side of the catalog, which coordinators and the command line use. */
 @NullMarked
 package io.stowage.catalog.client;
 

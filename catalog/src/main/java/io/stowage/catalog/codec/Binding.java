@@ -2,7 +2,7 @@ package io.stowage.catalog.codec;
 
 import java.util.function.Function;
 
-/** Converts one Java value to what a protobuf field holds for it, and back. */
+/** Converts a Java value to the value that a protobuf field holds for it, and back. */
 record Binding(Function<Object, Object> toProto, Function<Object, Object> fromProto) {
   static final Binding IDENTITY = new Binding(value -> value, value -> value);
 

@@ -23,7 +23,10 @@ import java.util.stream.Stream;
 
 /** Writes a Java value into one field of a message, and reads it from there. */
 record FieldBinding(BiConsumer<Object, Message.Builder> writer, Function<Message, Object> reader) {
-  /** Fails unless this field of {@code owner} can hold every value of the type. */
+  /**
+   * Creates the binding, and fails unless this field of {@code owner} can hold every value of the
+   * type.
+   */
   static FieldBinding of(TypeToken<?> type, Message owner, FieldDescriptor field) {
     Class<?> raw = type.getRawType();
     require(field.isRepeated() == isCollection(raw), type, field);
@@ -47,7 +50,10 @@ record FieldBinding(BiConsumer<Object, Message.Builder> writer, Function<Message
         from -> value.fromProto().apply(from.getField(field)));
   }
 
-  /** A component that has been added but not used must leave no trace for older releases. */
+  /**
+   * Leaves an empty message unset, so that a new component that is not used yet stays invisible to
+   * older releases.
+   */
   private static void setUnlessEmpty(Message.Builder to, FieldDescriptor field, Object value) {
     boolean empty = value instanceof Message message && message.getSerializedSize() == 0;
     if (!empty || field.getContainingOneof() != null) {
@@ -55,7 +61,7 @@ record FieldBinding(BiConsumer<Object, Message.Builder> writer, Function<Message
     }
   }
 
-  /** Whether the type stands for no value or for many. */
+  /** Whether the type is an optional or a collection. */
   static boolean isContainer(Class<?> type) {
     return type == Optional.class || isCollection(type);
   }
@@ -121,7 +127,9 @@ record FieldBinding(BiConsumer<Object, Message.Builder> writer, Function<Message
         });
   }
 
-  /** For the one value of a plain field, or for each value of a repeated one. */
+  /**
+   * Returns the binding for the value of a singular field, or for each element of a repeated field.
+   */
   private static Binding element(TypeToken<?> type, Message owner, FieldDescriptor field) {
     Class<?> java = type.wrap().getRawType();
     return switch (field.getJavaType()) {

@@ -8,7 +8,10 @@ import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** The first bytes of the catalog's own files. Builds that had no schemas did not write them. */
+/**
+ * The magic bytes at the start of the catalog's own files. Builds from before the formats had
+ * versions did not write them.
+ */
 public final class FileSignature {
   private static final byte[] BYTES = "stowage\n".getBytes(StandardCharsets.US_ASCII);
 
@@ -18,7 +21,10 @@ public final class FileSignature {
     out.write(BYTES);
   }
 
-  /** Call it only on a file whose checksum is right, so that damage is not taken for age. */
+  /**
+   * Throws unless the signature comes next. Verify the file's checksum first, so that a damaged
+   * file is not reported as one of an old format.
+   */
   public static void require(InputStream in, String file) throws IOException {
     if (!Arrays.equals(in.readNBytes(BYTES.length), BYTES)) {
       throw new StowageException(

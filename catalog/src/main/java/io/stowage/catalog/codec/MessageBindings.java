@@ -119,7 +119,10 @@ final class MessageBindings {
         });
   }
 
-  /** A sealed case that has no field of its own is replaced by its cases. */
+  /**
+   * Returns the subtypes that have a field in the oneof. A sealed subtype without a field of its
+   * own is replaced by its subtypes.
+   */
   private static Stream<Class<?>> cases(Class<?> type, Descriptor message) {
     return Stream.of(type.getPermittedSubclasses())
         .flatMap(
@@ -143,7 +146,10 @@ final class MessageBindings {
     return to.build();
   }
 
-  /** A field that nothing reads would be lost, so it must be marked as deprecated. */
+  /**
+   * Requires every field to be bound or marked as deprecated, since the value of an unbound field
+   * would be lost.
+   */
   private static void requireFieldCount(Descriptor message, int bound, Class<?> type) {
     if (message.getFields().stream().filter(it -> !it.getOptions().getDeprecated()).count()
         != bound) {

@@ -20,7 +20,8 @@ import io.stowage.protocol.version.VersionWire;
  *
  * <p>A list or a set is a repeated field, and a map is a map. Where one of these or an optional is
  * nested in another, the inner one is a message with a single field. A field that was not written
- * reads as zero, or as empty. {@link ValueBindings} lists the types that have forms of their own.
+ * reads as zero, or as empty. {@link ValueBindings} lists the types that have hand-written
+ * conversions.
  */
 public final class ProtoCodec<T, M extends Message> {
   private final Class<T> type;

@@ -23,7 +23,7 @@ import java.util.function.Function;
 
 /** The types that are not bound by reflection: scalars, names, and the model's values. */
 final class ValueBindings {
-  /** By the Java type, and the class of what the field holds. */
+  /** The bindings, keyed by the Java class and by the class of the protobuf field's value. */
   private static final Map<List<Class<?>>, Binding> ALL = new HashMap<>();
 
   static {

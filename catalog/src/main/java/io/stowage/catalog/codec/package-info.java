@@ -1,4 +1,4 @@
-/** Requests, replies and stored records as bytes. */
+/** Converts the catalog's requests, replies and stored records to protobuf messages and back. */
 @NullMarked
 package io.stowage.catalog.codec;
 

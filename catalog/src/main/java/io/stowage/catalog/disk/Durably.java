@@ -12,7 +12,7 @@ import java.util.stream.Stream;
 public final class Durably {
   private Durably() {}
 
-  /** Puts a file or folder in the place of another, all at once. */
+  /** Atomically renames a file or folder over another, and syncs both it and its parent folder. */
   public static void move(Path from, Path to) throws IOException {
     sync(from);
     Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);

@@ -15,7 +15,10 @@ import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 import java.util.zip.CheckedOutputStream;
 
-/** A snapshot or a backup: an image of the catalog, and its CRC32C. */
+/**
+ * Reads and writes snapshot and backup files. Each holds an image of the catalog, followed by its
+ * CRC32C.
+ */
 public final class ImageFile {
   private ImageFile() {}
 
@@ -32,7 +35,7 @@ public final class ImageFile {
     Durably.sync(file);
   }
 
-  /** Checks the whole file before it believes any of it. */
+  /** Verifies the checksum of the whole file before it decodes any of it. */
   public static CatalogImage read(Path file) throws IOException {
     verify(file);
     try (InputStream in = Files.newInputStream(file)) {

@@ -23,18 +23,21 @@ import java.util.Optional;
 import java.util.UUID;
 
 /**
- * All that one member keeps, locked for one process: a small card that says whose it is, and
- * Ratis's log and snapshots under {@code raft}.
+ * The data folder of one catalog member, locked for one process. It holds a small metadata file,
+ * named {@code card}, that identifies the member, and Ratis's log and snapshots under {@code raft}.
  */
 public final class MemberFolder implements AutoCloseable {
-  /** Whose folder it is. Members are numbered by their addresses, so those must never change. */
+  /**
+   * Identifies the member that the folder belongs to. Members are numbered in the order of their
+   * addresses, so those must never change.
+   */
   public record Owner(UUID cluster, List<Address> members, Address self) {}
 
   /**
-   * What a member remembers beside its log.
+   * What a member stores outside its Raft log.
    *
    * @param promised the highest epoch that may be in use
-   * @param blank whether the folder has been empty, and has not been caught up since
+   * @param blank whether the folder was found empty, and the member has not caught up since
    */
   record Card(Owner owner, long promised, boolean blank) {}
 
@@ -109,8 +112,8 @@ public final class MemberFolder implements AutoCloseable {
   }
 
   /**
-   * Moves a log that cannot be read to {@code damaged}, in place of the last such, and starts
-   * blank.
+   * Moves an unreadable log to the folder {@code damaged}, replacing any earlier one, and marks the
+   * member as blank.
    */
   public synchronized void setAside() throws IOException {
     write(new Card(card.owner(), card.promised(), true));
@@ -121,7 +124,7 @@ public final class MemberFolder implements AutoCloseable {
     Durably.move(raft(), aside);
   }
 
-  /** Throws unless the disk takes as much, just now, as a new segment of the log needs. */
+  /** Throws unless the disk can take a write as large as a new segment of the log. */
   public void requireWritable() throws IOException {
     Path probe = Files.createDirectories(root).resolve("probe");
     try {
@@ -150,7 +153,7 @@ public final class MemberFolder implements AutoCloseable {
     card = next;
   }
 
-  /** A damaged card is no better than none. */
+  /** Returns empty if the metadata file is missing or damaged. */
   private static Optional<Card> readCard(Path file) throws IOException {
     byte[] checked = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
     if (checked.length <= Integer.BYTES) {

@@ -1,4 +1,7 @@
-/** A member's folder, and the files that hold whole states of the catalog. */
+/**
+ * A catalog member's data folder, and the snapshot and backup files that hold a whole state of the
+ * catalog.
+ */
 @NullMarked
 package io.stowage.catalog.disk;
 

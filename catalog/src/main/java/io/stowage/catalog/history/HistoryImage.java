@@ -14,7 +14,8 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * The history and the keys in a snapshot. Their blocks are neither decoded nor compressed again.
+ * The job history and the idempotency keys as a part of a snapshot. Their compressed blocks are
+ * copied as they are, without decoding.
  */
 public final class HistoryImage {
   public static final HistoryImage EMPTY = new Reader().image();

@@ -9,14 +9,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The jobs that have ended, within bounds on their number and their bytes. Refusals have bounds of
- * their own, so a flood pushes out nothing else. If statements are long, older jobs give up most of
- * their text before any job is forgotten.
+ * Stores the jobs that have ended, within limits on their number and their size. Refused jobs have
+ * separate limits, so a flood of refusals evicts nothing else. If statements are long, the text of
+ * older jobs is shortened before any job is evicted.
  */
 public final class JobHistory {
   /** What a history may hold, in jobs and in compressed bytes. */
   record Bounds(int jobs, long recentBytes, long olderBytes, int refusals, long refusalBytes) {
-    /** At the target of 9,000 jobs an hour, 55 hours. */
+    /** These limits keep 55 hours of history at the target rate of 9,000 jobs an hour. */
     static final Bounds DEFAULT = new Bounds(500_000, 48 << 20, 80 << 20, 100_000, 16 << 20);
   }
 
@@ -55,8 +55,8 @@ public final class JobHistory {
     }
 
     /**
-     * In no order, at least the {@code limit} oldest or newest of the jobs that may pass the
-     * filter. A few of them may not pass it.
+     * Returns, unordered, at least the {@code limit} oldest or newest jobs that pass the filter.
+     * The result may also include a few jobs that do not pass it.
      */
     public Stream<Job> select(JobFilter filter, int limit, boolean newest) {
       List<Condition> conditions = JobTags.conditions(filter);

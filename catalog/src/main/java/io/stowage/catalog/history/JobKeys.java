@@ -14,7 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 
-/** The keys of the jobs that ended in the last 24 hours. */
+/** Stores the idempotency keys of the jobs that ended in the last 24 hours. */
 public final class JobKeys {
   public static final long LIFE_MS = Duration.ofHours(24).toMillis();
 
@@ -39,7 +39,10 @@ public final class JobKeys {
     image.keys.tags(USER_TAG).forEach(byUser::add);
   }
 
-  /** Identifies a submission's key, if it has one. A later user of the same name has other keys. */
+  /**
+   * Returns a digest of the submission's user and key, if it has a key. A later user of the same
+   * name gets different digests.
+   */
   public static Optional<ByteString> digest(Submission submission) {
     return submission
         .key()
@@ -66,7 +69,7 @@ public final class JobKeys {
         tagOf(key), use -> use.key().equals(key) && now.earliest() <= use.expiresAt());
   }
 
-  /** For a job that has just ended. */
+  /** Records the key of a job that has just ended. */
   public void add(ByteString key, Job job, CatalogTime now) {
     Submission submission = job.submission();
     log.append(
@@ -82,7 +85,7 @@ public final class JobKeys {
     byUser.add(Long.hashCode(submission.userSince()));
   }
 
-  /** Frees the room of expired keys. */
+  /** Removes expired keys. */
   public void sweep(CatalogTime now) {
     long cutoff = now.earliest() - Math.floorMod(now.earliest(), SWEEP_MS);
     if (cutoff != sweptUpTo) {

@@ -10,7 +10,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
-/** What the history can select jobs by without decoding them. */
+/**
+ * Defines the tags by which the history can select jobs without decoding them: hashes of the token,
+ * key, user, target and state, and the minute of submission.
+ */
 final class JobTags {
   private static final int KEY = 1;
   private static final int USER = 2;
@@ -32,12 +35,18 @@ final class JobTags {
 
   private JobTags() {}
 
-  /** The language specifies a string's hash. The factor spreads similar strings over an index. */
+  /**
+   * Hashes a value. Java specifies a string's hash code, so it can be stored. The multiplier
+   * spreads similar strings over the index.
+   */
   static int of(Object value) {
     return value.toString().hashCode() * 0x9E3779B9;
   }
 
-  /** Every job that passes the filter meets these, and so may a few others. */
+  /**
+   * Returns conditions on tags that every job passing the filter meets. A few other jobs may meet
+   * them too.
+   */
   static List<Condition> conditions(JobFilter filter) {
     List<Condition> conditions = new ArrayList<>();
     addAmong(KEY, filter.keys(), conditions);

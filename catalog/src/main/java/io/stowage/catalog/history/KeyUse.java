@@ -12,11 +12,11 @@ import io.stowage.model.error.SqlState;
 import java.util.Optional;
 
 /**
- * What a job key stands for once its job has ended. It has a fixed size, and is enough to answer a
- * repeat even if the job has left the history.
+ * What is kept under an idempotency key once its job has ended. It has a fixed size, and is enough
+ * to answer a repeated submission even after the job has left the history.
  *
  * @param key a digest of the user and the key
- * @param userSince which user it counts against
+ * @param userSince identifies the user whose quota the key counts against
  */
 public record KeyUse(
     ByteString key,
@@ -27,7 +27,7 @@ public record KeyUse(
     Optional<SqlState> error,
     long outputRows,
     long expiresAt) {
-  /** As much of the job as a repeat of it needs to be told. */
+  /** Rebuilds as much of the job as is needed to answer a repeated submission. */
   public Job asJob(Submission repeat) {
     Optional<Failure> failure =
         error.map(

@@ -13,7 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntPredicate;
 
-/** Some records, compressed together. It is immutable, and goes into a snapshot as it is. */
+/**
+ * A block of records that are compressed together. It is immutable, and is copied into a snapshot
+ * as it is.
+ */
 final class RecordBlock {
   private final long[] ranks;
 

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records that never change, in the order in which they came. The latest few are objects, and the
- * others are in compressed blocks. For one thread; others read its {@link #image}.
+ * An append-only log of immutable records. The latest few are kept as objects, and the others in
+ * compressed blocks. Only one thread may use it; other threads read its {@link #image}.
  */
 final class RecordLog<T> {
   static final int BLOCK_RECORDS = 256;
@@ -26,7 +26,7 @@ final class RecordLog<T> {
   private int sealedRecords;
   private long bytes;
 
-  /** Both are made when they are first needed. */
+  /** The index and the list of blocks are both built when they are first needed. */
   private @Nullable TagIndex index;
 
   private @Nullable List<RecordBlock> blockList;
@@ -79,12 +79,15 @@ final class RecordLog<T> {
         .reduce((_, later) -> later);
   }
 
-  /** There must be a block. */
+  /** Removes and returns the oldest block. The log must have one. */
   RecordBlock removeOldestBlock() {
     return remove(blocks.firstKey());
   }
 
-  /** Returns one tag of each record that it removed. */
+  /**
+   * Removes the records whose rank is below {@code cutoff}, and returns the tag in {@code column}
+   * of each.
+   */
   IntStream removeRanksBelow(long cutoff, int column) {
     IntStream.Builder removed = IntStream.builder();
     for (int number : List.copyOf(blocks.keySet())) {

@@ -12,7 +12,7 @@ import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** A {@link RecordLog} at one moment. */
+/** An immutable view of a {@link RecordLog} at one moment. */
 record RecordLogImage<T>(RecordSchema<T> schema, List<RecordBlock> blocks, List<T> tail) {
   /** A test of one tag. */
   record Condition(int column, IntPredicate test) {}
@@ -54,7 +54,7 @@ record RecordLogImage<T>(RecordSchema<T> schema, List<RecordBlock> blocks, List<
         long rank = block.rank(at);
         if (rank >= low && rank <= high && meets(conditions, block, at)) {
           worstFirst.add(new Hit(rank, block, at));
-          // Nothing beyond a record that has dropped out needs to be looked at any more.
+          // Records that rank worse than an evicted one cannot be in the result.
           if (worstFirst.size() > limit && highest) {
             low = worstFirst.remove().rank();
           } else if (worstFirst.size() > limit) {

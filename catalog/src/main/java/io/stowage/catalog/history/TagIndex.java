@@ -4,8 +4,9 @@ import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
- * Which blocks have a record with a given first tag: a hash table with linear probing, of one long
- * for each record. Nothing is removed from it. When it is full, its log builds another.
+ * An index from a record's first tag to the blocks that contain it. It is a hash table with linear
+ * probing, with one long for each record. Entries are never removed: when the table is full, its
+ * log builds a new one.
  */
 final class TagIndex {
   private static final int FEWEST_SLOTS = 1 << 14;
@@ -38,7 +39,10 @@ final class TagIndex {
     used += block.size();
   }
 
-  /** Their numbers, in rising order. Some of them may have been removed since. */
+  /**
+   * Returns the numbers of the blocks that have this tag, in ascending order. Some of the blocks
+   * may have been removed since.
+   */
   IntStream blocksWith(int tag) {
     return IntStream.iterate(home(tag), slot -> slots[slot] != 0, this::next)
         .filter(slot -> (int) (slots[slot] >> Integer.SIZE) == tag)

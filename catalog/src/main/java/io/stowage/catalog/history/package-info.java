@@ -1,4 +1,4 @@
-/** The jobs that have ended and their keys, kept compressed. */
+/** The history of ended jobs and their idempotency keys, stored in compressed blocks. */
 @NullMarked
 package io.stowage.catalog.history;
 

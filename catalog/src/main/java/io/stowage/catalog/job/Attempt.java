@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One try at running a job, on one snapshot.
+ * One attempt to run a job, on one pinned snapshot of its inputs.
  *
  * @param number catalog-wide, rising and never reused; it names the attempt's files
- * @param turn the owner's own count of its tries at this job
+ * @param turn how many earlier attempts the owning coordinator has made at this job
  * @param inputs the table versions that it pinned
  */
 public record Attempt(

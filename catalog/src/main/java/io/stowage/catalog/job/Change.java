@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a commit does to its attempt's target. The catalog gives the versions, and counts rows and
- * files itself.
+ * The change that a commit makes to the attempt's target table. The catalog assigns the new
+ * versions, and counts rows and files itself.
  */
 public sealed interface Change {
   /**
@@ -33,7 +33,7 @@ public sealed interface Change {
     };
   }
 
-  /** The layout that it leaves the target in, unless it drops it. */
+  /** The layout that the target has after the change, or empty if it is dropped. */
   default Optional<Layout> targetLayout() {
     return switch (this) {
       case Create(Contents contents) -> Optional.of(contents.layout());
@@ -45,7 +45,7 @@ public sealed interface Change {
   }
 
   /**
-   * A whole table.
+   * The complete definition and contents of a table.
    *
    * @param statistics one for each field
    */
@@ -65,7 +65,7 @@ public sealed interface Change {
     }
   }
 
-  /** The target must not exist. */
+  /** Creates the target, which must not exist. */
   record Create(Contents contents) implements Change {
     @Override
     public List<DataFile> files() {
@@ -74,8 +74,8 @@ public sealed interface Change {
   }
 
   /**
-   * The target may exist. If the attempt read it, it must not have changed since, or another job's
-   * rows would be lost.
+   * Replaces the target, or creates it. If the attempt read the target, it must not have changed
+   * since, because another job's rows would be lost.
    */
   record Replace(Contents contents) implements Change {
     @Override
@@ -85,9 +85,10 @@ public sealed interface Change {
   }
 
   /**
-   * More rows for a target that still has this layout version.
+   * Appends rows to a target that still has this layout version.
    *
-   * @param layout as written: the table's, but with the bounds chosen if its range scheme was open
+   * @param layout the layout in which the rows were written. It is the table's, with the bounds
+   *     filled in if the table's range scheme had none yet.
    * @param uniqueKeys of the new rows, and so of the table if it had none
    * @param statistics of the new rows, one for each field
    */
@@ -100,7 +101,7 @@ public sealed interface Change {
       implements Change {}
 
   /**
-   * The same rows in a new layout, for a target that has not changed at all.
+   * Stores the same rows in a new layout. The target must not have changed at all.
    *
    * @param kept the target's files that fit the new layout as they are
    */
@@ -108,7 +109,7 @@ public sealed interface Change {
       long layoutVersion, long dataVersion, Layout layout, List<FileId> kept, List<DataFile> files)
       implements Change {}
 
-  /** The target must exist. */
+  /** Drops the target, which must exist. */
   record Drop() implements Change {
     @Override
     public List<DataFile> files() {

@@ -3,7 +3,7 @@ package io.stowage.catalog.job;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 
-/** An error, as a value that can be stored and told again. */
+/** A job's error, as a value that can be stored and reported again. */
 public record Failure(SqlState state, String message) {
   private static final int MAX_CHARS = 2000;
 

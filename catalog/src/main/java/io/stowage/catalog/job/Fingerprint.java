@@ -3,7 +3,8 @@ package io.stowage.catalog.job;
 import java.util.Optional;
 
 /**
- * Digests of what was sent under a job key, which tell a repeat from another job.
+ * Digests of what was sent under an idempotency key. They distinguish a repeated submission from a
+ * different job that reuses the key.
  *
  * @param statement of the whole SQL text
  * @param data of the parameters' values, the rows of a COPY, or a slow hash of a password. It is
@@ -13,7 +14,10 @@ public record Fingerprint(String statement, Optional<String> data) {
   /** For a job without a key, which is never compared with another. */
   public static final Fingerprint NONE = new Fingerprint("", Optional.empty());
 
-  /** A failure that came before the data does not depend on it, so it answers for any data. */
+  /**
+   * Whether a later submission repeats this one. A job that failed before its data arrived did not
+   * depend on the data, so it matches any data.
+   */
   public boolean isRepeatedBy(Fingerprint later) {
     return statement.equals(later.statement) && (data.isEmpty() || data.equals(later.data));
   }

@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What a planned job needs in order to begin.
+ * The tables that a planned job reads and writes. Begin verifies and pins them.
  *
  * @param assumptions one for each table that it reads; those tables are pinned
  * @param target the table that it writes or drops

@@ -5,11 +5,12 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * One row of {@code system.jobs}. Times are milliseconds since 1970, by the catalog's clock.
+ * The catalog's record of a job, which is one row of {@code system.jobs}. Times are milliseconds
+ * since 1970, by the catalog's clock.
  *
  * @param submission abridged in listings, and once the job has ended
  * @param owner the only coordinator that may run it
- * @param attempt the latest
+ * @param attempt the latest attempt
  */
 public record Job(
     long id,

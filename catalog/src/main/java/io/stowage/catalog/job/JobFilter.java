@@ -3,7 +3,7 @@ package io.stowage.catalog.job;
 import java.util.List;
 
 /**
- * Which jobs a listing wants. An empty list allows any value.
+ * Selects the jobs of a listing. An empty list allows any value.
  *
  * @param submitted in milliseconds since 1970
  */

@@ -9,7 +9,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * What a client asked for.
+ * A statement as a client submitted it, with everything that another coordinator needs to run it.
  *
  * @param token unique to this submission, such as a random UUID, so that sending it again makes no
  *     second job
@@ -63,7 +63,10 @@ public record Submission(
         target);
   }
 
-  /** The same with another token, for the history. Digests do not compress. */
+  /**
+   * Returns a copy for the history, with this token and without the fingerprint, since digests do
+   * not compress.
+   */
   Submission withoutFingerprint(String keptToken) {
     return new Submission(
         keptToken,
@@ -79,7 +82,10 @@ public record Submission(
         target);
   }
 
-  /** Its size, as far as the client decides it. Each parameter also counts for its overhead. */
+  /**
+   * The size of the parts that the client controls, in characters. Each parameter also counts for a
+   * fixed overhead.
+   */
   public long chars() {
     return text.length()
         + key.orElse("").length()

@@ -5,10 +5,13 @@ import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
- * How far a job is suspected of killing the nodes that run it. One that was there at two deaths
- * goes on only in isolation: as the one suspect that runs in the whole cluster. If a node dies
- * under it even then, it gets a last try a minute later, by when a burst of other faults should be
- * over.
+ * Records the node crashes that a job was present at, so that a job which kills nodes cannot take
+ * the cluster down.
+ *
+ * <p>A job that was running at two crashes continues only in isolation: it is then the only suspect
+ * job that runs in the whole cluster. If a node crashes under it even then, it gets a last try one
+ * minute later, when a burst of unrelated faults should be over. If that crashes too, the job
+ * fails.
  *
  * @param takeovers how many of its coordinators have died
  * @param isolated whether it is the suspect that may run now
@@ -32,7 +35,10 @@ public record Suspicion(int takeovers, boolean isolated, OptionalLong crashedAt)
     return isolated && crashedAt.isPresent();
   }
 
-  /** A time far in the future came from a wrong clock, and is not waited for. */
+  /**
+   * Whether the job must still wait for its last try. A time far in the future came from a wrong
+   * clock, and is not waited for.
+   */
   public boolean mustWait(long now) {
     return crashedAt.stream().anyMatch(at -> Math.abs(now - at) < WAIT_FOR_LAST_TRY.toMillis());
   }

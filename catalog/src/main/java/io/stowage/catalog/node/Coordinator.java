@@ -4,10 +4,10 @@ import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
 
 /**
- * A coordinator in its latest incarnation.
+ * The catalog's record of a coordinator's latest incarnation.
  *
  * @param address where other nodes reach it
- * @param token that of the registration, to know it again
+ * @param token the token of its registration, by which a repeated registration is recognized
  */
 public record Coordinator(
     CoordinatorId id,

@@ -1,8 +1,8 @@
 package io.stowage.catalog.node;
 
 /**
- * One run of a coordinator. Once it has been declared dead or succeeded by another, it never acts
- * again.
+ * Identifies one incarnation of a coordinator. Once it has been declared dead or replaced by a
+ * newer incarnation, the catalog accepts no more work from it.
  */
 public record CoordinatorId(String name, long incarnation) {
   @Override

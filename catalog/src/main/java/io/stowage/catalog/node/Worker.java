@@ -3,11 +3,11 @@ package io.stowage.catalog.node;
 import io.stowage.model.table.WorkerId;
 
 /**
- * A worker in its latest incarnation.
+ * The catalog's record of a worker's latest incarnation.
  *
- * @param incarnation from the same rising count as attempts, so the two can be compared
- * @param token that of the registration, to know it again
- * @param leaving whether it is to be drained; outlasts restarts
+ * @param incarnation drawn from the same sequence as attempt numbers, so the two can be compared
+ * @param token the token of its registration, by which a repeated registration is recognized
+ * @param leaving whether it is to be drained. This is kept across restarts.
  * @param since when it entered its state, in milliseconds of the catalog's clock
  */
 public record Worker(
@@ -21,12 +21,15 @@ public record Worker(
     return spec.id();
   }
 
-  /** Whether its copies count. */
+  /** Whether the worker is up or draining, so that its replicas count. */
   public boolean serves() {
     return state == WorkerState.UP || state == WorkerState.DRAINING;
   }
 
-  /** A time far in the future came from a wrong clock, and is not waited for. */
+  /**
+   * Whether its state changed in the last {@code millis}. A time far in the future came from a
+   * wrong clock, and does not count.
+   */
   public boolean changedWithin(long millis, long now) {
     return Math.abs(now - since) < millis;
   }

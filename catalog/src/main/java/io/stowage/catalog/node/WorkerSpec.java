@@ -5,9 +5,9 @@ import io.stowage.protocol.rpc.Address;
 import io.stowage.protocol.version.Release;
 
 /**
- * What a worker says of itself.
+ * The identity, location and resources that a worker registers with.
  *
- * @param machine workers of one machine fail together, so they never count as two copies
+ * @param machine workers of one machine fail together, so they never count as two replicas
  * @param rack empty if racks are not named
  * @param memory the bytes that its operators may use
  */

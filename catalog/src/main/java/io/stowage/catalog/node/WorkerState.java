@@ -1,12 +1,12 @@
 package io.stowage.catalog.node;
 
-/** Where a worker stands. */
+/** The states in a worker's life cycle. */
 public enum WorkerState {
-  /** Has an incarnation, but has not yet said what is on its disk. */
+  /** It has registered, but has not yet reported which files are on its disk. */
   JOINING,
   UP,
-  /** Serves what it holds, while repair moves that elsewhere. */
+  /** It still serves its files, while repair moves them to other workers. */
   DRAINING,
-  /** Declared so by a coordinator. It comes back only as a new incarnation. */
+  /** A coordinator has declared it dead. It can come back only as a new incarnation. */
   DEAD
 }

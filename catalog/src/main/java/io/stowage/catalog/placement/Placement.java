@@ -19,16 +19,21 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Maps equal slices of the hash space to copysets. Everything else that needs a home is given a
- * point of that space.
+ * Maps equal slices of the hash space to copysets. The copyset of a slice is called its
+ * <em>home</em>. Range partitions and unpartitioned tables are mapped to points of the same space,
+ * and so get homes too.
  *
- * <p>Counts only ever double, so every earlier slice is a whole number of later ones. Slices double
- * with the cores, but homes only when there are more workers than homes: until then, the halves of
- * a slice stay together, and older tables still meet newer ones in place.
+ * <p>For example, 4 workers with 2 cores each get 8 slices. The first two slices have the home (w0,
+ * w1, w2), the next two (w1, w2, w3), and so on.
+ *
+ * <p>Counts only ever double, so every earlier slice is a whole number of later ones. The slices
+ * double as cores are added, but the homes double only when there are more workers than homes.
+ * Until then the halves of a slice stay together, so older tables are still co-located with newer
+ * ones.
  *
  * @param firstSlices how many slices there were at the start
- * @param homes of equal stretches of the hash space; their number divides {@code slices}. None if
- *     no worker has ever been up.
+ * @param homes the copysets of equal ranges of the hash space. Their number divides {@code slices}.
+ *     The list is empty if no worker has ever been up.
  */
 public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   public static final Placement NONE = new Placement(1, 1, List.of());
@@ -38,7 +43,8 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   }
 
   /**
-   * About one slice for each core, equally many for each worker, and as many copysets as workers.
+   * Creates a placement with about one slice for each core, the same number for each worker, and as
+   * many copysets as workers.
    */
   public static Placement over(List<WorkerSpec> workers) {
     if (workers.isEmpty()) {
@@ -120,8 +126,8 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   }
 
   /**
-   * For each worker that has a place, where the copies go of an output that stays on the worker
-   * that computed it, which comes first.
+   * Returns, for each placed worker, the copyset for an output that stays on that worker. The
+   * worker itself comes first.
    */
   public Map<WorkerId, Copyset> homesOfWorkers() {
     Map<WorkerId, Copyset> nearest = new HashMap<>();
@@ -140,8 +146,9 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   }
 
   /**
-   * Whether a table with these slices belongs at their homes. One with fewer slices than the
-   * cluster ever had is the small output of a narrowed exchange, and stays where its job put it.
+   * Whether the files of a table with these slices should be kept at the slices' homes. A table
+   * with fewer slices than the cluster started with is the small output of a narrowed exchange, and
+   * stays where its job wrote it.
    */
   public boolean binds(Scheme tableSlices) {
     return switch (tableSlices.routing()) {
@@ -151,8 +158,8 @@ public record Placement(int firstSlices, int slices, List<Copyset> homes) {
   }
 
   /**
-   * Evenly spaced points keep their homes when slices are split, which indexes into the homes would
-   * not.
+   * Maps a partition to a home through evenly spaced points of the hash space. Unlike indexes into
+   * the list of homes, such points keep their homes when slices are split.
    */
   private int spread(long start, int index, int count) {
     return indexOfHash(start + index * Long.divideUnsigned(-1, count));

@@ -13,11 +13,11 @@ import java.util.Map;
 import java.util.function.Function;
 
 /**
- * Seats workers in copysets. In falling order of weight: distinct machines, at least two racks,
- * equal loads, and as few changes as those allow.
+ * Assigns workers to copysets. Its goals, most important first, are distinct machines in each
+ * copyset, at least two racks, equal loads, and as few changes as possible.
  */
 final class Seating {
-  /** A worker, with the count of copysets it is in and of those it is first in. */
+  /** A worker, with the number of copysets that it belongs to and the number that it leads. */
   private static final class Member {
     final WorkerSpec spec;
     final int position;
@@ -74,8 +74,9 @@ final class Seating {
   }
 
   /**
-   * Seats all second members before any third, so that each worker is second in equally many
-   * copysets. On a full network only second copies are sent, and they should fill all links alike.
+   * Fills every copyset's second place before any third place, so that each worker is second in
+   * equally many copysets. On a full network only second replicas are sent, and they should load
+   * all links equally.
    */
   private void fill() {
     for (int size = 1; size <= width; size++) {
@@ -88,7 +89,10 @@ final class Seating {
     }
   }
 
-  /** Relieves the busiest workers first, so that none gives up a seat only to be given another. */
+  /**
+   * Moves memberships away from the busiest workers first, so that no worker gives one up only to
+   * be given another.
+   */
   private void levelSeats() {
     var loads = members.stream().mapToInt(member -> member.seats).summaryStatistics();
     for (int level = loads.getMax(); level >= loads.getMin(); level--) {
@@ -126,7 +130,10 @@ final class Seating {
         .orElseThrow();
   }
 
-  /** Changes only the order within copysets, and so moves no data. */
+  /**
+   * Balances how many copysets each worker leads. It changes only the order within copysets, and so
+   * moves no data.
+   */
   private void levelLeads() {
     Map<Member, List<List<Member>>> setsOf = new HashMap<>();
     for (List<Member> set : sets) {

@@ -19,10 +19,11 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The nodes and the placement, as one value that can be cached.
+ * The cluster's nodes and its placement, as one immutable value that can be cached.
  *
- * @param version rises with every change to the rest
- * @param placement until a first table is written, what it would be if one were written now
+ * @param version rises with every change to the other components
+ * @param placement provisional until the first table is written: until then it follows the workers
+ *     that are up
  * @param clusterVersion says which formats and messages all nodes understand
  */
 public record Topology(
@@ -65,9 +66,9 @@ public record Topology(
   }
 
   /**
-   * Workers that are up, on machines other than those of {@code taken} and of each other: stand-ins
-   * for members that cannot be reached. The same {@code taken} gets the same ones, which keeps
-   * copysets few.
+   * Chooses substitutes for copyset members that cannot be reached: workers that are up, on
+   * machines other than those of {@code taken} and of each other. The same {@code taken} gives the
+   * same substitutes, which keeps the number of copysets low.
    */
   public List<WorkerId> spares(List<WorkerId> taken, int count) {
     Set<String> machines = new HashSet<>();
@@ -87,8 +88,8 @@ public record Topology(
   }
 
   /**
-   * What planning needs to know. Workers count whether or not they are up, so that a fault changes
-   * no join order.
+   * Returns what the optimizer needs to know about the cluster. Workers count whether or not they
+   * are up, so that a fault does not change any join order.
    *
    * @param jobsAtOnce how many jobs share a worker's memory
    */

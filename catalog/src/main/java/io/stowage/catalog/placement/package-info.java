@@ -1,4 +1,7 @@
-/** Which workers should hold what: pure functions from the nodes to copysets. */
+/**
+ * Decides which workers should hold which files. These are pure functions from the nodes to
+ * copysets.
+ */
 @NullMarked
 package io.stowage.catalog.placement;
 

@@ -12,11 +12,11 @@ import org.apache.ratis.protocol.RaftPeerId;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The catalog's members, numbered in the order of their addresses, as seen by one of them. It never
- * changes.
+ * The members of the catalog's Raft group, numbered in the order of their addresses, and the number
+ * of this member. The group never changes.
  */
 public record Group(UUID cluster, List<Address> members, int self) {
-  /** Who Ratis is told leads under a fence. It is no member. */
+  /** The leader id that is used in a fence term. It is not the id of any member. */
   static final RaftPeerId NOBODY = RaftPeerId.valueOf("fence");
 
   RaftGroupId id() {

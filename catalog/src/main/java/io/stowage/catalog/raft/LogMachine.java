@@ -25,7 +25,10 @@ import org.apache.ratis.statemachine.impl.BaseStateMachine;
 import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
 import org.apache.ratis.util.LifeCycle;
 
-/** Feeds the committed log to the catalog's state, and keeps the log short. */
+/**
+ * The state machine that Ratis drives. It applies committed log entries to the {@link
+ * CatalogState}, and takes snapshots to keep the log short.
+ */
 final class LogMachine extends BaseStateMachine {
   /**
    * A snapshot is due after this much log, or a quarter of the last snapshot's size if that is
@@ -60,7 +63,7 @@ final class LogMachine extends BaseStateMachine {
     this.snapshots = snapshots;
   }
 
-  /** The first thing that made this run of Ratis unfit to go on. */
+  /** The first failure that made this Ratis instance unfit to continue. */
   Optional<Throwable> failure() {
     return failure;
   }
@@ -72,7 +75,8 @@ final class LogMachine extends BaseStateMachine {
   }
 
   /**
-   * After one failed write Ratis fails all later ones, and yet goes on running, and even leading.
+   * Records the failure. After one failed write Ratis fails all later ones, but it keeps running
+   * and even stays leader.
    */
   @Override
   public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
@@ -105,7 +109,7 @@ final class LogMachine extends BaseStateMachine {
 
   @Override
   public synchronized void reinitialize() throws IOException {
-    // Lets go of the old state first: two may not fit the heap.
+    // Release the old state first, since two may not fit in the heap.
     state = new CatalogState();
     try {
       state = new CatalogState(snapshots.load());
@@ -152,8 +156,8 @@ final class LogMachine extends BaseStateMachine {
       Object reply = state.apply(entry.command(), entry.time());
       return new Applied(() -> reply);
     } catch (RuntimeException rejection) {
-      // Even a defect strikes every member alike. Stopping for it would stop them all, at every
-      // replay.
+      // A bug affects every member in the same way. Stopping for it would stop all of them, at
+      // every replay of the log.
       if (!(rejection instanceof StowageException)) {
         LOGGER.log(
             System.Logger.Level.ERROR,

@@ -7,7 +7,9 @@ import io.stowage.catalog.time.CatalogTime;
 import io.stowage.protocol.rpc.Form;
 import io.stowage.protocol.rpc.Method;
 
-/** Between members: Ratis's own messages, and those of rejoining. */
+/**
+ * The RPC methods between catalog members: Ratis's own messages, and those of the rejoin protocol.
+ */
 public final class PeerCalls {
   public static final String SERVICE = "the fellow member";
 
@@ -17,7 +19,10 @@ public final class PeerCalls {
   public static final Method<byte[], byte[]> ASK = opaque("ask");
   public static final Method<byte[], byte[]> TEACH = opaque("teach");
 
-  /** Only a member that votes answers. A leader asks before each read. */
+  /**
+   * A leader calls this before each read, to confirm that it still leads. Only voting members
+   * answer.
+   */
   public static final Method<byte[], Long> READ_TERM =
       new Method<>("read term", Form.BYTES, new Form<>(Longs::toByteArray, Longs::fromByteArray));
 

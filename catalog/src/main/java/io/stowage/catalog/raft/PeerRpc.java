@@ -37,8 +37,9 @@ import org.apache.ratis.server.ServerFactory;
 import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
 
 /**
- * Sends Ratis's messages over the cluster's transport. So a member has one port, every message
- * carries the credential, and a member that may not vote cannot stand either.
+ * Sends Ratis's messages over the cluster's own transport. A member therefore needs only one port,
+ * every message is authenticated, and a member that may not vote can be kept from standing for
+ * election.
  */
 public final class PeerRpc implements RaftServerRpc, ServerFactory {
   private static final String PARAMETER = "stowage.rpc";
@@ -78,7 +79,7 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
     if (!standing.get().votes()) {
-      throw new IOException("this member has not caught up, and does not stand");
+      throw new IOException("this member has not caught up, so it does not stand for election");
     }
     return RequestVoteReplyProto.parseFrom(
         send(request.getServerRequest(), request, VOTE_DEADLINE, PeerCalls.REQUEST_VOTE));
@@ -114,7 +115,10 @@ public final class PeerRpc implements RaftServerRpc, ServerFactory {
     throw new IOException("the catalog never hands over leadership");
   }
 
-  /** Whether this member and enough others say, just now, that they have seen no later term. */
+  /**
+   * Asks the other members, and returns whether a majority has seen no term later than {@code
+   * term}.
+   */
   boolean majorityIsNotPast(long term) {
     List<Address> others =
         group.members().stream()

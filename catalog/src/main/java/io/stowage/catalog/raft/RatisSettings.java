@@ -9,7 +9,7 @@ import org.apache.ratis.server.RaftServerConfigKeys;
 import org.apache.ratis.util.SizeInBytes;
 import org.apache.ratis.util.TimeDuration;
 
-/** Where we depart from Ratis's defaults, and why. */
+/** The settings in which the catalog differs from Ratis's defaults, each with its reason. */
 final class RatisSettings {
   static final int MAX_BATCH_BYTES = 16 << 20;
 
@@ -20,7 +20,7 @@ final class RatisSettings {
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
     RaftConfigKeys.Rpc.setType(properties, new PeerRpc.Type());
 
-    // Members may share their cores with workers, so a short silence is no death.
+    // Members may share their cores with workers, so a short silence must not start an election.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(600));
     RaftServerConfigKeys.Rpc.setTimeoutMax(properties, millis(1200));
     RaftServerConfigKeys.Rpc.setFirstElectionTimeoutMin(properties, millis(150));

@@ -57,8 +57,8 @@ import org.apache.ratis.util.SizeInBytes;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One run of Ratis on a member's folder. No message gets in or out that the member's standing does
- * not allow.
+ * One Ratis server instance on a member's folder. It lets a Raft message in or out only if the
+ * member's rejoin status allows it.
  */
 public final class Replica implements AutoCloseable {
   private static final int MAX_COMMAND_BYTES = RatisSettings.MAX_BATCH_BYTES - 1024;
@@ -91,8 +91,8 @@ public final class Replica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
 
   /**
-   * Ratis checks a message's term before it appends the entries, and not with them. A fence must
-   * not fall between.
+   * Keeps a fence from being raised while a message is being handled. Ratis checks a message's term
+   * and appends its entries in two separate steps.
    */
   private final ReadWriteLock fencing = new ReentrantReadWriteLock();
 
@@ -134,9 +134,9 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * If Ratis fails to write its term and vote, it still puts the empty file in place of the last.
-   * That is no reason to give the log up: rejoining voids every earlier term and vote anyway, and
-   * the epochs that it needs for that are promised in another file.
+   * Repairs an empty file of term and vote. If Ratis fails to write that file, it still renames the
+   * empty file over the previous one. The log can be kept, because rejoining voids every earlier
+   * term and vote anyway, and the promised epochs that it relies on are stored in another file.
    */
   private static void restoreEmptyMetadata(Path groupFolder) throws IOException {
     Path metadata = groupFolder.resolve("current").resolve("raft-meta");
@@ -147,8 +147,8 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * Lays a restored image in an empty folder, at a position that marks it as never having been in
-   * any epoch.
+   * Writes a restored image into an empty folder as a snapshot, with a term that belongs to no
+   * epoch.
    */
   public static void seed(Group group, Path folder, CatalogImage image, long now)
       throws IOException {
@@ -278,11 +278,11 @@ public final class Replica implements AutoCloseable {
   }
 
   /**
-   * A state with every command that has been answered, once a majority has confirmed that this
-   * member still leads.
+   * Returns a state that includes every command answered so far, after a majority has confirmed
+   * that this member still leads.
    *
    * <p>Ratis's own linearizable read skips that confirmation if nothing has been committed since
-   * the last, so a leader that is cut off would answer from the past.
+   * the previous one, so a leader that is cut off would return stale data.
    */
   public Optional<CatalogState> currentState() {
     long term = term();
@@ -291,12 +291,15 @@ public final class Replica implements AutoCloseable {
     return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
   }
 
-  /** As {@link CatalogState#stemsFrom}, of a state that may be behind. */
+  /** Like {@link CatalogState#stemsFrom}, but on this member's state, which may be behind. */
   public boolean stemsFrom(Origin origin) {
     return machine.state().stemsFrom(origin);
   }
 
-  /** Whether a majority answers just now. A leader is remembered for a while after it has died. */
+  /**
+   * Whether a majority answers right now. Knowing a leader is not enough, since Ratis remembers one
+   * for a while after it has died.
+   */
   public boolean reachesMajority() {
     return rpc.majorityIsNotPast(term());
   }
@@ -310,7 +313,10 @@ public final class Replica implements AutoCloseable {
     return isAlive() && standing.get().votes() && division.getInfo().isLeaderReady();
   }
 
-  /** Keeps out of the log whatever a member of the previous release could not apply. */
+  /**
+   * Rejects a command that a member of the previous release could not apply, until the upgrade is
+   * finalized.
+   */
   private void requireFinalized(RequestsProto.LogEntry entry) {
     int inForce = machine.state().clusterVersion().orElse(Release.CURRENT.newestVersion());
     if (inForce < Release.CURRENT.newestVersion() && VersionWire.versionOf(entry) > inForce) {
@@ -365,7 +371,10 @@ public final class Replica implements AutoCloseable {
     }
   }
 
-  /** Ratis changes its term, vote and snapshot in memory even if it cannot write them. */
+  /**
+   * Stops this replica if the failure came from the disk. Ratis changes its term, vote and snapshot
+   * in memory even if it cannot write them.
+   */
   private void noteIfFromDisk(Exception failure) {
     Throwable root = Throwables.getRootCause(failure);
     if (root instanceof IOException
@@ -394,7 +403,10 @@ public final class Replica implements AutoCloseable {
     return folder.resolve(group.cluster().toString());
   }
 
-  /** These throw plain IOExceptions. One that comes from the disk starts in the JDK instead. */
+  /**
+   * Whether one of Ratis's file parsers threw this. They throw plain IOExceptions, whereas an error
+   * of the disk starts in the JDK.
+   */
   private static boolean isComplaintOfAParser(Throwable root) {
     return root instanceof IOException
         && Arrays.stream(root.getStackTrace())

@@ -25,7 +25,10 @@ import org.apache.ratis.statemachine.StateMachineStorage;
 import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
 import org.jspecify.annotations.Nullable;
 
-/** A member's one snapshot, and the next, which is written while commands go on. */
+/**
+ * Stores a member's latest snapshot, and writes the next one (the draft) in the background while
+ * commands continue.
+ */
 final class Snapshots implements StateMachineStorage {
   private static final Pattern NAME = Pattern.compile("snapshot\\.(\\d+)_(\\d+)");
 
@@ -58,8 +61,8 @@ final class Snapshots implements StateMachineStorage {
   }
 
   /**
-   * Does what Ratis leaves undone with a piece that it has stored: clears away transfers that broke
-   * off, and syncs the last piece's rename.
+   * Completes Ratis's handling of a received snapshot chunk. It deletes transfers that broke off,
+   * and after the last chunk it syncs the rename.
    */
   void received(SnapshotChunkProto piece) throws IOException {
     if (piece.getRequestIndex() == 0) {
@@ -98,7 +101,7 @@ final class Snapshots implements StateMachineStorage {
     return latest;
   }
 
-  /** Makes an image the start of a log that does not exist yet. */
+  /** Stores an image as the snapshot that a new log will start from. */
   void seed(CatalogImage image, TermIndex upTo) throws IOException {
     Files.createDirectories(folder);
     ImageFile.write(image, describe(upTo).getFile().getPath());

@@ -22,8 +22,9 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 import org.apache.ratis.util.ProtoUtils;
 
 /**
- * Hands this member's log to one that is behind, when too few may vote to elect a leader who would.
- * It speaks as a leader of the fence's term, but commits nothing.
+ * Sends this member's log to a rejoining member that is behind. This is needed when too few members
+ * may vote to elect a leader, who would otherwise do it. The messages look like those of a leader
+ * in the fence's term, but they commit nothing.
  */
 final class Tutor {
   static final int CHUNK_BYTES = 4 << 20;
@@ -35,9 +36,10 @@ final class Tutor {
   private final BooleanSupplier entitled;
 
   /**
-   * Prepares a lesson.
+   * Prepares a transfer of the log.
    *
-   * @param entitled asked between reading each piece and sending it
+   * @param entitled whether this member may still send. It is checked after reading each chunk and
+   *     before sending it.
    */
   Tutor(
       RaftServer.Division division, Group group, int pupil, long fence, BooleanSupplier entitled) {
@@ -48,7 +50,7 @@ final class Tutor {
     this.entitled = entitled;
   }
 
-  /** The start of a message from a fence's leader. */
+  /** Starts an AppendEntries request in the fence's term. */
   static AppendEntriesRequestProto.Builder under(long fence, Group group, int receiver) {
     return AppendEntriesRequestProto.newBuilder()
         .setServerRequest(header(group, receiver))
@@ -142,8 +144,8 @@ final class Tutor {
   }
 
   /**
-   * Has no call id, as Ratis's snapshots have none. After a lesson that broke off, a higher one
-   * would have the pupil reject a leader's snapshot as stale for ever.
+   * Builds a header without a call id, like those of Ratis's snapshots. If a transfer with a higher
+   * call id broke off, the receiver would reject every later leader's snapshot as stale.
    */
   private static RaftRpcRequestProto header(Group group, int receiver) {
     var id = ProtoUtils.toRaftGroupIdProtoBuilder(group.id());
@@ -156,7 +158,7 @@ final class Tutor {
 
   private static void require(boolean condition) throws IOException {
     if (!condition) {
-      throw new IOException("the lesson was overtaken by another term");
+      throw new IOException("the log transfer was abandoned, because a later term has begun");
     }
   }
 }

@@ -1,4 +1,4 @@
-/** The state machine on Apache Ratis, which speaks through the cluster's own transport. */
+/** Replicates the catalog's state machine with Apache Ratis, over the cluster's own transport. */
 @NullMarked
 package io.stowage.catalog.raft;
 

@@ -1,8 +1,8 @@
 package io.stowage.catalog.rejoin;
 
 /**
- * An epoch is a block of Raft terms, too long to be used up. Its first term is its fence, in which
- * nobody is elected.
+ * Divides Raft terms into epochs of 2^32 terms, more than can ever be used up. The first term of an
+ * epoch is called its <em>fence</em>. No leader is elected in that term.
  */
 public final class Epochs {
   private static final int TERM_BITS = 32;

@@ -1,6 +1,9 @@
 package io.stowage.catalog.rejoin;
 
-/** The last entry of a log. Ordered as Raft orders candidates' logs. */
+/**
+ * The term and index of a log's last entry. Positions are ordered as Raft orders the logs of
+ * candidates.
+ */
 public record Position(long term, long index) implements Comparable<Position> {
   public static final Position EMPTY = new Position(0, -1);
 

@@ -1,16 +1,17 @@
 package io.stowage.catalog.rejoin;
 
 /**
- * What a rejoining member asks the others, and itself. Each step only raises a number, so a late or
- * repeated question does no harm.
+ * The request that a rejoining member sends to every member, itself included. Each step only raises
+ * a number, so a late or repeated request does no harm.
  *
- * @param life the asker's, and {@code round} its count of questions: together they match an answer
- *     to its question
+ * @param life the sender's incarnation
+ * @param round the sender's count of requests. With the incarnation, it matches a response to its
+ *     request.
  */
 public record Question(long life, int round, Step step, long epoch) {
-  /** What a member does before it reports. */
+  /** What the receiver does before it responds. */
   public enum Step {
-    /** Nothing. */
+    /** It changes nothing. */
     LOOK,
     /** Records on disk that the epoch may come into use. */
     PROMISE,

@@ -10,22 +10,29 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * One life of a member, from its start to its first vote.
+ * Takes a catalog member that has just started to the point where it may vote again.
  *
  * <p>Raft trusts a member to remember its votes and the entries that it acknowledged. An old disk
- * looks like a good one, so a member that starts trusts neither. It
+ * looks like a good one, so a member that starts trusts neither. For example, members A and B
+ * commit entry 7 while C is down, and B then restarts on last week's disk. In plain Raft, B and C
+ * can now elect C, and entry 7 is lost. Here B does the following instead.
  *
  * <ol>
- *   <li>finds an epoch later than any that it can have taken part in, and has it promised, so that
- *       whoever rejoins next finds a later one still;
- *   <li>fences the others into that epoch, which voids its forgotten votes and acknowledgements;
- *   <li>catches up with the best log among them, and only then votes.
+ *   <li>It asks all members for their epoch (see {@link Epochs}) and the end of their log. Say the
+ *       highest epoch is 4. B cannot have taken part in a later one.
+ *   <li>It has all members promise epoch 5 on disk, so that the next member to rejoin chooses a
+ *       later one.
+ *   <li>It has all members raise their term to the fence of epoch 5. Any vote or acknowledgement
+ *       that B has forgotten belongs to an earlier term, and no longer counts.
+ *   <li>It catches up with the best log among the responses, which is A's and has entry 7. Only
+ *       then does it vote.
  * </ol>
  *
- * <p>Whatever a majority knows is known to one of those asked, as long as the silent and the
- * forgetful are together a minority. Every question is put twice, and only members that answer all
- * from one life count. Otherwise answers could be gathered one by one from members that each forget
- * in turn.
+ * <p>If A does not answer, B waits. The protocol is safe as long as the silent members and those
+ * with bad disks are together a minority, because then one of the responders knows whatever a
+ * majority knew. Each request is sent in two rounds, and a member counts only if it answers every
+ * round without restarting. Otherwise the responses could come one by one from members that each
+ * lose their disk in turn.
  */
 public final class Rejoin {
   static final List<Question.Step> ROUNDS =
@@ -44,7 +51,7 @@ public final class Rejoin {
   private long epoch;
 
   /**
-   * Starts a life.
+   * Starts the protocol for one incarnation of a member.
    *
    * @param self from 0 up to {@code members}
    * @param founding whether an operator has said that this is a new or a restored cluster
@@ -65,12 +72,12 @@ public final class Rejoin {
     return standing;
   }
 
-  /** The question of this round, while inquiring. */
+  /** The request of the current round, while the status is inquiring. */
   public Question question() {
     return new Question(life, asked, rounds.get(round), epoch);
   }
 
-  /** The members whose answer to it is still wanted. */
+  /** The members that have yet to respond in this round. */
   public List<Integer> awaited() {
     return IntStream.range(0, members)
         .filter(
@@ -90,11 +97,11 @@ public final class Rejoin {
   }
 
   /**
-   * Ends the round with the answers heard so far. If they are too few, starts over and returns
-   * false.
+   * Ends the round with the responses received so far. If they are too few, it starts over and
+   * returns false.
    *
-   * @param patient whether to hold out for silent members as long as any disk would have to be
-   *     believed
+   * @param patient whether to keep waiting for silent members as long as going on would mean
+   *     trusting a disk that may be old
    */
   public boolean closeRound(boolean patient) {
     if (!answers.containsKey(self) || !suffice(patient)) {
@@ -119,14 +126,16 @@ public final class Rejoin {
     return true;
   }
 
-  /** Tells how far the member's own log now reaches on disk. */
+  /** Reports how far the member's own log is now synced to disk. */
   public void logReaches(Position synced) {
     if (standing instanceof Standing.Learning learning && synced.reaches(learning.goal())) {
       standing = new Standing.Voting();
     }
   }
 
-  /** For a learner that neither a leader nor its tutor is teaching. */
+  /**
+   * Restarts the protocol, as when neither a leader nor another member sends the missing entries.
+   */
   public void startOver(String reason) {
     standing = new Standing.Inquiring(reason);
     earlier.clear();

@@ -1,6 +1,6 @@
 /**
- * How a member that may have forgotten part of its past becomes a voter again. Pure: the server and
- * the simulation drive the same decisions.
+ * The protocol by which a restarted catalog member, whose disk may be old or empty, becomes a voter
+ * again. It does no I/O, so the server and the simulation run the same code.
  */
 @NullMarked
 package io.stowage.catalog.rejoin;

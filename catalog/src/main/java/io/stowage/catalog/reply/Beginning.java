@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The answer to Begin. */
+/** The catalog's reply to Begin. */
 public sealed interface Beginning {
   /**
    * The assumptions hold, and the inputs are pinned until the attempt ends.
@@ -26,11 +26,11 @@ public sealed interface Beginning {
       implements Beginning {}
 
   /**
-   * These tables changed, went or were closed to the user since the plan was made. Nothing was
-   * begun.
+   * Since the plan was made, these tables were changed or dropped, or the user lost the right to
+   * read them. No attempt was begun.
    */
   record Stale(List<String> tables) implements Beginning {}
 
-  /** The job has ended, has another owner, or has had a later turn. */
+  /** The job has ended, belongs to another coordinator, or already has a later attempt. */
   record Superseded(Job job) implements Beginning {}
 }

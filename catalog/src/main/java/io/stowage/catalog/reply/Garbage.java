@@ -4,16 +4,17 @@ import io.stowage.model.table.FileId;
 import java.util.List;
 
 /**
- * What a worker may delete.
+ * The files that a worker may delete.
  *
  * @param dead files that nothing will ever need again, on any worker
- * @param givenUp this worker's copies of files that live on elsewhere. It deletes them, and only
- *     then reports them as discarded, quoting {@code asOf}. It never acts on this verdict after
- *     that report.
- * @param unlisted live files of which the catalog does not know that this worker has them. It
- *     should report those that it still has as copies, so that they count, or else are found to be
- *     surplus.
- * @param suspects attempts whose files may have died lately, and are worth asking about next
+ * @param givenUp this worker's revoked replicas of files that are still live on other workers. It
+ *     deletes them, and only then reports them as discarded, quoting {@code asOf}. After that
+ *     report it never acts on this list again.
+ * @param unlisted live files for which the catalog does not list this worker as a holder. The
+ *     worker should report those that it still has, so that they either count as replicas or are
+ *     found to be surplus.
+ * @param suspects attempts whose files may have become garbage recently, and are worth asking about
+ *     next
  */
 public record Garbage(
     long asOf,

@@ -4,7 +4,7 @@ import java.util.Set;
 
 /** The attempts that may still commit, among those numbered up to {@code asOf}. */
 public record LiveAttempts(long asOf, Set<Long> numbers) {
-  /** Once true, true for ever. */
+  /** Whether the attempt has ended. An attempt that has ended never becomes live again. */
   public boolean hasEnded(long attempt) {
     return attempt <= asOf && !numbers.contains(attempt);
   }

@@ -4,7 +4,7 @@ import io.stowage.catalog.job.Job;
 import io.stowage.model.table.FileId;
 import java.util.List;
 
-/** The answer to Commit. */
+/** The catalog's reply to Commit. */
 public sealed interface Publication {
   /** The change is visible and the job done, by this commit or an earlier sending of it. */
   record Published(Job job) implements Publication {}
@@ -28,6 +28,6 @@ public sealed interface Publication {
    */
   record Deferred(long senior) implements Publication {}
 
-  /** The attempt is no longer the job's, and never will be. */
+  /** The attempt has been fenced: it is no longer the job's current one, and can never commit. */
   record Fenced(Job job) implements Publication {}
 }

@@ -1,4 +1,4 @@
-/** What the catalog answers. */
+/** The catalog's replies to commands and queries. */
 @NullMarked
 package io.stowage.catalog.reply;
 

@@ -5,11 +5,11 @@ import io.stowage.model.table.WorkerId;
 import java.util.List;
 
 /**
- * One worker's copies of some files. A report about them is ignored unless the incarnation still
- * serves, and the worker has discarded nothing since {@code asOf}.
+ * A report about one worker's replicas of some files. The catalog ignores it unless that
+ * incarnation of the worker still serves, and has discarded nothing since {@code asOf}.
  *
- * @param asOf a number that the catalog gave out before the copies were made or examined: an
- *     attempt's, or that of a list of repairs or a verdict on garbage
+ * @param asOf a number that the catalog gave out before the replicas were made or examined: an
+ *     attempt's number, or the {@code asOf} of a list of repairs or of garbage
  */
 public record Copies(WorkerId worker, long incarnation, long asOf, List<FileId> files) {
   public Copies {

@@ -3,24 +3,24 @@ package io.stowage.catalog.request;
 import java.util.List;
 
 /**
- * Changes to who holds published files. Each answers with the number of copies that it affected.
+ * Commands that change which workers hold published files. Each replies with the number of replicas
+ * that it affected.
  */
 public sealed interface CopyCommand extends Command<Integer> {
-  /** These copies are synced: third copies, or repairs. */
+  /** Records new replicas that have been synced, such as third replicas and repairs. */
   record AddCopies(List<Copies> copies) implements CopyCommand {}
 
-  /** These copies are damaged or missing. They are given up, unless no other holder serves. */
+  /** Revokes replicas that are damaged or missing, unless no other holder of the file serves. */
   record DropDamaged(List<Copies> copies) implements CopyCommand {}
 
   /**
-   * These copies are not needed. They are given up, as far as their files keep a full set of live
-   * copies.
+   * Revokes replicas that are not needed, as long as their files keep a full set of live replicas.
    */
   record DropSurplus(List<Copies> copies) implements CopyCommand {}
 
   /**
-   * The worker has deleted copies that were {@linkplain Garbage#givenUp() given up}, and may be
-   * sent those files again.
+   * Confirms that the worker has deleted its {@linkplain Garbage#givenUp() revoked} replicas, so
+   * that it may be sent those files again.
    */
   record ConfirmDiscarded(Copies copies) implements CopyCommand {}
 

@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** The steps of a job's life. */
+/** The commands that take a job from its submission to its outcome. */
 public sealed interface JobCommand<R> extends Command<R> {
-  /** The first that the catalog hears of a job. */
+  /** A command that tells the catalog of a new job. */
   sealed interface Arrival extends JobCommand<Admission> {
     Submission submission();
   }
@@ -35,11 +35,13 @@ public sealed interface JobCommand<R> extends Command<R> {
   /** Records a job as refused, in one log entry, unless its key already has a job. */
   record Refuse(Submission submission, Failure reason) implements Arrival {}
 
-  /** Records a job, carries out its decree and ends it as done or failed, all in one log entry. */
+  /**
+   * Records a job, executes its access command and ends it as done or failed, all in one log entry.
+   */
   record Enact(Submission submission, Decree decree) implements Arrival {}
 
   /**
-   * Many arrivals in one log entry. Each gets the answer that it would get by itself, or none if it
+   * Many new jobs in one log entry. Each gets the reply that it would get by itself, or none if it
    * would be rejected.
    */
   record Arrivals(List<Arrival> arrivals) implements JobCommand<List<Optional<Admission>>> {}
@@ -55,8 +57,8 @@ public sealed interface JobCommand<R> extends Command<R> {
   /**
    * Publishes a change and marks the job done, in one step.
    *
-   * <p>A holder counts if it serves, in an incarnation older than the attempt: then no other
-   * incarnation can have signed for the file.
+   * <p>A holder counts if it serves in an incarnation that is older than the attempt, because then
+   * no other incarnation of it can have confirmed the file.
    *
    * @param newcomers holders that registered during the attempt, each with the incarnation that
    *     confirmed all the copies listed for it
@@ -67,13 +69,13 @@ public sealed interface JobCommand<R> extends Command<R> {
 
   /**
    * Marks as done a job that changes nothing, unless it has ended or has another owner. Answers
-   * with the job as it then is.
+   * with the job in its resulting state.
    */
   record Finish(long job, CoordinatorId owner, Figures figures) implements JobCommand<Job> {}
 
   /**
-   * Ends a job, unless a Commit or another ending came first. Answers with the job as it then is,
-   * which may be done.
+   * Ends a job, unless a Commit or another ending came first. Replies with the job in its resulting
+   * state, which may be done.
    *
    * @param owner if present, nothing happens unless the job is still this coordinator's
    * @param state failed, cancelled or refused. A refused job's key may be used again.
@@ -83,21 +85,22 @@ public sealed interface JobCommand<R> extends Command<R> {
       implements JobCommand<Job> {}
 
   /**
-   * Gives {@code heir} up to {@code limit} unfinished jobs of dead coordinators, and fences their
-   * attempts. One that was on its last try in isolation is failed instead. Answers with all the
-   * unfinished jobs that it has adopted, now or before.
+   * Transfers up to {@code limit} unfinished jobs of dead coordinators to a new owner, and fences
+   * their attempts. A job that was on its last try in isolation is failed instead. Replies with all
+   * the unfinished jobs that the new owner has taken over, now or before.
    */
   record TakeOver(CoordinatorId heir, int limit) implements JobCommand<List<Job>> {}
 
   /**
-   * Makes a job the one suspect that may run, unless another is or it must wait. It stays so until
-   * it ends or a node dies under it. Answers with the job as it then is.
+   * Makes a job the only suspect job that may run (see {@code JobCrashHistory}), unless another is
+   * running or it must wait. It stays isolated until it ends or a node dies under it. Replies with
+   * the job's resulting state.
    */
   record Isolate(long job, CoordinatorId owner) implements JobCommand<Job> {}
 
   /**
    * Says that a worker died under an attempt that ran in isolation. That ends the isolation, or on
-   * the last try the job. Answers with the job as it then is.
+   * the last try the job. Replies with the job in its resulting state.
    */
   record ReportCrash(long job, long attempt) implements JobCommand<Job> {}
 }

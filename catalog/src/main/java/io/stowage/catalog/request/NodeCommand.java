@@ -11,20 +11,20 @@ import io.stowage.protocol.version.Release;
 import java.util.List;
 
 /**
- * Nodes coming and going. Heartbeats are not among these: coordinators watch them, and tell the
- * catalog what they conclude.
+ * Commands that record nodes joining and leaving. Heartbeats are not commands: coordinators watch
+ * them, and tell the catalog only their conclusions.
  */
 public sealed interface NodeCommand<R> extends Command<R> {
   /**
-   * Shows which catalog a node has joined before, and is rejected unless that is this one. If it is
-   * an earlier one, this one should never have been founded, and rejects every request from then
-   * on.
+   * Presents the origin of the catalog that a node has joined before, and is rejected unless that
+   * is this catalog. If that catalog is an earlier one, this one was founded by mistake on empty
+   * disks, and it rejects every request from then on.
    */
   record Present(Origin remembered) implements NodeCommand<Origin> {}
 
   /**
-   * Starts a new incarnation, which is joining. The copies and receipts of earlier ones stop
-   * counting.
+   * Starts a new incarnation of a worker, in the state JOINING. The replicas of earlier
+   * incarnations stop counting, and so do their confirmations of writes.
    *
    * @param token unique to this registration
    */
@@ -32,7 +32,8 @@ public sealed interface NodeCommand<R> extends Command<R> {
 
   /**
    * Lets a joining worker serve, as the holder of exactly those live files that it has. Answers
-   * with the worker as it then is: if that is another incarnation, or dead, it must register again.
+   * with the worker in its resulting state: if that is another incarnation, or dead, it must
+   * register again.
    *
    * @param files listed after the incarnation was issued
    */
@@ -49,7 +50,7 @@ public sealed interface NodeCommand<R> extends Command<R> {
   record Drain(WorkerId worker, boolean leaving) implements NodeCommand<Worker> {}
 
   /**
-   * Gives away the places of workers that have not served for this long. Answers with the
+   * Reassigns the copyset places of workers that have not served for this long. Replies with the
    * topology's version.
    */
   record Rebalance(long patienceMs) implements NodeCommand<Long> {}
@@ -68,12 +69,12 @@ public sealed interface NodeCommand<R> extends Command<R> {
     }
   }
 
-  /** Lets one incarnation's jobs be taken over. Answers with the topology's version. */
+  /** Lets one incarnation's jobs be taken over. Replies with the topology's version. */
   record DeclareCoordinatorDead(CoordinatorId coordinator) implements NodeCommand<Long> {}
 
   /**
    * Lets the formats of a later cluster version be used, for good. Rejected unless every live
-   * worker and coordinator supports it. Answers with the version then in force, which never falls.
+   * worker and coordinator supports it. Replies with the version then in force, which never falls.
    */
   record RaiseClusterVersion(int version) implements NodeCommand<Integer> {}
 }

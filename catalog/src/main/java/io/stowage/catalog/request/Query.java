@@ -34,7 +34,10 @@ public sealed interface Query<R> extends Request<R> {
   /** A table with its files and their present holders. Nothing is pinned. */
   record ReadManifest(String table) implements Query<Optional<Manifest>> {}
 
-  /** Likewise, a few of the tables whose names come after {@code after}, in order. */
+  /**
+   * A few of the tables whose names come after {@code after}, in order, with their files and
+   * holders.
+   */
   record ListManifests(String after) implements Query<List<Manifest>> {}
 
   /**
@@ -84,7 +87,7 @@ public sealed interface Query<R> extends Request<R> {
   /** Empty until the first coordinator has registered. */
   record ReadOrigin() implements Query<Optional<Origin>> {}
 
-  /** The topology, unless it still has this version. No topology has version 0. */
+  /** The topology, or empty if it still has this version. No topology has version 0. */
   record ReadTopology(long knownVersion) implements Query<Optional<Topology>> {}
 
   /** How many live files each worker holds. A draining worker is empty when it is not listed. */
@@ -100,6 +103,9 @@ public sealed interface Query<R> extends Request<R> {
    */
   record FindGarbage(WorkerId worker, long since, List<FileId> files) implements Query<Garbage> {}
 
-  /** Tells which attempts' exchange data may go. */
+  /**
+   * Lists the attempts that are still live, so that workers can free the task outputs of all
+   * others.
+   */
   record ListLiveAttempts() implements Query<LiveAttempts> {}
 }

@@ -1,7 +1,7 @@
 package io.stowage.catalog.request;
 
 /**
- * Something asked of the catalog, whose answer is an {@code R}. Any request may be sent again, or
- * arrive late, without harm.
+ * A request to the catalog, whose reply is an {@code R}. Every request is idempotent: it may be
+ * sent again, or arrive late, without harm.
  */
 public sealed interface Request<R> permits Command, Query {}

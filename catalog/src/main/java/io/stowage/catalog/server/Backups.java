@@ -11,7 +11,10 @@ import java.nio.file.StandardOpenOption;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
-/** The image of the one backup that is being fetched, in a file that vanishes with the process. */
+/**
+ * Serves a backup to a client in chunks. The image is kept in a temporary file that is deleted when
+ * the process ends. Only one backup is served at a time.
+ */
 final class Backups {
   private static final int STRETCH_BYTES = 1 << 20;
 
@@ -23,7 +26,7 @@ final class Backups {
     file = folder.resolve("backup.part");
   }
 
-  /** Ends the backup before it, whose reader must start again. */
+  /** Starts a new backup. The reader of an earlier one must start again. */
   synchronized void begin(long number, CatalogState state) throws IOException {
     end();
     backup = number;
@@ -38,7 +41,10 @@ final class Backups {
     ImageFile.write(state.image(), Channels.newOutputStream(image));
   }
 
-  /** The bytes from {@code offset} on, if that backup is the present one. None follow the last. */
+  /**
+   * Returns the chunk at {@code offset}, or empty if that backup is no longer the current one. The
+   * chunk after the last has no bytes.
+   */
   synchronized Optional<ByteBuffer> stretch(long number, long offset) throws IOException {
     if (image == null || number != backup) {
       return Optional.empty();

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * How to run one member.
+ * The configuration of one catalog member.
  *
  * @param advertise where the others reach it; one of the seeds, and the same at every start
  * @param seeds all the members: 1, 3 or 5

@@ -40,7 +40,10 @@ public final class CatalogServer implements AutoCloseable {
   private volatile boolean closed;
   private final CompletableFuture<StowageException> fatalError = new CompletableFuture<>();
 
-  /** Ends with the first vote: a folder that is emptied under a running member founds nothing. */
+  /**
+   * Whether this member may found a new cluster. It is cleared at the first vote, so that emptying
+   * a running member's folder cannot found one.
+   */
   private boolean founding;
 
   private CatalogServer(CatalogConfig config, MemberFolder folder) {
@@ -68,8 +71,8 @@ public final class CatalogServer implements AutoCloseable {
   }
 
   /**
-   * Lays a backup in one member's empty folder. Empty the other members' folders too, and start
-   * them all as founding. The restored catalog collects no garbage until it is told to.
+   * Restores a backup into one member's empty folder. Empty the other members' folders too, and
+   * start all members as founding. The restored catalog collects no garbage until it is told to.
    */
   public static void restore(Path backup, CatalogConfig config) {
     try (MemberFolder folder = config.openFolder()) {

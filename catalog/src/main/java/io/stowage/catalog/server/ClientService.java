@@ -27,7 +27,10 @@ import java.io.IOException;
 import java.util.Optional;
 import java.util.function.Supplier;
 
-/** Answers coordinators if this member leads, and otherwise tells them who does. */
+/**
+ * Serves the catalog's clients. It answers a request if this member leads, and otherwise tells the
+ * client which member does.
+ */
 final class ClientService {
   private final CatalogConfig config;
   private final QuorumClock clock;
@@ -35,7 +38,7 @@ final class ClientService {
   private final Supplier<String> whileStopped;
   private final Backups backups;
 
-  /** When no member is {@code living}, the last argument says why. */
+  /** While the member is not running, {@code whileStopped} supplies the reason. */
   ClientService(
       CatalogConfig config,
       QuorumClock clock,
@@ -112,7 +115,10 @@ final class ClientService {
         .orElseGet(this::declined);
   }
 
-  /** Throws if the caller means another catalog. False if only the leader can say. */
+  /**
+   * Checks that the caller expects this catalog's origin, and throws if not. Returns false if only
+   * the leader can tell.
+   */
   private boolean isMeant(Replica replica, Origin origin) {
     return replica.stemsFrom(origin)
         || answer(replica, new NodeCommand.Present(origin)).isPresent();

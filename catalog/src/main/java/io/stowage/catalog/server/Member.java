@@ -19,18 +19,21 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 
 /**
- * One life of a member: a run of Ratis, and the clocks and calls that take it through {@link
- * Rejoin}.
+ * One incarnation of a catalog member: a Ratis instance, and the timers and RPC calls that drive
+ * its {@link Rejoin}.
  */
 final class Member implements AutoCloseable {
   private static final System.Logger LOGGER = System.getLogger(Member.class.getName());
 
-  /** How long to hold out for every member, since one more answer outweighs one more bad disk. */
+  /**
+   * How long to wait for all members to respond, since each further response lets the protocol
+   * tolerate one more bad disk.
+   */
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   /**
-   * Each fence costs the group an election, so a member that cannot be taught tries ever more
-   * rarely.
+   * How long to wait for missing entries before starting over. The wait doubles each time, because
+   * each new fence costs the group an election.
    */
   private static final Duration FIRST_WAIT_FOR_LEADER = Duration.ofSeconds(3);
 
@@ -118,7 +121,7 @@ final class Member implements AutoCloseable {
       throw new IOException("the members disagree about their seeds");
     }
     if (isBeingTaught()) {
-      throw new IOException("another fence would cut this member's lesson short");
+      throw new IOException("this member is receiving a log, which another fence would interrupt");
     }
     Question question = inquiry.question();
     switch (question.step()) {
@@ -167,7 +170,7 @@ final class Member implements AutoCloseable {
     return System.nanoTime() - since > time.toNanos();
   }
 
-  /** At random, so that members that start together fall out of step. */
+  /** Sleeps for a random time, so that members that start together do not keep colliding. */
   private static void pause() throws InterruptedException {
     Thread.sleep(ThreadLocalRandom.current().nextInt(20, 120));
   }

@@ -10,7 +10,10 @@ import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Hands other members' calls to this member's present life. */
+/**
+ * Serves the calls of the other catalog members, by passing them to this member's current
+ * incarnation.
+ */
 final class PeerService {
   private final QuorumClock clock;
   private final Supplier<Optional<Member>> living;

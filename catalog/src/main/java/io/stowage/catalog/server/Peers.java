@@ -17,15 +17,15 @@ import java.util.Optional;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 
-/** The members, as one that is rejoining calls them. It asks itself the same way. */
+/** Makes the RPC calls of a rejoining member. It calls itself in the same way as the others. */
 final class Peers {
   private static final Duration ANSWER_DEADLINE = Duration.ofSeconds(2);
   private static final Duration LESSON_DEADLINE = Duration.ofMinutes(10);
 
-  /** A question, with the group and the member that the asker takes it to be for. */
+  /** A request, with the group and the member that the sender believes it is calling. */
   record Inquiry(Group addressee, Question question) {}
 
-  /** A learner's request to its tutor. */
+  /** Asks a member to send its log to one that is catching up. */
   record Lesson(int pupil, Standing.Learning standing) {}
 
   static final ProtoCodec<Inquiry, MembersProto.Inquiry> INQUIRY =
@@ -43,7 +43,7 @@ final class Peers {
     this.transport = transport;
   }
 
-  /** The reports of those that answer in time. */
+  /** Sends the request to these members, and returns the responses that arrive in time. */
   List<Report> ask(List<Integer> members, Question question) throws InterruptedException {
     List<Future<byte[]>> calls =
         members.stream()

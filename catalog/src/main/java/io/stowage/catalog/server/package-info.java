@@ -1,4 +1,6 @@
-/** A catalog node: one member of the group, on one port. */
+/**
+ * The server process of one catalog member, which serves clients and the other members on one port.
+ */
 @NullMarked
 package io.stowage.catalog.server;
 

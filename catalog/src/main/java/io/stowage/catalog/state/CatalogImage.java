@@ -15,8 +15,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The whole state at one point of the log. Immutable and cheap to take, so it can be written out
- * while commands go on.
+ * A snapshot of the catalog's whole state at one point of the log. It is immutable and cheap to
+ * take, so it can be written out while commands continue.
  */
 public final class CatalogImage {
   public static final CatalogImage EMPTY =
@@ -35,7 +35,10 @@ public final class CatalogImage {
           HistoryImage.EMPTY,
           Map.of());
 
-  /** A restored catalog counts on from its clock times this, which no catalog outruns. */
+  /**
+   * A restored catalog continues its sequence from the time in milliseconds times this factor. No
+   * catalog issues numbers that fast, so none is reused.
+   */
   private static final long NUMBERS_PER_MS = 1000;
 
   /** The parts that are small enough to be encoded in one piece. */
@@ -78,7 +81,7 @@ public final class CatalogImage {
             roster.coordinators().stream().map(Coordinator::dead).toList(),
             roster.placement(),
             roster.clusterVersion());
-    // A copy that was given up may since have become one of the last.
+    // Forget the revocations: a revoked replica may since have become one of the last.
     var copies = new CopyRules.Image(true, List.of(), Map.of());
     return new CatalogImage(
         new Head(

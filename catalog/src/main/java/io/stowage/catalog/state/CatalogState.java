@@ -136,7 +136,9 @@ public final class CatalogState {
     return version == Roster.UNFOUNDED ? OptionalInt.empty() : OptionalInt.of(version);
   }
 
-  /** Whether this is the catalog of that origin. Once true it stays so, on a follower too. */
+  /**
+   * Whether this catalog has that origin. Once true it stays true, so a follower can answer it too.
+   */
   public boolean stemsFrom(Origin origin) {
     return charter.origin().equals(Optional.of(origin));
   }

@@ -6,8 +6,9 @@ import io.stowage.protocol.origin.Origin;
 import java.util.Optional;
 
 /**
- * Which founding this catalog stems from, and whether it should have been founded at all. Members
- * that have lost everything cannot tell, but the nodes of the catalog before them can.
+ * Records this catalog's origin, and whether it was founded by mistake. Members that have lost all
+ * their disks cannot tell that they had a catalog before, but that catalog's workers and
+ * coordinators can.
  *
  * @param origin empty until the first coordinator registers
  * @param predecessor an earlier catalog of this cluster, which some node remembers
@@ -19,14 +20,19 @@ record Charter(Optional<Origin> origin, Optional<Origin> predecessor) {
     return origin.isPresent() ? this : new Charter(Optional.of(proposed), predecessor);
   }
 
-  /** A node of a later founding says nothing against this one. */
+  /**
+   * Notes the origin that a node remembers. Only an earlier origin shows that this catalog was
+   * founded by mistake.
+   */
   Charter shown(Origin remembered) {
     return origin.map(remembered::precedes).orElse(true)
         ? new Charter(origin, Optional.of(remembered))
         : this;
   }
 
-  /** An operator who restores a catalog has chosen it. */
+  /**
+   * Clears the predecessor, since an operator who restores a catalog has chosen it deliberately.
+   */
   Charter restored() {
     return new Charter(origin, Optional.empty());
   }

@@ -26,21 +26,24 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Keeps the lists of holders true, and decides what workers may delete.
+ * Keeps each file's list of holders correct, and decides what workers may delete.
  *
- * <p>A dead file stays dead, so deleting it can race nothing. One copy of a live file is harder, as
- * repair may want it back on that worker while the order to delete it is under way. So such a copy
- * is first <em>given up</em>, and until the worker confirms that it is gone, it cannot become a
- * holder again.
+ * <p>A dead file stays dead, so deleting it cannot race with anything. Deleting one replica of a
+ * live file is harder, because repair may copy the file back to that worker while the order to
+ * delete it is on its way. So such a replica is first <em>revoked</em>, and the worker cannot
+ * become a holder of the file again until it confirms that the replica is gone.
  */
 final class CopyRules {
-  /** Beyond this many undeleted copies on one worker, no more of its surplus is given up. */
+  /**
+   * When a worker has this many revoked replicas still to delete, no more of its surplus is
+   * revoked.
+   */
   private static final int MAX_GIVEN_UP = 100_000;
 
-  /** A copy that stopped counting when the counter stood at {@code at}. */
+  /** A replica that was revoked when the catalog's sequence stood at {@code at}. */
   record GivenUp(WorkerId worker, FileId file, long at) {}
 
-  /** These rules' state in a snapshot. */
+  /** This class's state in a snapshot. */
   record Image(boolean suspended, List<GivenUp> givenUp, Map<WorkerId, Long> lastDiscard) {
     static final Image EMPTY = new Image(false, List.of(), Map.of());
   }
@@ -94,8 +97,7 @@ final class CopyRules {
   }
 
   /**
-   * Makes a worker the holder of exactly the live files on its disk, but for copies that were given
-   * up.
+   * Makes a worker the holder of exactly the live files on its disk, except for revoked replicas.
    */
   void correct(WorkerId worker, List<FileId> inventory) {
     Set<FileId> present = new HashSet<>(inventory);
@@ -131,7 +133,7 @@ final class CopyRules {
                 attempt
                     .inputs()
                     .forEach(input -> oldestReader.putIfAbsent(input.table(), attempt.number())));
-    // An attempt that began before a copy was given up may still be sent to read it.
+    // An attempt that began before a replica was revoked may still be sent to read it.
     List<FileId> unread =
         barred.values().stream()
             .filter(
@@ -146,7 +148,10 @@ final class CopyRules {
     return new Garbage(counter.last(), dead, unread, unlisted, suspects);
   }
 
-  /** Whether a worker has yet to discard a file, as of now. Safe to use without the lock. */
+  /**
+   * Returns a test of whether a worker has yet to discard its replica of a file. It is a snapshot,
+   * and safe to use without the lock.
+   */
   BiPredicate<WorkerId, FileId> barred() {
     Map<WorkerId, Set<FileId>> files = new HashMap<>();
     givenUp.forEach((worker, copies) -> files.put(worker, Set.copyOf(copies.keySet())));
@@ -168,7 +173,10 @@ final class CopyRules {
         .isPresent();
   }
 
-  /** All workers at once: a table's holders are copied whenever any of them changes. */
+  /**
+   * Adds the replicas of all reports in one step, because a table's lists of holders are copied
+   * whenever any of them changes.
+   */
   private int add(Stream<Copies> reports) {
     Map<FileId, Set<WorkerId>> gains = new HashMap<>();
     reports.forEach(
@@ -204,7 +212,10 @@ final class CopyRules {
     return dropped.size();
   }
 
-  /** An absent holder may never return, and a copy that was unreadable once may yet be read. */
+  /**
+   * A damaged replica is kept unless another holder serves. An absent holder may never return, and
+   * a replica that was unreadable once may be readable later.
+   */
   private boolean anyServes(List<WorkerId> holders) {
     return holders.stream().anyMatch(roster.topology()::serves);
   }

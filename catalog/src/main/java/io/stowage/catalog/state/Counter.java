@@ -1,8 +1,8 @@
 package io.stowage.catalog.state;
 
 /**
- * The one rising count behind attempts, table versions and incarnations. Any two of those can be
- * compared for age.
+ * The one increasing sequence from which attempt numbers, table versions and incarnations are
+ * drawn. Any two of those can therefore be compared for age.
  */
 final class Counter {
   private long last;

@@ -28,8 +28,8 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * The unfinished jobs, the history of the others, and the keys of both. A method that returns a
- * supplier leaves the decoding of the history to it, which needs no lock.
+ * Stores the unfinished jobs, the history of ended jobs, and the idempotency keys of both. Methods
+ * that return a supplier decode the history only when it is called, which needs no lock.
  */
 final class JobBook {
   /**
@@ -78,7 +78,10 @@ final class JobBook {
     return Collections.unmodifiableCollection(unfinished.values());
   }
 
-  /** A job that has left the history has ended, but how is no longer known. */
+  /**
+   * Returns the job, or throws if it has left the history. Such a job has ended, but its outcome is
+   * no longer known.
+   */
   Job get(long id) {
     return find(id)
         .get()
@@ -119,7 +122,7 @@ final class JobBook {
             .toList();
   }
 
-  /** The job that an earlier sending of this very submission made. */
+  /** Returns the job that was recorded when this same submission was sent before, if any. */
   Optional<Job> madeBy(Submission submission) {
     return Optional.ofNullable(unfinishedByToken.get(submission.token()))
         .map(this::get)

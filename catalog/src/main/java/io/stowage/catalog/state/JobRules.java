@@ -40,8 +40,8 @@ import java.util.TreeMap;
 import java.util.function.Function;
 
 /**
- * Takes jobs from Submit to their outcome. Every check comes before the first change, so a rejected
- * command leaves no trace.
+ * Applies the job commands, from Submit to Commit or Abort. Every check comes before the first
+ * change, so a rejected command changes nothing.
  */
 final class JobRules {
   private final Counter counter;
@@ -70,7 +70,7 @@ final class JobRules {
     book.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 
-  /** A view, by number. */
+  /** A read-only view of the live attempts, by number. */
   SortedMap<Long, Attempt> liveAttempts() {
     return Collections.unmodifiableSortedMap(liveAttempts);
   }
@@ -167,7 +167,10 @@ final class JobRules {
         : new Admission.Disowned();
   }
 
-  /** A job whose key there is no room for is recorded as refused. */
+  /**
+   * Records a new job. If the user has no quota left for its idempotency key, it is recorded as
+   * refused.
+   */
   private Job record(Submission submission, User user, CatalogTime now) {
     Job job = book.add(submission, now);
     Optional<Failure> refusal = submission.key().flatMap(_ -> quotas.refusalOfKey(user));
@@ -266,7 +269,7 @@ final class JobRules {
             .takeWhile(other -> other.id() < job.id())
             .filter(other -> isRetrying(other, target))
             .findFirst();
-    // The senior job may be a suspect that waits for this one to end.
+    // The older job may be a suspect that waits for this one to end.
     if (senior.isPresent() && !job.suspicion().isolated()) {
       return new Publication.Deferred(senior.get().id());
     }
@@ -397,7 +400,7 @@ final class JobRules {
     return suspect;
   }
 
-  /** The first ending wins. */
+  /** Ends the job, unless it has ended already. */
   private Job end(
       Job job, JobState state, Optional<Failure> failure, Figures figures, CatalogTime now) {
     if (job.ended()) {

@@ -6,14 +6,14 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 
 /**
- * The attempts whose files have lately died, or may have. Workers ask about those files first, and
- * so need not keep showing all that they have. It is only a hint: what drops out of it is found by
- * their slow sweep.
+ * Lists the attempts whose files have recently become garbage, or may have. Workers ask about those
+ * files first, so they need not keep sending their whole inventory. This is only a hint: the
+ * workers' slow sweep finds whatever is dropped from the list.
  */
 final class Losses {
   private static final int MOST = 4096;
 
-  /** Noticed when the counter stood at {@code at}. */
+  /** A hint that was added when the catalog's sequence stood at {@code at}. */
   record Loss(long at, long attempt) {}
 
   private final Counter counter;

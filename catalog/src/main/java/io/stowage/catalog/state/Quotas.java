@@ -11,17 +11,20 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import java.util.Optional;
 
-/** The users' limits on what the catalog itself counts: job keys and stored bytes. */
+/**
+ * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
+ */
 record Quotas(Rights rights, TableStore tables, JobBook book) {
   /**
-   * Beyond so many keys in all, only users who have few get more, so no few users stop the rest.
+   * Beyond this many keys in total, only users who have few keys get more, so that a few users
+   * cannot lock out the rest.
    */
   private static final int CROWDED_KEYS = 1_000_000;
 
   private static final int FEW_KEYS = 2_000;
   private static final int MAX_KEYS = 1_500_000;
 
-  /** Why a keyed job that has just been added must be refused, if it must. */
+  /** Returns the reason to refuse a keyed job that has just been added, if there is one. */
   Optional<Failure> refusalOfKey(User user) {
     int own = book.keysOf(user.since());
     long limit = user.limit(UserLimit.MAX_JOB_KEYS);

@@ -24,12 +24,15 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The nodes, and the placement over them. */
+/**
+ * Stores the registered workers and coordinators, the placement over the workers, and the cluster
+ * version.
+ */
 final class Roster {
   /** The cluster version until the first node registers, and sets it to its own newest. */
   static final int UNFOUNDED = 0;
 
-  /** The roster in a snapshot. */
+  /** This class's state in a snapshot. */
   record Image(
       long version,
       List<Worker> workers,
@@ -163,7 +166,8 @@ final class Roster {
   }
 
   /**
-   * False for a newcomer, and for a worker that came back on the machine of one of its partners.
+   * False for a new worker, and for a worker that came back on the machine of another member of its
+   * copysets.
    */
   private boolean isSeatedWell(Placement fixed, Worker worker) {
     List<Copyset> homes =
@@ -214,8 +218,8 @@ final class Roster {
   }
 
   /**
-   * Makes the provisional placement the lasting one, as the first table is about to be written by
-   * it.
+   * Makes the provisional placement permanent, because the first table is about to be written
+   * according to it.
    */
   void fixPlacement() {
     if (placement.isEmpty() && !topology().placement().homes().isEmpty()) {
@@ -246,7 +250,10 @@ final class Roster {
     return version;
   }
 
-  /** Seats the workers that are up, and keeps the places of those absent ones that are awaited. */
+  /**
+   * Adjusts the placement to the workers that serve. Absent workers that are still awaited keep
+   * their places.
+   */
   private void reseat(Predicate<Worker> awaited) {
     Set<WorkerId> seated = seated();
     List<WorkerSpec> specs =

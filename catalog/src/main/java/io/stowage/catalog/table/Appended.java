@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** The statistics of a field after more rows have been added to it. */
+/** Merges a field's statistics with those of rows that are appended to the table. */
 final class Appended {
   private Appended() {}
 
   static FieldStatistics statistics(FieldStatistics old, FieldStatistics added) {
     long nulls = old.nulls() + added.nulls();
     long bytes = old.bytes() + added.bytes();
-    // Only NULLs weigh nothing, so a side without bytes has no values to merge.
+    // Only NULLs take no bytes, so a side without bytes has no values to merge.
     if (old.bytes() == 0 || added.bytes() == 0) {
       FieldStatistics only = old.bytes() == 0 ? added : old;
       return new FieldStatistics(

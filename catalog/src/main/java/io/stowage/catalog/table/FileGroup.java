@@ -16,13 +16,14 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * The files that one attempt published, in the order of their ids. Immutable.
+ * The files that one attempt published, in the order of their ids. It is immutable.
  *
- * <p>A file is a position in a few arrays, and its interval two positions among shared bounds.
+ * <p>To save memory, a file is not an object but a position in a few arrays, and its interval is
+ * two positions in a shared list of bounds, called the edges.
  */
 public final class FileGroup {
   /**
-   * What never changes about the files.
+   * The attributes of the files that never change, with one array element for each file.
    *
    * @param names task and sequence, as one number
    * @param first the first partition of the edges that a file covers; without edges, its partition

@@ -17,8 +17,9 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * All that is kept under one table name: the current version, older ones that are pinned, and the
- * files of them all. Immutable, so snapshots and long reads need no lock.
+ * Everything that is stored under one table name: the current version, the older versions that are
+ * still pinned, and the files of all of them. It is immutable, so snapshots and long reads need no
+ * lock.
  */
 public final class Lineage {
   static final Lineage EMPTY = new Lineage(Optional.empty(), List.of(), Map.of());
@@ -71,7 +72,10 @@ public final class Lineage {
     return retired;
   }
 
-  /** Empty unless some version has this file, which must be of one of its attempts. */
+  /**
+   * Returns the file's holders, or empty if no version has the file. The file's attempt must be one
+   * that wrote to this table.
+   */
   Optional<List<WorkerId>> holders(FileId file) {
     FileGroup group = group(file.attempt());
     int index = group.indexOf(file);

@@ -18,13 +18,14 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /**
- * Tables in a snapshot. A scheme or a list of holders is written where it is first met, and by
- * number from then on, so one encoder or decoder serves a whole snapshot, in order.
+ * Encodes and decodes the tables of a snapshot. A scheme or a list of holders is written in full
+ * where it first occurs, and by number after that, so one encoder or decoder must handle a whole
+ * snapshot, in order.
  */
 public final class LineageFormat {
   private LineageFormat() {}
 
-  /** Turns the lineages of one snapshot into messages. */
+  /** Turns the tables of one snapshot into messages. */
   public static final class Encoder {
     private final IdentityHashMap<Scheme, Integer> schemes = new IdentityHashMap<>();
     private final IdentityHashMap<List<WorkerId>, Integer> holderLists = new IdentityHashMap<>();
@@ -87,7 +88,7 @@ public final class LineageFormat {
     }
   }
 
-  /** Turns the messages of one snapshot into lineages. */
+  /** Turns the messages of one snapshot into tables. */
   public static final class Decoder {
     private final List<Scheme> schemes = new ArrayList<>();
     private final List<List<WorkerId>> holderLists = new ArrayList<>();

@@ -21,8 +21,8 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
- * Finds the files that are short of copies or away from home, under one topology. It remembers what
- * it found of each lineage, so asking again costs only what has changed.
+ * Finds the files that have too few replicas, or are not on the workers of their copyset, under one
+ * topology. It caches its result for each table, so asking again costs only as much as has changed.
  */
 public final class RepairSurvey {
   private static final Urgency SETTLED = new Urgency(Integer.MAX_VALUE, Long.MAX_VALUE);
@@ -69,7 +69,7 @@ public final class RepairSurvey {
   }
 
   /**
-   * The most endangered files first.
+   * Returns up to {@code limit} repairs, the files with the fewest replicas first.
    *
    * @param barred whether a worker must first discard its present copy of a file
    */
@@ -165,7 +165,7 @@ public final class RepairSurvey {
     return repairs;
   }
 
-  /** Empty for a file that may be anywhere. */
+  /** Returns the workers that should hold the file, or empty if it may be anywhere. */
   private Optional<List<WorkerId>> home(Spread spread, FileGroup group, int index) {
     return switch (spread) {
       case Spread.Partitioned(var _, var _, Scheme slices)
@@ -186,7 +186,7 @@ public final class RepairSurvey {
             home.stream()
                 .filter(member -> topology.serves(member) && !holders.contains(member))
                 .toList());
-    // An absent member is waited for until it loses its place, but never at the last copy.
+    // Wait for an absent member until it loses its place, unless only one replica is left.
     List<WorkerId> expected = Stream.concat(sources.stream(), targets.stream()).toList();
     targets.addAll(
         topology.spares(expected, Copyset.SAFE_COPIES - topology.liveMachines(expected).size()));
@@ -197,7 +197,10 @@ public final class RepairSurvey {
     return new Need(sources, topology.liveMachines(sources).size(), targets, surplus);
   }
 
-  /** The holders that have a place, made up to a full copyset from the partners of the first. */
+  /**
+   * Chooses a copyset for a file that may be anywhere: those of its holders that are in the
+   * placement, filled up from the copyset of the first.
+   */
   private List<WorkerId> homeAround(List<WorkerId> holders) {
     List<WorkerId> staying =
         holders.stream()

@@ -8,7 +8,9 @@ import io.stowage.model.layout.Spread;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 
-/** One instance of each scheme and each list of holders, however many tables use it. */
+/**
+ * Interns schemes and lists of holders, so that each is in memory once however many tables use it.
+ */
 final class Shared {
   private static final Interner<Scheme> SCHEMES = Interners.newWeakInterner();
   private static final Interner<List<WorkerId>> HOLDERS = Interners.newWeakInterner();

@@ -24,14 +24,15 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Works out the version that a change makes of a table, and rejects one whose files do not fit its
- * layout.
+ * Computes the next version of a table from a committed change. It rejects a change whose files do
+ * not fit the table's layout.
  */
 public final class Succession {
   private Succession() {}
 
   /**
-   * Why a change cannot be made to the table as it now is.
+   * Returns the reason why a change cannot be applied to the table's current version, if there is
+   * one.
    *
    * @param attempt names the target, and what it read
    */

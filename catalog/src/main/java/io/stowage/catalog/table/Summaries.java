@@ -13,7 +13,7 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** The rows of {@code system.tables} and {@code system.partitions}. */
+/** Builds the rows of {@code system.tables} and {@code system.partitions}. */
 public final class Summaries {
   private Summaries() {}
 

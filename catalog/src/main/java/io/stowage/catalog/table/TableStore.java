@@ -25,8 +25,8 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * The tables, the pins on their versions, and who holds their files. A file is <em>live</em> while
- * a current or pinned version has it.
+ * Stores the tables, the pins on their versions, and the holders of their files. A file is
+ * <em>live</em> while a current or pinned version includes it.
  */
 public final class TableStore {
   private final NavigableMap<String, Lineage> lineages = new TreeMap<>();
@@ -34,7 +34,10 @@ public final class TableStore {
   private final Multiset<Long> pins = HashMultiset.create();
   private final Multiset<WorkerId> holdings = HashMultiset.create();
 
-  /** Filled on demand, since only some tables count against a limit. */
+  /**
+   * A cache of the tables' sizes. It is filled on demand, since only some tables count against a
+   * limit.
+   */
   private final Map<String, Long> sizes = new HashMap<>();
 
   private final LongConsumer onLoss;
@@ -74,7 +77,7 @@ public final class TableStore {
         .orElse(0L);
   }
 
-  /** Of a version that is current or pinned. */
+  /** Returns the manifest of a version that is current or pinned. */
   public Manifest manifest(String name, long version) {
     Lineage lineage = lineage(name);
     return lineage.manifest(
@@ -192,7 +195,8 @@ public final class TableStore {
    * @param present the files that it has, and is listed for if they are live
    */
   public List<FileId> missingFrom(WorkerId worker, Set<FileId> present) {
-    // Counting spares a restarting fleet one pass over every file for each of its workers.
+    // Compare the counts first, so that restarting a cluster does not scan all files for each
+    // worker.
     if (present.stream().filter(file -> tableOf(file).isPresent()).count()
         == holdings.count(worker)) {
       return List.of();

@@ -5,10 +5,10 @@ import java.util.BitSet;
 import java.util.SortedMap;
 
 /**
- * One version of a table, known by its data version.
+ * One version of a table, identified by its data version.
  *
  * @param members for each attempt, the positions in its {@link FileGroup} of this version's files.
- *     Never changed once here.
+ *     It must not be modified afterwards.
  */
 public record Version(Table table, SortedMap<Long, BitSet> members) {
   public Version {

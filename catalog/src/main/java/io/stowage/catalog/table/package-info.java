@@ -1,6 +1,6 @@
 /**
- * Tables and their files, held compactly: immutable columns of numbers, with schemes and holder
- * lists shared.
+ * The catalog's tables and their files. They are stored compactly, in immutable arrays of numbers,
+ * with shared schemes and lists of holders.
  */
 @NullMarked
 package io.stowage.catalog.table;

@@ -1,4 +1,4 @@
-/** The catalog's time, which no single clock decides. */
+/** The catalog's clock, which a majority of the members' clocks must agree on. */
 @NullMarked
 package io.stowage.catalog.time;
 

@@ -17,7 +17,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class MemberFolderTest {
   @Test
-  void theCardSurvives() {
+  void theMetadataSurvivesEncoding() {
     Samples.assertRoundTrips(MemberFolder.CARD);
   }
 

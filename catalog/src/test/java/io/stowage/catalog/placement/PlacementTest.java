@@ -60,7 +60,7 @@ class PlacementTest {
   }
 
   @Test
-  void aNewcomerOrALeaverMovesOnlyItsOwnShare() {
+  void addingOrRemovingAWorkerMovesOnlyItsOwnShare() {
     List<WorkerSpec> workers = workers(21, 1, 1, 4);
     Placement before = Placement.over(workers.subList(0, 20));
     Placement grown = before.adjustedTo(workers);

@@ -32,7 +32,7 @@ class RejoinTest {
     "BBSS-, false, false",
     "USS--, false, false"
   })
-  void goesOnOnlyIfTheSilentAndTheForgetfulAreAMinority(
+  void continuesOnlyIfSilentMembersAndBadDisksAreAMinority(
       String members, boolean patient, boolean expected) {
     Rejoin rejoin = new Rejoin(0, members.length(), 1, false);
     for (int member = 0; member < members.length(); member++) {

@@ -12,8 +12,8 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * One life of a member: the production {@link Rejoin} in front of a textbook Raft, whose leader,
- * like Ratis's, never forgets an acknowledgement.
+ * One incarnation of a simulated member: the production {@link Rejoin} in front of a textbook Raft.
+ * Like Ratis's, its leader never forgets an acknowledgement.
  */
 final class SimulatedMember {
   private final Simulation world;
@@ -211,7 +211,10 @@ final class SimulatedMember {
         : disk.log().subList(0, network.random.nextInt(disk.log().size() + 1));
   }
 
-  /** A request reaches whichever life the member is in by then. Its reply reaches only this one. */
+  /**
+   * A request reaches whichever incarnation of the member runs when it arrives. The response
+   * reaches only this incarnation.
+   */
   private <T> void call(
       int member, Function<SimulatedMember, Optional<T>> request, Consumer<T> onReply) {
     network.send(

@@ -14,7 +14,7 @@ import java.util.stream.IntStream;
  * At any time one disk may be old, or a minority empty.
  */
 final class Simulation {
-  /** A promise was broken. */
+  /** Thrown when a safety or liveness property is violated. */
   static final class Violation extends RuntimeException {
     Violation(String message) {
       super(message);

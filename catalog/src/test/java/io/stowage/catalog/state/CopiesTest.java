@@ -90,7 +90,7 @@ class CopiesTest {
   }
 
   @Test
-  void aCopyGivenUpOutlastsItsReadersAndCannotComeBackUntilItIsGone() {
+  void aRevokedReplicaOutlastsItsReadersAndCannotComeBackUntilItIsGone() {
     FileId file = s.write("t", w(0), w(1), w(2), w(3));
     Scenario.Running reader = s.start("out", "t");
     Copies early = copies(w(3), file.attempt(), file);

@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 
 class ImageFormatTest {
   @Test
-  void everyPartSurvives() {
+  void everyPartSurvivesEncoding() {
     Samples.assertRoundTrips(ImageFormat.HEAD);
     Samples.assertRoundTrips(ImageFormat.JOB);
   }

@@ -54,7 +54,7 @@ class JobsTest {
   }
 
   @Test
-  void aKeyOutlastsAnyDoubtAboutTheTime() {
+  void aKeyDoesNotExpireWhileClocksDisagree() {
     long start = catalog.now;
     long dayAndMore = JobKeys.LIFE_MS + 3_600_000;
     // It ends while one of the two clocks that are left is far behind.
@@ -116,7 +116,7 @@ class JobsTest {
   }
 
   @Test
-  void thoseWhoWaitHearOnlyOfJobsThatHaveEnded() {
+  void findEndedJobsListsOnlyJobsThatHaveEnded() {
     long waiting = recorded(submit("a", "k")).id();
     Job ended =
         catalog.call(
@@ -198,7 +198,7 @@ class JobsTest {
   }
 
   @Test
-  void anHeirTakesOverOnlyFromTheDeadAndFencesThem() {
+  void jobsAreTakenOverOnlyFromDeadCoordinatorsAndTheirAttemptsAreFenced() {
     Scenario.Running job = s.start("t");
     CoordinatorId heir = s.coordinator("c1");
     assertThat(catalog.call(new JobCommand.TakeOver(heir, 10))).isEmpty();

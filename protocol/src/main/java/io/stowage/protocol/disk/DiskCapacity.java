@@ -8,7 +8,7 @@ import java.nio.file.Path;
 public final class DiskCapacity {
   private DiskCapacity() {}
 
-  /** Makes the folder if need be. A disk that does not say counts as endless. */
+  /** Creates the folder if necessary. A disk that does not report its size counts as unlimited. */
   public static long bytesOf(Path folder) {
     try {
       return Files.getFileStore(Files.createDirectories(folder)).getTotalSpace();

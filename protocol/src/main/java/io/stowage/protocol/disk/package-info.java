@@ -1,4 +1,4 @@
-/** What workers and coordinators both ask of their own disks. */
+/** Queries about the local disk that both workers and coordinators need. */
 @NullMarked
 package io.stowage.protocol.disk;
 

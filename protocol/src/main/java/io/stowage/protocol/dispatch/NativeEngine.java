@@ -47,8 +47,8 @@ public final class NativeEngine implements Engine, AutoCloseable {
   }
 
   /**
-   * One message for each worker, however many attempts it has a part in. Sorted, since the
-   * executions come in no repeatable order.
+   * Sends one message to each worker, however many attempts it takes part in. The attempts are
+   * sorted, so that the messages are deterministic.
    */
   private void renewLeases() {
     Map<WorkerId, List<Long>> attempts = new TreeMap<>();

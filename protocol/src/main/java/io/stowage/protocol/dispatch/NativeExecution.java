@@ -32,7 +32,7 @@ import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** One attempt, as calls to its workers. */
+/** Runs one attempt's tasks by calling its workers. */
 final class NativeExecution implements Execution {
   private final long attempt;
   private final Workers workers;
@@ -55,7 +55,7 @@ final class NativeExecution implements Execution {
     return attempt;
   }
 
-  /** The workers that may keep something of this attempt. */
+  /** The workers that may hold state of this attempt. */
   Set<WorkerId> involved() {
     return involved;
   }
@@ -78,7 +78,10 @@ final class NativeExecution implements Execution {
     return call(worker, link -> link.load(attempt, task, fields, chunk), _ -> {}, failed -> failed);
   }
 
-  /** Starts work whose failure is an outcome, and which stops if the result is cancelled. */
+  /**
+   * Calls a worker. A failure is turned into a task outcome, and cancelling the result cancels the
+   * call.
+   */
   private <R> CompletableFuture<R> call(
       WorkerId worker,
       Function<WorkerLink, CompletableFuture<R>> work,
@@ -144,11 +147,11 @@ final class NativeExecution implements Execution {
             });
   }
 
-  /** A writer that does not answer leaves its files with the holders that it reported. */
+  /** If a writer does not answer, its files keep the holders that it reported earlier. */
   @Override
   public CompletableFuture<List<DataFile>> finishCopies() {
     Map<WorkerId, List<Integer>> writers = written.stillCopying();
-    // The question ends the attempt there, which spares each of them a message.
+    // This call also ends the attempt on those workers, which saves one message to each.
     involved.removeAll(writers.keySet());
     CompletableFuture<?>[] answers =
         writers.entrySet().stream()

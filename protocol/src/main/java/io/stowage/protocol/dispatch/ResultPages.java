@@ -18,7 +18,8 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 
 /**
- * Reads a piece for a client. While one page goes to the client, the holder writes the next few.
+ * Reads a task output for a client, page by page. While one page goes to the client, the worker
+ * encodes the next few.
  */
 final class ResultPages extends Spliterators.AbstractSpliterator<TextRows> {
   private static final int PAGES_AHEAD = 4;

@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The files that an attempt's tasks reported, with every holder heard of since. */
+/**
+ * Tracks the files that an attempt's tasks have written, and every holder of them that has been
+ * reported since.
+ */
 final class WrittenFiles {
   private final Map<FileId, DataFile> files = new LinkedHashMap<>();
   private final Map<WorkerId, List<Integer>> stillCopying = new HashMap<>();

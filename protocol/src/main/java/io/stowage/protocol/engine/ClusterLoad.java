@@ -2,7 +2,10 @@ package io.stowage.protocol.engine;
 
 import io.stowage.model.table.WorkerId;
 
-/** How busy the workers have lately been, with the work of all jobs. Never blocks. */
+/**
+ * Tells how busy the workers have recently been, with the work of all jobs. Its methods never
+ * block.
+ */
 public interface ClusterLoad {
   /** For workers that report nothing, such as those of one process. */
   ClusterLoad UNKNOWN =

@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 
-/** Joins the values of a page into the lines of COPY TO. */
+/** Formats a page of result values as the lines of COPY TO. */
 public final class CopyLines {
   private static final String CONTROLS = "\b\t\n\u000b\f\r";
   private static final String CONTROL_LETTERS = "btnvfr";
@@ -31,7 +31,10 @@ public final class CopyLines {
     this.out = new byte[values.length];
   }
 
-  /** From a page of {@link RowForm.Values}, with so many {@code fields} in each row. */
+  /**
+   * Converts a page in the format {@link RowForm.Values}, which has {@code fields} values in each
+   * row.
+   */
   public static TextRows of(TextRows page, int fields, RowForm.Lines form) {
     CopyLines lines = new CopyLines(page, fields, form);
     for (int row = 0; row < page.rows(); row++) {

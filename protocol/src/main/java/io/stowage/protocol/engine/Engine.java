@@ -8,6 +8,6 @@ public interface Engine {
    */
   long FIRST_UNLISTED_ATTEMPT = 1L << 62;
 
-  /** Starts the work of one attempt. Nothing is sent anywhere until it is used. */
+  /** Opens the execution of one attempt. No message is sent until it is used. */
   Execution open(long attempt);
 }

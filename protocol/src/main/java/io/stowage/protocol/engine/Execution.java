@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
 /**
- * One attempt's work on the workers. A future completes normally even if a worker fails: what went
- * wrong is then a {@link Fault}. Cancelling a future stops its work.
+ * Runs the tasks of one attempt on the workers. A future completes normally even if a worker fails:
+ * the failure is then reported as a {@link Fault}. Cancelling a future stops its work.
  */
 public interface Execution extends AutoCloseable {
 
@@ -37,8 +37,9 @@ public interface Execution extends AutoCloseable {
       WorkerId worker, int task, List<Field> fields, InputChunk chunk);
 
   /**
-   * The rows of a held piece, in order, as a client gets them. It reads ahead by a bounded amount,
-   * and throws a {@link StowageException} rather than end short.
+   * Returns the rows of a materialized task output, in order and encoded for a client. It reads
+   * ahead by a bounded amount, and throws a {@link StowageException} rather than return too few
+   * rows.
    */
   Stream<TextRows> read(Piece piece, List<DataType> types, RowForm form);
 
@@ -50,16 +51,16 @@ public interface Execution extends AutoCloseable {
 
   ClusterLoad clusterLoad();
 
-  /** Frees pieces that nothing will read again, without waiting. */
+  /** Frees task outputs that nothing will read again, without waiting. */
   void release(List<Piece> pieces);
 
   /**
    * Every file written, with all its holders, once the copies still under way have ended. No task
-   * may run, and no piece be read, after this.
+   * may run, and no task output be read, after this.
    */
   CompletableFuture<List<DataFile>> finishCopies();
 
-  /** Stops every task and frees every piece, without waiting. Copies under way go on. */
+  /** Stops every task and frees every task output, without waiting. Copies under way go on. */
   @Override
   void close();
 }

@@ -6,13 +6,19 @@ import io.stowage.model.table.WorkerId;
 
 /** Why a task failed, which tells the job runner what to try next. */
 public sealed interface Fault {
-  /** The task's own worker, or one that it fetched from, did not answer or has lost its pieces. */
+  /**
+   * The task's own worker, or one that it fetched from, did not answer or has lost its task
+   * outputs.
+   */
   record WorkerLost(WorkerId worker) implements Fault {}
 
   /** The task's worker lacks a file, or found it damaged. */
   record BadCopy(FileId file, String reason) implements Fault {}
 
-  /** The worker has no room for the task now, such as on its disk, or nobody took a second copy. */
+  /**
+   * The worker cannot run the task now, for example because its disk is full or no other worker
+   * accepted a second replica.
+   */
   record Declined(SqlState state, String reason) implements Fault {}
 
   /** The job itself is at fault, as with a division by zero: no other worker would do better. */

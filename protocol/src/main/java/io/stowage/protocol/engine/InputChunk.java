@@ -3,7 +3,7 @@ package io.stowage.protocol.engine;
 import io.stowage.model.stage.Bytes;
 
 /**
- * Whole records of a COPY's input, end to end and without its header.
+ * A chunk of the input of COPY FROM. It holds only whole records, and no header.
  *
  * @param firstLine the line of the input that the chunk starts at, for errors
  */

@@ -2,14 +2,19 @@ package io.stowage.protocol.engine;
 
 import java.util.List;
 
-/** How a result is written. Its holders write it, so that a coordinator only passes it on. */
+/**
+ * The format in which a result's rows are encoded. The workers that hold the result encode it, so
+ * that a coordinator only forwards bytes.
+ */
 public sealed interface RowForm {
   RowForm VALUES = new Values();
 
   /** A value for each field of each row, in PostgreSQL's text: the bodies of DataRow messages. */
   record Values() implements RowForm {}
 
-  /** The forms that COPY reads too. Its input has no lengths between the values. */
+  /**
+   * The formats that COPY FROM also reads. In its input, the values are not preceded by lengths.
+   */
   sealed interface Copy extends RowForm {}
 
   /**

@@ -5,18 +5,18 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Some rows of a result, as the values that a {@link RowForm} makes of them. Each is a big-endian
- * 32-bit length, or {@link #NULL_LENGTH}, and then that many bytes.
+ * Some rows of a result, as the values that a {@link RowForm} encodes them to. Each value is a
+ * big-endian 32-bit length, or {@link #NULL_LENGTH}, followed by that many bytes.
  */
 public record TextRows(int rows, Bytes values) {
   public static final int NULL_LENGTH = -1;
 
-  /** Takes a value. */
+  /** Receives one value. */
   public interface Sink<E extends Exception> {
     void take(byte[] bytes, int from, int length) throws E;
   }
 
-  /** Values that are not NULL. */
+  /** Builds rows from values, none of which is NULL. */
   public static TextRows of(int rows, List<byte[]> values) {
     ByteBuffer out =
         ByteBuffer.allocate(values.stream().mapToInt(value -> Integer.BYTES + value.length).sum());
@@ -24,7 +24,7 @@ public record TextRows(int rows, Bytes values) {
     return new TextRows(rows, Bytes.adopt(out.array()));
   }
 
-  /** For the forms that have no NULLs. */
+  /** Passes each value to the sink. Use it only for formats that have no NULLs. */
   public <E extends Exception> void forEach(Sink<E> sink) throws E {
     byte[] bytes = values.shared();
     for (int at = 0; at < bytes.length; ) {
@@ -34,7 +34,10 @@ public record TextRows(int rows, Bytes values) {
     }
   }
 
-  /** In plain code, which a coordinator's quick compiler handles much better than a buffer. */
+  /**
+   * Reads a length with shifts, because a coordinator runs only the quick JIT compiler, which
+   * handles those much better than a ByteBuffer.
+   */
   public static int lengthAt(byte[] bytes, int at) {
     return bytes[at] << 24
         | (bytes[at + 1] & 0xFF) << 16

@@ -1,4 +1,6 @@
-/** The seam between the job runner, which decides what runs where, and whatever runs it. */
+/**
+ * The interface between the job runner, which decides what runs where, and the engine that runs it.
+ */
 @NullMarked
 package io.stowage.protocol.engine;
 

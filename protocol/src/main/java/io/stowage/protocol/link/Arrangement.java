@@ -8,9 +8,10 @@ import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
- * How a reader wants a held piece: which columns, and cut into which partitions.
+ * Describes how a reader wants a materialized task output: which columns, and split into which
+ * shuffle partitions.
  *
- * @param route empty for all rows, as partition zero
+ * @param route if empty, all rows are in partition zero
  */
 public record Arrangement(HeldScan scan, Optional<Route> route) {
   /**

@@ -1,7 +1,7 @@
 package io.stowage.protocol.link;
 
 /**
- * The blocks of one lane from {@code from} up to {@code to}.
+ * A request for the blocks of one shuffle partition from {@code from} up to {@code to}.
  *
  * @param compress whether the link is so slow that the holder should compress them once more, if it
  *     has the time

@@ -12,19 +12,20 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * What workers, and other coordinators, ask of a coordinator. It stands between workers and the
- * catalog. Calls block, throw a {@link StowageException} if unanswered, and may all be repeated.
- * Incarnations are numbered catalog-wide, so a number alone names one run of one node.
+ * The calls that workers and other coordinators make to a coordinator. Workers reach the catalog
+ * only through these calls. They block, throw a {@link StowageException} if they are not answered,
+ * and are all idempotent. Incarnations are numbered across the whole catalog, so a number alone
+ * identifies one run of one node.
  */
 public interface CoordinatorLink {
   /** How often a worker tells every coordinator that it is there. */
   Duration HEARTBEAT = Duration.ofSeconds(1);
 
   /**
-   * What a worker says of itself.
+   * The identity, location and resources that a worker registers with.
    *
    * @param token unique to one registration, and the same when that is sent again
-   * @param origin that of the catalog which it has joined before
+   * @param origin the origin of the catalog that it has joined before, if any
    */
   record Registration(
       WorkerId worker,
@@ -41,21 +42,22 @@ public interface CoordinatorLink {
   record Member(WorkerId worker, long incarnation, Origin origin) {}
 
   /**
-   * Where a worker stands.
+   * What a coordinator tells a worker about its own membership and that of other nodes.
    *
    * @param current false if it has been declared dead, and must register again
    * @param coordinator the incarnation that answered
    * @param coordinators all that are alive
-   * @param deadWorkers for whose answers nobody should wait
+   * @param deadWorkers the workers that have been declared dead, whose answers nobody should wait
+   *     for
    */
   record Standing(
       boolean current, long coordinator, List<Address> coordinators, List<WorkerId> deadWorkers) {}
 
   /**
-   * The catalog's word on what a worker may delete.
+   * The catalog's decision on which files a worker may delete.
    *
    * @param dead files that nothing will ever need again
-   * @param givenUp copies whose deletion must be confirmed, quoting {@code asOf}
+   * @param givenUp revoked replicas, whose deletion must be confirmed, quoting {@code asOf}
    * @param suspects attempts whose files may have died since the last verdict
    */
   record Verdict(long asOf, List<FileId> dead, List<FileId> givenUp, List<Long> suspects) {}
@@ -66,22 +68,33 @@ public interface CoordinatorLink {
   /** Starts a new incarnation, which must report its inventory before it serves. */
   Member register(Registration registration);
 
-  /** The files are those synced on its disk, listed after it registered. */
+  /**
+   * Reports the files that are synced on the worker's disk. They must have been listed after it
+   * registered.
+   */
   Standing reportInventory(Member member, List<FileId> files);
 
-  /** Vouches too for the coordinators that the worker has {@code reached} since its last beat. */
+  /**
+   * Reports that the worker is alive. It also confirms that the coordinators that it has {@code
+   * reached} since its last heartbeat are alive.
+   */
   Standing heartbeat(Member member, List<Long> reached, WorkerLoad load);
 
   /**
-   * The worker must hold these files, synced: it is credited with those that it was not known to.
+   * Asks which of these files may be deleted. The worker must have them synced on its disk, because
+   * it is recorded as a holder of any live file that it was not listed for.
    *
-   * @param asOf of a verdict from before it looked, or its incarnation. The question may arrive so
-   *     late that the files have been discarded since, and then it earns no credit.
+   * @param asOf from a verdict that came before the worker listed the files, or else its
+   *     incarnation. If the request arrives so late that the worker has discarded files since, it
+   *     is not recorded as a holder.
    */
   Verdict findGarbage(Member member, long asOf, List<FileId> files);
 
   void confirmDiscarded(Member member, long asOf, List<FileId> files);
 
-  /** Asked by a coordinator that is about to declare a node dead. */
+  /**
+   * Returns the nodes that this coordinator has not heard from. Another coordinator calls it before
+   * it declares a node dead.
+   */
   Testimony consult();
 }

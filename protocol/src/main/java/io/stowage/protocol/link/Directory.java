@@ -4,17 +4,18 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.rpc.Address;
 import java.util.Optional;
 
-/** Where workers listen. Lookups come with every call, and must be quick. */
+/** Looks up the addresses of workers. It is used for every call, so it must be quick. */
 @FunctionalInterface
 public interface Directory {
-  /** For messages that go where no worker is called. */
+  /** A directory without addresses, for messages whose receiver calls no worker. */
   Directory EMPTY = _ -> Optional.empty();
 
   /** Empty for a worker that is unknown, or known to be dead. */
   Optional<Address> addressOf(WorkerId worker);
 
   /**
-   * Whether it was dead at the latest news, which may be a second old. It may have returned since.
+   * Whether the worker was dead according to the latest heartbeat reply, which may be a second old.
+   * It may have returned since.
    */
   default boolean isDeclaredDead(WorkerId worker) {
     return false;

@@ -8,9 +8,9 @@ import io.stowage.protocol.rpc.Causes;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** Tells what a failure means. */
+/** Classifies exceptions as task faults, which tell the job runner whether and where to retry. */
 public final class Failures {
-  /** Troubles of one machine or one moment, which another try may not meet. */
+  /** Errors that are specific to one machine or one moment, so that a retry may succeed. */
   private static final Set<SqlState> PASSING =
       EnumSet.of(
           SqlState.INSUFFICIENT_RESOURCES,
@@ -22,7 +22,7 @@ public final class Failures {
 
   private Failures() {}
 
-  /** What the job runner should make of a failure of work on this worker. */
+  /** Classifies a failure of work on this worker. */
   public static Fault faultOf(Throwable failure, WorkerId worker) {
     StowageException known = Causes.explain(failure);
     String message = String.valueOf(known.getMessage());
@@ -37,7 +37,10 @@ public final class Failures {
         : new Fault.JobError(known.state(), message);
   }
 
-  /** A holder that cannot deliver is as good as lost, unless a bug or a quota is the reason. */
+  /**
+   * Classifies a failure to fetch a task output. The worker that holds it counts as lost, unless a
+   * bug or a quota is the reason.
+   */
   public static StowageException ofHolder(Throwable failure, WorkerId holder) {
     StowageException known = Causes.explain(failure);
     return known.state() == SqlState.INTERNAL_ERROR

@@ -6,7 +6,10 @@ import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.engine.Fault;
 import org.jspecify.annotations.Nullable;
 
-/** A failure whose meaning for the job runner is known where it is thrown. */
+/**
+ * An exception that carries its own {@link Fault}, for code that knows how the job runner should
+ * react.
+ */
 public final class FaultException extends StowageException {
   private static final long serialVersionUID = 1;
 
@@ -17,7 +20,7 @@ public final class FaultException extends StowageException {
     this.fault = fault;
   }
 
-  /** A worker cannot serve what it should hold. */
+  /** Reports that a worker cannot serve a task output that it should hold. */
   public static FaultException lost(WorkerId worker, String problem, @Nullable Throwable cause) {
     return new FaultException(
         new Fault.WorkerLost(worker),

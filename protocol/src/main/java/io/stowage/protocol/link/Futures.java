@@ -3,11 +3,11 @@ package io.stowage.protocol.link;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
 
-/** Ways to join futures that the JDK lacks. */
+/** Ways to combine futures that the JDK lacks. */
 public final class Futures {
   private Futures() {}
 
-  /** Done when all are, well or badly. */
+  /** Completes when all futures have completed, normally or not. */
   public static CompletableFuture<Void> allOf(Collection<? extends CompletableFuture<?>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture<?>[]::new));
   }

@@ -1,4 +1,4 @@
 package io.stowage.protocol.link;
 
-/** The rows that one task's piece has for one partition of an {@link Arrangement}, in order. */
+/** Identifies one shuffle partition of one task's output, as an {@link Arrangement} splits it. */
 public record Lane(int task, int partition) {}

@@ -3,9 +3,10 @@ package io.stowage.protocol.link;
 import java.util.List;
 
 /**
- * The first question about some lanes on one worker, and while they are small the only one.
+ * The first request for some shuffle partitions on one worker. If they are small, their blocks come
+ * with the response and no other request is needed.
  *
- * @param byteLimit how much of their blocks may come with the answer
+ * @param byteLimit how many bytes of blocks may come with the response
  */
 public record Opening(long attempt, Arrangement arrangement, List<Lane> lanes, long byteLimit) {
   public Opening {

@@ -5,10 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * Bytes of files on their way to another holder: several small files, or a stretch of a large one.
+ * One message in a transfer of files to another worker. It holds several small files, or a part of
+ * a large one.
  *
- * @param transfer a random number that ties together the parcels of one sending, which go one at a
- *     time and in order
+ * @param transfer a random number that identifies the transfer. Its chunks are sent one at a time
+ *     and in order.
  */
 public record Parcel(long transfer, List<Part> parts) {
   public Parcel {
@@ -16,7 +17,7 @@ public record Parcel(long transfer, List<Part> parts) {
   }
 
   /**
-   * A stretch of a file.
+   * A contiguous part of one file.
    *
    * @param bytes compressed if there are fewer than {@code length}
    */

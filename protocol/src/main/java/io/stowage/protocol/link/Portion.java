@@ -5,11 +5,11 @@ import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
- * What a lane holds.
+ * The size of one shuffle partition, and its first blocks.
  *
- * @param measure of all its rows
- * @param sizes of all its blocks
- * @param blocks the first of those blocks, each the whole of its array
+ * @param measure the size of all its rows
+ * @param sizes the encoded sizes of all its blocks
+ * @param blocks the first of those blocks. Each buffer covers its whole backing array.
  */
 public record Portion(Measure measure, List<Integer> sizes, List<ByteBuffer> blocks) {
   public Portion {

@@ -31,12 +31,12 @@ public final class Routine implements AutoCloseable {
     thread.name(name).start(this::repeat);
   }
 
-  /** Cuts the present or the next pause short. */
+  /** Ends the current pause early, or the next one if a step is running. */
   public void wake() {
     alarm.release();
   }
 
-  /** Only the first of a run of like failures is logged. */
+  /** Runs the steps. Of consecutive failures with the same SQL state, only the first is logged. */
   private void repeat() {
     SqlState failing = null;
     while (!closed) {
@@ -62,7 +62,7 @@ public final class Routine implements AutoCloseable {
     }
   }
 
-  /** A step under way runs to its end. */
+  /** Stops repeating. A step that is running is allowed to finish. */
   @Override
   public void close() {
     closed = true;

@@ -3,8 +3,8 @@ package io.stowage.protocol.link;
 import io.stowage.protocol.engine.TextRows;
 
 /**
- * Some rows of a result.
+ * One page of a result.
  *
- * @param pages how many its piece has in all
+ * @param pages the total number of pages in its task output
  */
 public record TextPage(TextRows rows, int pages) {}

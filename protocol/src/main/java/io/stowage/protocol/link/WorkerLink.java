@@ -19,8 +19,9 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * One worker, near or far. No method throws. A future fails with a {@link StowageException}, whose
- * state is CONNECTION_FAILURE if the worker gave no answer.
+ * The calls that can be made to a worker, in this process or over the network. No method throws. A
+ * future fails with a {@link StowageException}, whose state is CONNECTION_FAILURE if the worker
+ * gave no answer.
  */
 public interface WorkerLink {
   /** How long a worker keeps an attempt of which it hears nothing. */
@@ -33,32 +34,42 @@ public interface WorkerLink {
   CompletableFuture<TaskOutcome> load(long attempt, int task, List<Field> fields, InputChunk chunk);
 
   /**
-   * Arranges held pieces, unless that has been done, and describes each lane that was asked for.
+   * Partitions materialized task outputs, unless that has been done, and returns the size and first
+   * blocks of each requested shuffle partition.
    */
   CompletableFuture<List<Portion>> open(Opening opening);
 
-  /** The blocks of a lane that did not come with its opening. */
+  /**
+   * Fetches the blocks of a shuffle partition that did not come with the response to {@link #open}.
+   */
   CompletableFuture<List<ByteBuffer>> fetch(BlockRange range);
 
-  /** A page of a held piece. A piece that has rows has a page 0. */
+  /** Reads a page of a materialized task output. An output that has rows has a page 0. */
   CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form);
 
-  /** Takes in copies. Every file that this parcel completes is synced when the future is done. */
+  /**
+   * Receives a chunk of replicas. Every file that this chunk completes is synced when the future
+   * completes.
+   */
   CompletableFuture<Void> store(Parcel parcel);
 
-  /** Copies files to another worker, which syncs them; or says why not. Cancelling stops it. */
+  /**
+   * Copies files to another worker, which syncs them. The result is the fault, if that failed.
+   * Cancelling the future stops the copy.
+   */
   CompletableFuture<Optional<Fault>> copy(List<DataFile> files, WorkerId to, Priority priority);
 
   /** Reads whole files, and names those that are missing or damaged. */
   CompletableFuture<List<FileId>> verify(List<DataFile> files);
 
   /**
-   * The files of these tasks, once their copies have ended. Tasks whose reports had the last word
-   * already are left out. It also does what {@link #end} does, and may follow that.
+   * Returns the files of these tasks, once their replication has ended. Tasks whose reports already
+   * listed all holders are left out. It also does what {@link #end} does, and may be called after
+   * that.
    */
   CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks);
 
-  /** Frees the pieces of these tasks. */
+  /** Frees the outputs of these tasks. */
   CompletableFuture<Void> release(long attempt, List<Integer> tasks);
 
   /** Starts the {@link #LEASE} of these attempts afresh. With none, this is a ping. */

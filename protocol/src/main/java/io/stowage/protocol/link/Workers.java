@@ -2,9 +2,9 @@ package io.stowage.protocol.link;
 
 import io.stowage.model.table.WorkerId;
 
-/** The way to every worker. */
+/** Provides the {@link WorkerLink} of any worker. */
 @FunctionalInterface
 public interface Workers {
-  /** Never fails: the calls of an unknown worker do. */
+  /** Never fails. If the worker is unknown, the calls to it fail. */
   WorkerLink link(WorkerId worker);
 }

@@ -1,5 +1,6 @@
 /**
- * What can be asked of a worker, by coordinators and by its peers, whatever carries the question.
+ * The calls that can be made to workers and coordinators, and their arguments, independent of the
+ * transport.
  */
 @NullMarked
 package io.stowage.protocol.link;

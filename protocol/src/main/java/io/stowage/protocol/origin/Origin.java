@@ -3,8 +3,9 @@ package io.stowage.protocol.origin;
 import java.time.Instant;
 
 /**
- * One founding of a catalog. Backups carry it, so a restored catalog has the origin of the one that
- * was lost, and a catalog that was founded again on empty disks has another.
+ * Identifies one founding of a catalog. Backups include it, so a restored catalog has the same
+ * origin as the one that was lost, whereas a catalog that was founded again on empty disks has a
+ * different one.
  *
  * @param token drawn at random
  */

@@ -58,7 +58,7 @@ public final class OriginFile {
     origin = Optional.of(joined);
   }
 
-  /** A damaged file counts as none: believed, it would stop a sound catalog. */
+  /** A damaged file is treated as missing, because a wrong origin could stop a healthy catalog. */
   private Optional<Origin> read() throws IOException {
     String all = Files.exists(file()) ? Files.readString(file(), ISO_8859_1) : "";
     String text = all.substring(0, all.lastIndexOf('\n') + 1);

@@ -1,4 +1,4 @@
-/** Which founding of its catalog a node belongs to, and how it remembers that. */
+/** Identifies the catalog that a node belongs to, and stores that in the node's folder. */
 @NullMarked
 package io.stowage.protocol.origin;
 

@@ -29,7 +29,7 @@ public final class AddressBook implements Directory {
     return dead.contains(worker);
   }
 
-  /** Takes the latest news of which workers are dead. */
+  /** Replaces the set of workers that are known to be dead. */
   public void noteDead(List<WorkerId> workers) {
     dead = Set.copyOf(workers);
   }

@@ -12,7 +12,7 @@ import io.stowage.protocol.wire.MembershipWire;
 import io.stowage.protocol.wire.PlanProto.Nothing;
 import java.util.List;
 
-/** Serves a coordinator's dealings with workers and its fellows. */
+/** Serves a {@link CoordinatorLink} over RPC, to workers and other coordinators. */
 public final class CoordinatorService {
   private CoordinatorService() {}
 

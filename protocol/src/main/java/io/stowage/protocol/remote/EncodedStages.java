@@ -6,7 +6,9 @@ import io.stowage.protocol.link.Directory;
 import io.stowage.protocol.wire.StageWire;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 
-/** The stages sent lately, by identity, so that each is encoded once for all its workers. */
+/**
+ * Caches recently encoded stages by identity, so that a stage is encoded once for all its workers.
+ */
 final class EncodedStages {
   private static final int PLACES = 64;
 

@@ -14,7 +14,7 @@ import io.stowage.protocol.wire.PlanProto.Nothing;
 import java.time.Duration;
 import java.util.List;
 
-/** The caller's end of a {@link CoordinatorService}. */
+/** The RPC client of a {@link CoordinatorService}. */
 public final class RemoteCoordinator implements CoordinatorLink {
   private static final Duration FROM_MEMORY = Duration.ofSeconds(2);
   private static final Duration FROM_CATALOG = Duration.ofSeconds(10);

@@ -36,10 +36,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The caller's end of a {@link WorkerService}. */
+/** The RPC client of a {@link WorkerService}. */
 record RemoteWorker(WorkerConnection connection, EncodedStages stages, Directory directory)
     implements WorkerLink {
-  /** For calls of bounded work, which a worker with a stuck disk would otherwise hold for ever. */
+  /**
+   * The deadline for calls that do a bounded amount of work. Without it, a worker with a stuck disk
+   * would never answer them.
+   */
   private static final Optional<Duration> BOUND = Optional.of(Duration.ofMinutes(2));
 
   private static final Options LONG_CALL =

@@ -11,7 +11,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
-/** Every worker that a directory knows, over sockets. One that falls silent fails its calls. */
+/**
+ * Keeps an RPC client for each worker that a directory knows. It watches them, and fails the calls
+ * to a worker that has become unreachable.
+ */
 public final class RemoteWorkers implements Workers, AutoCloseable {
   private static final long WATCH_MILLIS = WorkerConnection.CHECK_INTERVAL.toMillis();
 

@@ -10,8 +10,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The catalog's members, as a worker sees them: the one thing that it asks is where the
- * coordinators are.
+ * Finds the coordinators for a worker, by asking the catalog's members, whose addresses are the
+ * worker's seeds.
  */
 public record Seeds(Transport transport, List<Address> members) {
   private static final Duration DEADLINE = Duration.ofSeconds(2);

@@ -36,7 +36,10 @@ final class WorkerCalls {
 
   private WorkerCalls() {}
 
-  /** Addresses get reused, and a copy must never be credited to the wrong worker. */
+  /**
+   * The service is named after the worker, because addresses get reused and a replica must never be
+   * credited to the wrong worker.
+   */
   static String serviceOf(WorkerId worker) {
     return "worker " + worker;
   }

@@ -1,4 +1,4 @@
-/** Both ends of the calls to workers and coordinators, over gRPC. */
+/** The RPC clients and services of workers and coordinators. */
 @NullMarked
 package io.stowage.protocol.remote;
 

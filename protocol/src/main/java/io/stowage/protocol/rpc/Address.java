@@ -29,7 +29,7 @@ public record Address(String host, int port) implements Comparable<Address> {
         Objects.requireNonNullElse(form.group(1), LOOPBACK), Integer.parseInt(form.group(2)));
   }
 
-  /** The one line that says why a server could not start here. */
+  /** Builds the error for a server that could not listen on this address. */
   public StowageException cannotListen(IOException failure) {
     String reason = Objects.requireNonNullElse(failure.getCause(), failure).getMessage();
     return new StowageException(

@@ -17,9 +17,15 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 
-/** The calling end of a connection, with its unanswered calls. For the channel's own thread. */
+/**
+ * The client end of an RPC connection, with its unanswered calls. Only the channel's own thread may
+ * use it.
+ */
 final class Caller extends SimpleChannelInboundHandler<Frame> {
-  /** After one such silence a peer that owes answers is pinged, and after two it is given up. */
+  /**
+   * After this long without a frame, a peer that owes responses is pinged. After twice as long the
+   * connection is closed.
+   */
   private static final long SILENCE_SECONDS = 10;
 
   /** A connection that is not used for so many silences is closed. */
@@ -52,7 +58,10 @@ final class Caller extends SimpleChannelInboundHandler<Frame> {
     return channel;
   }
 
-  /** If the {@code answer} is settled in any other way than by the peer, the peer is told. */
+  /**
+   * Sends a request. If {@code answer} is completed by anything but the peer's response, such as a
+   * deadline or a cancellation, the peer is told to cancel the call.
+   */
   void ask(
       String subject,
       byte[] question,

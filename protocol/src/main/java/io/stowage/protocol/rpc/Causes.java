@@ -7,11 +7,14 @@ import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
 
-/** Finds the error behind a failure. */
+/** Finds the {@link StowageException} behind any failure. */
 public final class Causes {
   private Causes() {}
 
-  /** The failure without the wrapping of futures. Anything unforeseen is logged, as a bug. */
+  /**
+   * Removes the wrappers that futures add. An unexpected exception is logged as a bug, and becomes
+   * an internal error.
+   */
   public static StowageException explain(Throwable failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof StowageException known) {

@@ -9,9 +9,9 @@ import io.stowage.model.error.StowageException;
 import java.io.IOException;
 import java.util.function.Function;
 
-/** How a question or an answer is written as bytes. */
+/** Encodes an RPC request or response as bytes, and decodes it. */
 public record Form<T>(Function<T, byte[]> encoder, Function<byte[], T> decoder) {
-  /** For what its users encode themselves. */
+  /** For messages that the callers encode themselves. */
   public static final Form<byte[]> BYTES = new Form<>(bytes -> bytes, bytes -> bytes);
 
   /** A protobuf message. Its fields of bytes are not copied out of what arrived. */

@@ -6,10 +6,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 
 /**
- * What one end of a connection says to the other.
+ * One message on an RPC connection.
  *
  * @param call the caller's number for the call that this is about
- * @param subject the method of a question, or the SQL state of a failure
+ * @param subject the method of a request, or the SQL state of a failure
  */
 @SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
 record Frame(Kind kind, long call, String subject, byte[] body) {
@@ -25,7 +25,7 @@ record Frame(Kind kind, long call, String subject, byte[] body) {
     FAILURE,
     /** The caller has given up. */
     CANCEL,
-    /** Sent by a caller that waits and hears nothing, and sent back. */
+    /** Sent by a client that is waiting and has heard nothing. The server sends it back. */
     PING;
 
     static final List<Kind> ALL = List.of(HELLO, QUESTION, ANSWER, FAILURE, CANCEL, PING);

@@ -8,7 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** Puts together what a {@link FrameWriter} has cut up. Anything else ends the connection. */
+/**
+ * Reassembles the frames that a {@link FrameWriter} has split into pieces. Any other input closes
+ * the connection.
+ */
 final class FrameReader extends LengthFieldBasedFrameDecoder {
   private @Nullable Frame unfinished;
   private int filled;

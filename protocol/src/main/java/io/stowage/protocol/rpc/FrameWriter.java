@@ -33,9 +33,12 @@ final class FrameWriter extends ChannelInboundHandlerAdapter {
     this.channel = channel;
   }
 
-  /** A peer that lets too much pile up loses its connection. */
+  /**
+   * Queues a frame. If the peer reads so slowly that the queue exceeds its limit, the connection is
+   * closed.
+   */
   void send(Frame frame) {
-    // A cancellation must not overtake its question.
+    // A cancellation must not overtake its request.
     boolean waits = frame.body().length > PIECE_BYTES || frame.kind() == Frame.Kind.CANCEL;
     (waits ? longFrames : shortFrames).addLast(frame);
     backlog += HEADER_BYTES + frame.body().length;

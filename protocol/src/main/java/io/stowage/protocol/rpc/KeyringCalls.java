@@ -8,7 +8,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** Every node tells which keyring it uses, so that a rotation can wait for all of them. */
+/**
+ * The RPC method by which every node reports which keyring it uses, so that a rotation of
+ * certificates can wait for all nodes.
+ */
 public final class KeyringCalls {
   private static final String SERVICE = "the node";
   private static final Method<Empty, StringValue> FINGERPRINT =

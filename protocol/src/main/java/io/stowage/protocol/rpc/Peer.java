@@ -9,8 +9,8 @@ import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
 
 /**
- * A service on another node, as its callers see it. A call fails with a {@link StowageException}.
- * CONNECTION_FAILURE says that no answer came, so the peer may or may not have acted.
+ * Calls one service on another node. A call fails with a {@link StowageException}. The state
+ * CONNECTION_FAILURE means that no response came, so the peer may or may not have acted.
  *
  * @param service also guards against addresses that get reused: only a service of this name answers
  */
@@ -40,7 +40,10 @@ public record Peer(Transport transport, Address address, String service, Traffic
     }
   }
 
-  /** What follows the result runs on a virtual thread. Ending it early cancels the call. */
+  /**
+   * Starts a call. Actions that depend on the result run on a virtual thread. Completing or
+   * cancelling the result early cancels the call.
+   */
   public <Q, A, R> CompletableFuture<R> start(
       Method<Q, A> method, Q question, Optional<Duration> deadline, Function<A, R> fromAnswer) {
     CompletableFuture<byte[]> answer = send(method, question, deadline);

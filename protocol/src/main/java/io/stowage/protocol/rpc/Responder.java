@@ -17,7 +17,8 @@ import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The answering end of a connection, with the calls that it is at. For the channel's own thread.
+ * The server end of an RPC connection, with the calls that it is serving. Only the channel's own
+ * thread may use it.
  */
 final class Responder extends SimpleChannelInboundHandler<Frame> {
   private static final int MAX_OPEN_CALLS = 16_384;

@@ -10,8 +10,8 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /**
- * Methods that a node answers under one name. Each call starts on a virtual thread of its own, and
- * so may block. A {@link StowageException} reaches the caller with its state and message.
+ * The RPC methods that a node serves under one name. Each call starts on its own virtual thread,
+ * and so may block. A {@link StowageException} reaches the caller with its state and message.
  */
 public final class Service {
   private final String name;
@@ -29,12 +29,12 @@ public final class Service {
     this.ready = ready;
   }
 
-  /** The work runs to its end, whatever becomes of the caller. */
+  /** Adds a method whose work runs to completion, even if the caller cancels or disconnects. */
   public <Q, A> Service answers(Method<Q, A> method, Function<Q, A> work) {
     return starts(method, work.andThen(CompletableFuture::completedFuture), answer -> answer);
   }
 
-  /** A caller that gives up, or vanishes, cancels the work. */
+  /** Adds a method whose work is cancelled if the caller cancels or disconnects. */
   public <Q, R, A> Service starts(
       Method<Q, A> method, Function<Q, CompletableFuture<R>> work, Function<R, A> toAnswer) {
     methods.put(
@@ -60,7 +60,10 @@ public final class Service {
     return this;
   }
 
-  /** By subject: each takes a question, and sees to its answer. */
+  /**
+   * The handlers by subject. Each takes an encoded request, and completes the future with the
+   * encoded response.
+   */
   Map<String, BiConsumer<byte[], CompletableFuture<byte[]>>> methods() {
     return methods;
   }

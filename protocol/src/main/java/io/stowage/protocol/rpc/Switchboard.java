@@ -9,7 +9,7 @@ import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
-/** Puts questions through to the services of one port. */
+/** Dispatches RPC requests to the services on one port. */
 public final class Switchboard {
   private final Map<String, BiConsumer<byte[], CompletableFuture<byte[]>>> methods =
       new HashMap<>();

@@ -32,12 +32,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * A node's one way to the others: its ports, and its connections to each peer that it calls, one
- * for each {@link TrafficClass}, made on first use and closed when idle. They share a few I/O
- * threads. Call through a {@link Peer}.
+ * A node's RPC transport. It owns the node's listening ports, and one connection to each peer for
+ * each {@link TrafficClass}, which is opened on first use and closed when idle. All of them share a
+ * few I/O threads. Make calls through a {@link Peer}.
  *
- * <p>No frame travels before a {@link NodeAuthenticator} has found the other end to be a node of
- * this cluster.
+ * <p>No frame is sent before a {@link NodeAuthenticator} has verified that the other end is a node
+ * of this cluster.
  */
 public final class Transport implements AutoCloseable {
   public static final int MAX_MESSAGE_BYTES = 64 << 20;
@@ -104,7 +104,9 @@ public final class Transport implements AutoCloseable {
         listen.host(), ((NioServerSocketChannel) bound.channel()).localAddress().getPort());
   }
 
-  /** The result is settled on an I/O thread. Cancelling it cancels the call. */
+  /**
+   * Sends a request. The result is completed on an I/O thread, and cancelling it cancels the call.
+   */
   public CompletableFuture<byte[]> send(
       Address peer,
       TrafficClass traffic,

@@ -12,9 +12,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
- * Each end of a connection opens with its {@link Release}, and heeds no other frame until it has
- * seen that the two share a cluster version. Questions may follow the greeting at once, so it costs
- * no round trip.
+ * Checks that two nodes can work together. Each end of a connection first sends its {@link
+ * Release}, and ignores all other frames until it has seen that the two share a cluster version.
+ * Requests may follow the greeting at once, so the check costs no round trip.
  */
 final class VersionHandshake {
   private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);

@@ -1,4 +1,6 @@
-/** Servers and channels between nodes: who may call, how much, and how failures travel. */
+/**
+ * RPC between nodes, over Netty: framing, deadlines, cancellation and the reporting of failures.
+ */
 @NullMarked
 package io.stowage.protocol.rpc;
 

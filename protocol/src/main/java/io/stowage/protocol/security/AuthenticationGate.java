@@ -108,7 +108,10 @@ final class AuthenticationGate extends ChannelDuplexHandler {
     refuse(cause);
   }
 
-  /** To a caller a stranger is the same as a node that is down, so it cannot make a job fail. */
+  /**
+   * Closes the connection. A caller treats an unauthenticated peer like a node that is down, so
+   * such a peer cannot make a job fail.
+   */
   private void refuse(Throwable cause) {
     if (!context.channel().isOpen()) {
       return;

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
  * where the keyring allows it, the exchange of {@link LoopbackProof}.
  */
 public final class NodeAuthenticator {
-  /** With one more the oldest is closed, so that idle strangers cannot keep a node out. */
+  /**
+   * Beyond this many unfinished handshakes the oldest is closed, so that idle strangers cannot keep
+   * a node from connecting.
+   */
   private static final int MAX_HANDSHAKES = 2048;
 
   private static final long NANOS_BETWEEN_WARNINGS = TimeUnit.MINUTES.toNanos(1);
@@ -70,7 +73,7 @@ public final class NodeAuthenticator {
     handshakes.remove(channel);
   }
 
-  /** Strangers must not be able to fill the log. */
+  /** Logs at most one warning a minute, so that strangers cannot fill the log. */
   synchronized void warn(String message) {
     if (System.nanoTime() - nextWarning >= 0) {
       nextWarning = System.nanoTime() + NANOS_BETWEEN_WARNINGS;

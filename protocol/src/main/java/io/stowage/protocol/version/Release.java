@@ -27,7 +27,7 @@ public record Release(String build, int oldestVersion, int newestVersion) {
           OLDEST_VERSION,
           Math.min(NEWEST_VERSION, Integer.getInteger("stowage.version.newest", NEWEST_VERSION)));
 
-  /** Whether this process plays an older release than it is. */
+  /** Whether this process is pretending to be an older release, for a test of upgrades. */
   public static boolean isHeldBack() {
     return CURRENT.newestVersion < NEWEST_VERSION;
   }

@@ -11,7 +11,10 @@ import io.stowage.model.error.StowageException;
 import java.util.List;
 import java.util.Map;
 
-/** Releases as messages, and the checks that keep one release from misreading another's. */
+/**
+ * Encodes releases, and parses messages strictly, so that one release cannot misread what another
+ * has written.
+ */
 public final class VersionWire {
   private VersionWire() {}
 

@@ -14,7 +14,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.OptionalInt;
 
-/** The questions and answers of an exchange, to and from messages. */
+/** Converts the requests and responses of a shuffle to protobuf messages and back. */
 public final class ExchangeWire {
   private ExchangeWire() {}
 
@@ -86,7 +86,7 @@ public final class ExchangeWire {
     return each(message.getBlocksList(), ExchangeWire::decode);
   }
 
-  /** Without a copy: nobody changes a block. */
+  /** Wraps the block without copying it, which is safe because blocks are never modified. */
   private static ByteString encode(ByteBuffer block) {
     return UnsafeByteOperations.unsafeWrap(block);
   }

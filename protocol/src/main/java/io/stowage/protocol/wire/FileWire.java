@@ -8,7 +8,7 @@ import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.Parcel;
 import java.util.List;
 
-/** Lists of files and parcels of their bytes, to and from messages. */
+/** Converts lists of files, and chunks of file transfers, to protobuf messages and back. */
 public final class FileWire {
   private FileWire() {}
 

@@ -16,7 +16,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 
-/** What workers and coordinators say of who is there, to and from messages. */
+/**
+ * Converts registrations, heartbeat replies and other membership records to protobuf messages and
+ * back.
+ */
 public final class MembershipWire {
   private MembershipWire() {}
 

@@ -75,7 +75,10 @@ public final class StageWire {
             .orElse(TempQuota.UNLIMITED));
   }
 
-  /** Files go without their holders, of which a replicated table's have one for every worker. */
+  /**
+   * Encodes tasks. Their files are sent without holders, because a replicated table's file has one
+   * for every worker.
+   */
   public static StageProto.Tasks encode(List<Task> tasks, Directory directory) {
     Numbering<WorkerId> workers = new Numbering<>();
     var message = StageProto.Tasks.newBuilder();

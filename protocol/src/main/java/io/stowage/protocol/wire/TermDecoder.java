@@ -22,7 +22,10 @@ import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
 
-/** Decodes what operators are made of, by the glossary of one message. */
+/**
+ * Decodes the parts of operators: expressions, sort keys, aggregate and window calls, and layouts.
+ * Columns and schemes are looked up in the message's glossary.
+ */
 final class TermDecoder {
   private final List<Column> columns;
   private final List<Scheme> schemes;

@@ -22,12 +22,15 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
 
-/** Encodes what operators are made of, and collects the glossary of one message. */
+/**
+ * Encodes the parts of operators: expressions, sort keys, aggregate and window calls, and layouts.
+ * Each column and scheme is written once, in the message's glossary, and referred to by number.
+ */
 final class TermEncoder {
   private final Numbering<Column> columns = new Numbering<>();
   private final Numbering<Scheme> schemes = new Numbering<>();
 
-  /** Everything named so far. */
+  /** Returns the columns and schemes that have been encoded so far. */
   PlanProto.Glossary glossary() {
     var glossary = PlanProto.Glossary.newBuilder();
     for (Column column : columns.values()) {

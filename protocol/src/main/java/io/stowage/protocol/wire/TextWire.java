@@ -9,7 +9,7 @@ import io.stowage.protocol.engine.TextRows;
 import io.stowage.protocol.link.TextPage;
 import java.util.List;
 
-/** Rows as text, to and from messages. */
+/** Converts COPY input and pages of results to protobuf messages and back. */
 public final class TextWire {
   private TextWire() {}
 

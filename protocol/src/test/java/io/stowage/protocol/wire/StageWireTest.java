@@ -83,7 +83,7 @@ class StageWireTest {
   }
 
   @Test
-  void outcomesAndQuestionsSurvive() {
+  void outcomesAndShuffleRequestsSurvive() {
     for (int i = 0; i < 200; i++) {
       TaskOutcome outcome = arbitrary.of(TaskOutcome.class);
       assertThat(OutcomeWire.decode(OutcomeWire.encode(outcome))).isEqualTo(outcome);

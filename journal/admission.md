@@ -42,7 +42,7 @@ So we profiled real processes under `faults overload`; [the fault runs](fault-te
 
 | Seen | Changed |
 |---|---|
-| Each refusal was a log entry | Refusals that meet share one, at most ten a second (`Errands`). Each is still decided by the catalog, so a key that has a job is never told "refused", and the row exists before the client hears. |
+| Each refusal was a log entry | Refusals that meet share one, at most ten a second (`BatchedJobRequests`). Each is still decided by the catalog, so a key that has a job is never told "refused", and the row exists before the client hears. |
 | Calcite's parser was 26% of the coordinators' samples, nearly all for jobs that were then refused | While the queue is full or long, a lone write is only skimmed, and parsed if it is let in. That left 5%. Other texts are checked at once, so that a bad statement never lets those before it run. |
 | Each resent key polled the catalog for its job, and heard up to 4 s late | One read watches them all, ten times a second. |
 | A queued job costs an entry more, since Submit and Begin are apart | One that expects to wait a second shares the refusals' entry. |
@@ -56,7 +56,7 @@ arrivals to the job thus cost an eighth of the cluster before the catalog's part
 Refused rows share the history of 50,000 jobs, so a long flood pushes older rows out of `system.jobs`. Keys outlive that.
 
 ## Memory
-Reasoned, and pinned by `RoomTest`, `MemoryEstimatorTest` and `OverloadTest`; its effect on a night that spills has not been measured.
+Reasoned, and pinned by `MemoryAdmissionTest`, `JobMemoryEstimatorTest` and `AdmissionOverloadTest`; its effect on a night that spills has not been measured.
 
 A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two
 steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated bytes
@@ -73,7 +73,7 @@ the jobs now share [eight times the memory](flow-control.md#admission). `COPY FR
 run, and are not weighed.
 
 ## Who goes next
-Reasoned, and pinned by `GateTest`. The user with the fewest jobs running goes next, and ties go to the one served longest ago.
+Reasoned, and pinned by `AdmissionQueueTest`. The user with the fewest jobs running goes next, and ties go to the one served longest ago.
 A fixed quota for each user would leave the queue empty when only one has work. So anyone may fill it, and when it is full a
 newcomer takes the newest place of the user who has the most.
 
@@ -81,7 +81,7 @@ newcomer takes the newest place of the user who has the most.
 A job that need not queue is planned first, so Submit and Begin share a log entry. That is safe with a key: if planning fails
 because the first sending has already made the table, the failure goes through Submit, which answers with the first outcome.
 
-`CREATE OR REPLACE TABLE x AS SELECT 1` makes one read, two log entries and one task, as `StatementsTest` checks for the catalog's
+`CREATE OR REPLACE TABLE x AS SELECT 1` makes one read, two log entries and one task, as `SqlStatementExecutionTest` checks for the catalog's
 part. Medians of 200, warm, at a load average of 135: ReadTables 2.9 ms, Submit 9.0, Commit 9.0, and 44 ms in all, most of the
 rest being planning and the two synced copies. With eight files it was 67 ms. The aim is well under 50 ms, and
 [a calmer machine](control-plane.md) met it. The third copy is reported afterwards, in an entry that concurrent jobs share.

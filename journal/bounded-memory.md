@@ -26,13 +26,13 @@ These were reasoned, not built and measured against each other.
 | Only catch OutOfMemoryError | The error goes to whichever thread allocates next, often another job's. Wide rows would never work. |
 
 ## What was built
-**One rule between operators.** `BatchSlices` cuts a batch into slices of a megabyte, measured as if every value were written out,
+**One rule between operators.** `BatchSplitter` cuts a batch into slices of a megabyte, measured as if every value were written out,
 without writing any out. It is applied to every plan node's output, so an operator needs a small multiple of a megabyte whatever
 it is given. Joins needed no change: their output is lazy, and is cut before anything is gathered. An ordinary batch is passed on a
 bound (rows times the longest entry), without a look at its rows. The same class now cuts Parquet pages, held batches, exchange
 blocks and imports, in place of their own halving.
 
-**One rule within expressions.** `EvaluationBudget` counts the text that an evaluation holds. A builder refuses to grow beyond
+**One rule within expressions.** `ExpressionMemoryBudget` counts the text that an evaluation holds. A builder refuses to grow beyond
 what is left, the evaluation is abandoned, and half the rows are tried. Expressions are deterministic, so trying again is safe.
 Predicting each function's length instead would need a second implementation of each, and has no answer for `regexp_replace`.
 Constant folding uses the same code with a limit of 16 KB, and leaves larger constants to the workers.

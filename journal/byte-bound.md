@@ -1,7 +1,7 @@
 # Adapting a running job within the byte bound
 
 Estimates cannot keep the promise that a job never moves more than its naive plan. These choices were reasoned; the figures come
-from `AdaptationTest`.
+from `AdaptiveExecutionTest`.
 
 ## Outputs are held unrouted
 A stage's output stays where it was made, and is routed when the next stage asks. So after each wave of stages the whole rest of

@@ -40,7 +40,7 @@ Scans (of tables or of a shared subplan) in the normalized plan:
 | It takes an aggregate's keys not to move | Read in its source; 0 of 2,000 fail without the guard | A projection, to be safe |
 | It writes null-safe equality as an OR, which turned NOT IN into a nested loop | Seen in a plan | Collapse it again |
 | The validator wants outer columns in GROUP BY, and refuses a subquery's window in HAVING | Random queries were refused | Both checks are bypassed there |
-| Babel reads `a / b::int` as `(a / b)::int` | Read in its source | `::` becomes a call before parsing (`Dialect`) |
+| Babel reads `a / b::int` as `(a / b)::int` | Read in its source | `::` becomes a call before parsing (`TextFileDialect`) |
 | USING becomes COALESCE even for inner joins, which hides the key | Read in its source | We turn USING into ON (`FromColumns`) |
 
 ## How it was checked
@@ -52,7 +52,7 @@ Scans (of tables or of a shared subplan) in the normalized plan:
 - 12,000 queries with tokens deleted or swapped: three internal errors, all from one assertion that is now a proper error.
 
 Text to normalized plan, TPC-H, one warm thread on a busy shared machine: the median query takes 1.4 ms, the slowest 2.2 ms.
-`Binder.warmUp()` takes 1.9 s; the first Q21 after it still takes 145 ms.
+`StatementBinder.warmUp()` takes 1.9 s; the first Q21 after it still takes 145 ms.
 
 ## Wrong guesses
 - That `||` could borrow the precedence of Calcite's `<<`. LIKE then bound more tightly, and `a || 's' LIKE b` gave a text.

@@ -79,7 +79,7 @@ message a worker. None of these grows with the jobs.
 Each coordinator had an equal share of the places, so an idle one wasted its share, and a user got one share at each. The catalog
 already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and works out its own
 max-min fair share; a user with jobs at n coordinators gets one n-th of a share at each. Tokens handed out by one scheduler would
-be exact, but would put a call before every job. This was reasoned, and is pinned by `DemandTest`, `GateTest` and `OverloadTest`;
+be exact, but would put a call before every job. This was reasoned, and is pinned by `JobDemandTest`, `AdmissionQueueTest` and `AdmissionOverloadTest`;
 it was not measured under load.
 
 Running jobs are never stopped, so a lender gets its places back as they end, and keeps two in any case. Jobs do not move between

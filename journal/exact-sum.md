@@ -19,7 +19,7 @@ ns a row for 2M rows, final rounding included; the best of two to five runs on a
 
 The long fixed-point number is the textbook's answer, and costs an object and a further cache miss for each group. We keep it as
 the fallback only. A sum is two doubles: TwoSum moves the first one's rounding error into the second, and another TwoSum
-*checks* that nothing was lost there. A value that fails the check goes to that group's `LongSum`. NaN, infinities and overflow
+*checks* that nothing was lost there. A value that fails the check goes to that group's `ArbitraryPrecisionSum`. NaN, infinities and overflow
 fail the same check, so the loop has no other test. The hardware then rounds `high + low` correctly. A group is 16 bytes in memory
 and 5 to 21 on the way.
 

@@ -5,7 +5,7 @@ throwaway programs had the Java Parquet libraries reading 9 to 16 million rows a
 files are standard Parquet, with our own encoders and decoders, and the Thrift structures come from `parquet-format-structures`.
 
 All figures are from one thread of a shared 32-core machine under a load of 10 to 20, with the file in the page cache, on the
-`Parcels` table of the benchmarks: 1,048,576 rows, eleven columns.
+`ParquetBenchmarkTable` table of the benchmarks: 1,048,576 rows, eleven columns.
 
 ## Where it stands
 `./stowage bench kernels ParquetBenchmark SmallFileBenchmark`; these runs had the serial collector and longer iterations.
@@ -51,7 +51,7 @@ best of 25 passes over one column. Each cell is ns to write (without summaries) 
 ## Our reader never parses Thrift
 Parquet's page checksum covers the page's body, but not its header, and nothing covers the footer. One flipped bit in a header's
 encoding or count would give wrong rows. So each row group is followed by a directory of its pages, and the footer is preceded
-by an index with the stamp (`FileIndex` has the picture). The index's checksum also covers the footer, the index holds each
+by an index with the stamp (`DataFileIndex` has the picture). The index's checksum also covers the footer, the index holds each
 directory's checksum, and a directory holds each page's. Other readers skip these bytes. They get the standard page checksums,
 row group statistics and the stamp as text, but no page index. This was designed so, and not measured against parsing Thrift.
 

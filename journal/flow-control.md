@@ -60,7 +60,7 @@ We first took each worker's measured speed, with which workers disagreed about t
 are never queued. [Third copies](third-copies.md) go only when nothing else waits.
 
 ## Overlap
-`StageInputs` downloads a task's whole input, to memory or to disk, before the task takes a slot. The alternative, a task that gives
+`StageShuffleInputs` downloads a task's whole input, to memory or to disk, before the task takes a slot. The alternative, a task that gives
 up its slot whenever its input runs dry, would keep its hash tables and sort buffers meanwhile, so the memory would limit how many can wait.
 The price is that an input which does not fit in memory is written and read once more. A download survives its task's failure, so a lost
 sender costs only that sender's share.

@@ -5,7 +5,7 @@ against DuckDB 2.0, PostgreSQL 15 and Spark 4.3. Timings are single runs on a sh
 
 ## Data that every system makes for itself
 Files would have to be made in one place and sent to 600 workers, and again to the reference. So a table is a query over
-`generate_series`, and a value is a pure function of the seed, a name and a key (`Draws`). `shipments`, `legs` and `invoices`
+`generate_series`, and a value is a pure function of the seed, a name and a key (`RandomSqlExpressions`). `shipments`, `legs` and `invoices`
 agree on a shipment's customer because each computes the same draw, not because one reads another.
 
 - **The hash.** Overflow is an error in PostgreSQL, which rules out the usual multiply-and-shift mixers, and MD5 gives text.

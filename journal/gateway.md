@@ -7,7 +7,7 @@ below were reasoned and then tested; the alternatives were not measured.
 ## Threads
 A virtual thread for each connection, with blocking sockets. A session's calls block anyway, so Netty would have needed the same
 thread and a hand-over besides. Back-pressure then takes no code: a client that does not read blocks the write, and the next page
-is not fetched. `WireTest` reads nothing of an endless result and sees the fetching stop.
+is not fetched. `PostgresWireProtocolTest` reads nothing of an endless result and sees the fetching stop.
 
 A blocked thread cannot see its client go, and a job may run for an hour. So a second virtual thread reads ahead into a bounded
 `Inbox`, and closes the session at the end of the stream. A client that has sent more than 256 KB ahead of a running statement is

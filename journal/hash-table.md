@@ -32,10 +32,10 @@ changed little (219 to 181 for a million sparse groups). Bare loops over random 
 | 8 MB | 4.2 | 34.3 | 7.3 |
 | 64 MB | 8.2 | 37.2 | 12.8 |
 
-A dozen instructions that wait for a load are enough to stop the run-ahead. So `Prefetch` does nothing but load, and an ordinary
+A dozen instructions that wait for a load are enough to stop the run-ahead. So `CachePrefetcher` does nothing but load, and an ordinary
 probing loop follows, which is also less code. Accumulators do the same for their states, and strings for slot, offset and bytes.
 
-| | First version | With `Prefetch` |
+| | First version | With `CachePrefetcher` |
 |---|---|---|
 | 1M dense groups | 98 | 49 |
 | 1M sparse groups | 195 | 111 |

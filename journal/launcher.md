@@ -43,7 +43,7 @@ that day *all* members lose both their folders and their notes, they found an em
 as its count of attempts rose, every worker's files garbage.
 
 No rule among the members can close that: their disks are as on the first day. Asking the workers before founding cannot either,
-since nobody knows who they are. So founding stays free, and the nodes that remember get a veto (`Charter`). These were reasoned:
+since nobody knows who they are. So founding stays free, and the nodes that remember get a veto (`CatalogOriginState`). These were reasoned:
 
 - The origin goes with every call to the catalog and every question about garbage, and not only with a registration. A running node
   does not register again unless told to, and its incarnation's number may well be valid in the new catalog.

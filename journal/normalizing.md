@@ -5,8 +5,8 @@ plan. So pushdown, pruning and finding join keys happen once, before both, in `s
 
 ## Rules see a draft, not a plan
 Project, Join and Expand list the columns that they pass on. A rule that moves one operator would have to mend every list
-in between, and every rule would need that code. A draft (`draft.Node`) has no such lists: whatever is defined below can be
-read. `Finishing` writes them once, at the end, which is column pruning. This was reasoned; rules on the plan itself were
+in between, and every rule would need that code. A draft (`sql.rewrite.draft.DraftPlan`) has no such lists: whatever is defined below can be
+read. `DraftToLogicalPlan` writes them once, at the end, which is column pruning. This was reasoned; rules on the plan itself were
 not tried.
 
 The rules run once, in a fixed order, with no fixpoint. Median of 1,001 warm runs, on a busy machine:
@@ -25,7 +25,7 @@ left above a union; in the one examined, an input had turned out empty only afte
 
 ## Conditions that can fail
 `WHERE a.k = c.k AND 10 / a.v > 2` must not divide by the zero in a row that has no match. But if everything that can fail
-stayed where it was written, `a.week = b.week + 52` would be no join key. So `Risk` has three levels:
+stayed where it was written, `a.week = b.week + 52` would be no join key. So `RuntimeErrorRisk` has three levels:
 - **none** moves freely. Only these are copied, factored out of an OR, or implied by one.
 - **overflow** (`+`, `*`, date arithmetic) keeps its order among the conditions on one input, but crosses joins. A query
   that relies on a join to keep out values at the edge of their type can fail here.

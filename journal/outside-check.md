@@ -132,7 +132,7 @@ documented: a query whose worker died while it delivered rows, or a COPY whose c
 
 1. **Cured: on a full link, a job could be published with all its copies in one rack.** When the copy to the other rack is slow, the writer
    also tries a spare. It was told which members share its rack, but not which spares do, so any spare counted as another rack. It struck one
-   partition in 746, so the clean runs since prove little by themselves. `HomesTest` fails without the cure.
+   partition in 746, so the clean runs since prove little by themselves. `TaskPlacementTest` fails without the cure.
 2. **Open: with 2% loss on a full link, `system.nodes` once showed a healthy catalog member as `down`**, in one look of 81. A member has two seconds
    to describe itself. No job depends on that state, but an operator's alarm might. The check first counted this as a death, and now looks only at
    workers and coordinators, which is what is promised.
@@ -148,12 +148,12 @@ was repeated but is not counted in `system.jobs`.
 ### Fault tests that were changed since 9615486
 | | Is it as strict as before? |
 |---|---|
-| The flood | Yes. `Overload`, `Flood` and `OverloadTest` are unchanged. Only the way that their clients parse a URL is new. |
+| The flood | Yes. `OverloadTestCommand`, `OverloadJobSubmitter` and `AdmissionOverloadTest` are unchanged. Only the way that their clients parse a URL is new. |
 | `FaultsTest`, from 13 faults to 15 | Yes. There are two new kinds, it still draws one of each, and no limit moved. But the seed now draws other victims and times, and in a long run each old kind is a quarter rarer, since there are 17 kinds for 13. |
-| Two members are never skewed at once | Yes. It restricts only a new kind. But nothing on real processes tries the documented case of no third clock to outvote a wrong one; `JobsTest` does, on the state machine. |
-| The rules of `bench faults` | Stricter. A slow or lossy link excuses no failed job or read and no death, and a fallback to the naive plan is a breach. The same holds for fallbacks in `RealCluster`, the simulation and the coordinator's `FaultsTest`, which allows only the one that it plants. |
+| Two members are never skewed at once | Yes. It restricts only a new kind. But nothing on real processes tries the documented case of no third clock to outvote a wrong one; `JobCommandProcessorTest` does, on the state machine. |
+| The rules of `bench faults` | Stricter. A slow or lossy link excuses no failed job or read and no death, and a fallback to the naive plan is a breach. The same holds for fallbacks in `MultiProcessTestCluster`, the simulation and the coordinator's `FaultsTest`, which allows only the one that it plants. |
 | The simulation | No check, rate or limit moved. All eight of its planted bugs are caught at e748b5c, one only after finding 4. But its new probe of a link answers at once and is never wrong, and nothing makes its links full, so it tries neither a false alarm nor a copy that waits. |
-| `JobsTest.keysOutliveTheBoundedHistory` | **No.** Its replacement built a catalog with an empty history by hand, so it would pass if eviction dropped keys too. It is back, with 510,000 jobs. One weakening stays, because the system changed: once a job has left the history, its key gives the same SQLSTATE but no longer the same message. |
+| `JobCommandProcessorTest.keysOutliveTheBoundedHistory` | **No.** Its replacement built a catalog with an empty history by hand, so it would pass if eviction dropped keys too. It is back, with 510,000 jobs. One weakening stays, because the system changed: once a job has left the history, its key gives the same SQLSTATE but no longer the same message. |
 | `CatalogServerTest`, on strangers | **No.** It went from the catalog's client to one raw call, so it no longer showed that the client gives the reason. It now does both. |
-| `TransportTest` | Nearly. It runs with and without TLS. A stranger now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its patience ends. |
-| `LifecycleTest`, `RecoveryTest`, `UpkeepTest`, `SocketEngineTest`, `RegistrarTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |
+| `RpcTransportTest` | Nearly. It runs with and without TLS. A stranger now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its patience ends. |
+| `ClusterLifecycleTest`, `TaskRecoveryTest`, `UpkeepTest`, `SocketEngineTest`, `MembershipServiceTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |

@@ -12,8 +12,8 @@ devices replace those (reasoned; no other model was built):
 - A padded side has an imagined flag. Its dependencies hold given the flag, and any column without NULLs tells the flag. A
   key that can be NULL is lost by the same closure.
 
-`JoinFactsTest` compares derived facts with real rows; 100,000 random trees of up to three joins of all kinds showed no
-false one. `PruningTest` does the same for the intervals that a scan skips.
+`JoinFactRulesTest` compares derived facts with real rows; 100,000 random trees of up to three joins of all kinds showed no
+false one. `PartitionPruningCheckTest` does the same for the intervals that a scan skips.
 
 ## Which tables need a data version
 A data version makes a job stale at every INSERT, so it should be listed only if a key or a NULL count is really used.

@@ -12,7 +12,7 @@ the client were in one process, with real sockets and synced logs on one disk.
 These were reasoned, not compared by measurement.
 
 - **No cache of replies.** Ratis's lasts a minute and only for one client. Each command instead carries what makes a repeat
-  recognisable: a token for Submit and for registrations, a rising turn for Begin, the attempt for Commit. `CheckedCatalog` sends
+  recognisable: a token for Submit and for registrations, a rising turn for Begin, the attempt for Commit. `ReplayCheckingCatalog` sends
   every request of every state test twice, through the codec, and to a replica loaded from a snapshot, and compares the bytes.
 - **One counter** numbers attempts, table versions and incarnations. That made receipts unnecessary in the common case: if a
   worker's incarnation is older than the attempt and still serves, no other incarnation can have signed for the file.
@@ -21,7 +21,7 @@ These were reasoned, not compared by measurement.
 - **Replacing a table that the job read conflicts with any change to it.** Otherwise `CREATE OR REPLACE t AS SELECT ... FROM t`
   would drop an INSERT that was confirmed meanwhile.
 - **Dead files and surplus copies are different problems.** A dead file stays dead. A surplus copy may be wanted back while the
-  order to delete it is under way, and running jobs may still be sent to it. `CopyRules` says how that is ordered.
+  order to delete it is under way, and running jobs may still be sent to it. `ReplicaTracker` says how that is ordered.
 - **Commands are Smile, with the model's values as protobuf inside.** Some fifty records would each have needed a message and two
   mappings. The price is that their Java names are part of the format on disk. That proved too high: see [schemas.md](schemas.md).
 
@@ -36,7 +36,7 @@ These were reasoned, not compared by measurement.
 I first set `read.option=LINEARIZABLE`, as planned. A test then stopped both followers and expected a read to fail. It was answered.
 Ratis 3.3.0 remembers the last commit index that a majority confirmed, and asks nobody again until that index moves. So a leader
 that is cut off answers from its own state until it notices. A stale verdict on garbage is harmless, but a stale read of a table
-would hide a job that had been reported done. `Replica.currentState` now asks a majority for their terms before every read.
+would hide a job that had been reported done. `RaftReplica.currentState` now asks a majority for their terms before every read.
 
 ## Memory
 The files of one attempt are six arrays of numbers and one of shared holder lists. An interval is two positions in a shared scheme.

@@ -18,10 +18,10 @@ Only the last was built. The others were set aside by reasoning.
 "Catch up, then resume" had been ruled out because a leader never lowers its record of what a follower acknowledged. But that record
 dies with the leader's term, and so do forgotten votes. What is needed is a term above all that the member can have been in, and a
 member that is silent may hold any term. So terms come in epochs of 2^32, and an epoch is promised on enough disks before anyone
-uses it. `Rejoin` has the steps.
+uses it. `RejoinProtocol` has the steps.
 
 After a full restart the best log may be on one member alone. Nobody can be elected until another has caught up, and only a leader
-sends entries. `Tutor` breaks the circle: it sends its log under the epoch's first term, in which nobody is elected and nothing commits.
+sends entries. `RejoinLogSender` breaks the circle: it sends its log under the epoch's first term, in which nobody is elected and nothing commits.
 
 All this needs a say in which messages reach Ratis, so Ratis speaks through our transport. That also gave one port for each member,
 and the cluster's credential on every message.
@@ -30,7 +30,7 @@ The price is availability. A member that starts needs all of three members, or f
 one of three away, the other two cannot tell a good disk from the old one that loses writes.
 
 ## Simulation
-`RejoinSimulationTest` runs the production `Rejoin` and `Standing` in front of a textbook Raft, with three and five members. Messages
+`RejoinSimulationTest` runs the production `RejoinProtocol` and `Standing` in front of a textbook Raft, with three and five members. Messages
 are lost, late and repeated; members crash alone and together, and return on old and empty disks. 10,000 seeds for each row:
 
 | Rounds of questions | Seeds that broke a promise |
@@ -69,4 +69,4 @@ The tests in one process passed while the first two of these were there. Both le
   only `CatalogBenchmark tables 30000 hash 3` shows it; no test in the suite does.
 - **A restored catalog came up empty.** Ratis clears a folder that it has not formatted itself, snapshot included.
 - By reading, not by a test: Ratis does not sync a snapshot that it has received, and starts a failed transfer again without a pause.
-  `LogMachine`, `Snapshots` and `PeerRpc` make up for both.
+  `RatisStateMachine`, `RaftSnapshotStorage` and `RatisTransportAdapter` make up for both.

@@ -34,5 +34,5 @@ input stays in place at a join that has not run, and the ledger lets any such jo
 - **A semi join in the logical plan.** It would mend TPC-H 17 and 20, which move 102 and 23 MB for a few thousand rows. But the naive
   plan would grow by the same join, which keeps the bound only on paper. Not built; **those two queries are still slow.**
 - **The other table's least and greatest key**, which the catalog knows exactly. They are two literals in the plan, like range bounds.
-  `KeyRanges` adds them once the tables are pinned. At scale 3 `anxious_recipients` moves 27 MB instead of 102, and `revenue_leaks`
+  `JoinKeyRangePushdown` adds them once the tables are pinned. At scale 3 `anxious_recipients` moves 27 MB instead of 102, and `revenue_leaks`
   9 instead of 68. It learns nothing from the other table's filter, only from what the whole table holds.

@@ -15,16 +15,16 @@ Only the last was built. The others were set aside by reasoning.
 | **Run whole nodes as they are, and replace the JDK under them** | |
 
 A virtual thread can be given a scheduler, which the threads that it starts inherit. Each simulated process is such a scheduler, and
-feeds one queue of events. A crash drops its steps, and a pause holds them. `TwinLoader` redirects the calls for time, chance, disks
+feeds one queue of events. A crash drops its steps, and a pause holds them. `ShimmingClassLoader` redirects the calls for time, chance, disks
 and sockets as classes load, and fails a run that makes a timed call of `java.util.concurrent` for which it has no twin. The price is
-two private parts of the JDK, both in `Steps`.
+two private parts of the JDK, both in `VirtualThreadStepper`.
 
 | Runs as in production | Is replaced |
 |---|---|
 | `CoordinatorNode`: sessions, SQL, optimizer, admission, jobs, dispatch, takeover, membership, repair, scrub | The PostgreSQL gateway, by direct calls |
 | `WorkerNode`: operators on real rows, exchanges, Parquet files, copies, garbage | Its disk, by one in memory that loses what was not synced |
 | Protobuf, services and their callers, `RemoteCatalog` | Netty, by links that lose, delay and repeat |
-| `CatalogState`, its snapshots, `Rejoin` and `Standing` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
+| `CatalogState`, its snapshots, `RejoinProtocol` and `Standing` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
 
 ## A seed
 Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert,
@@ -90,7 +90,7 @@ We had guessed that enough faults would make races. They did not: a job took 30 
 jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave no
 wrong answer in 100 seeds, and is caught only because the auditor now compares the versions itself. The last bug needs a commit to
 arrive between a takeover and the Begin that follows it, and chance never hit so narrow a gap. So one fault now aims at
-it (`Ambush`): it holds a commit back, kills its coordinator, and delivers the commit within 100 ms of the takeover. The other rows
+it (`DelayedCommitInjector`): it holds a commit back, kills its coordinator, and delivers the commit within 100 ms of the takeover. The other rows
 were counted before that fault was added.
 
 ## The recorded runs

@@ -4,7 +4,7 @@
 A review found six queries with wrong rows and nine with false errors, all between the text and the logical plan. Ten of the
 fifteen had a subquery. A query was respelled token by token, parsed by Calcite, masked so that Calcite saw no types, validated,
 converted, and only then typed. Subqueries went through our own pull-up and, where that failed, through Calcite's decorrelator,
-which [calcite.md](calcite.md) shows being overruled again and again. One fault was elsewhere: `StrengthenOuterJoins` passed a
+which [calcite.md](calcite.md) shows being overruled again and again. One fault was elsewhere: `SimplifyOuterJoins` passed a
 filter's conditions into a side that was still padded.
 
 ## Options
@@ -40,7 +40,7 @@ it. The price is that the outer query is held and read twice, and it is paid onl
 | Text to normalized plan, median and slowest of 22 TPC-H queries (best of 150 runs each, busy machine) | 1.67 and 2.38 ms | 0.49 and 0.67 ms |
 | The same for 40 jobs of the freight night | 1.44 and 3.00 ms | 0.46 and 1.52 ms |
 | INSERT of 10,000 rows, first run and best of four | 488 and 225 ms | 212 and 132 ms |
-| `Binder.warmUp()` | 3.5 s | 1.5 s |
+| `StatementBinder.warmUp()` | 3.5 s | 1.5 s |
 | Lines from tokens to a plan without subqueries, when the new one arrived | 5,322 | 5,483, of which 203 are grammar |
 | Libraries | Calcite and Babel, with their dependencies | ANTLR's runtime |
 
@@ -64,7 +64,7 @@ An overflow in a subquery's own columns is still not guarded by its correlation.
 the outer query, for every `sum(price * quantity)`.
 
 ## Bounds on planning
-`WorkBudget` counts the columns that pass through each operator while the plan is built, and `PlanComplexity` weighs the normalized
+`PlanBuildingBudget` counts the columns that pass through each operator while the plan is built, and `PlanComplexityLimit` weighs the normalized
 plan. Both refuse with 54001, and neither reads a clock. The weights come from generated statements, timed from text to checked plan on a
 busy machine before there were any:
 

@@ -25,7 +25,7 @@ Rows are recomputable if the job reads published tables, none of which it replac
 
 ## The deadline
 Files carry no time, and adding one would have changed the catalog's largest structure. But attempts are numbered in order. Every
-coordinator notes, a hundred times an hour, the oldest attempt that lacks a copy and the newest that exists (`CopyDeadline`). A file between
+coordinator notes, a hundred times an hour, the oldest attempt that lacks a copy and the newest that exists (`ReplicaDeadlineTracker`). A file between
 the two numbers of an hour ago is overdue. So an old file that has just lost a copy gets its own hour, and a takeover resets nothing. If all
 coordinators restart, the hour starts again. `--copy-deadline` sets it.
 

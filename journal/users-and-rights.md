@@ -29,7 +29,7 @@ would tell them from real ones.
 parse, which was recorded whole as a failed job, with an error that quoted the offending word. Such a text is now cut.
 
 **Cost.** A job sends the same requests as before. Its checks in the catalog, for three inputs and a target among 300 users and
-30,000 tables, take 8 µs of CPU in all (a loop of 50,000 over `Rights` alone, with C1 as the catalog runs). Whole jobs were not timed
+30,000 tables, take 8 µs of CPU in all (a loop of 50,000 over `AccessControl` alone, with C1 as the catalog runs). Whole jobs were not timed
 with and without them.
 
 **A wrong guess.** Accepting a ready-made verifier did not make psql's `\password` work: it first asks for `password_encryption`.

@@ -21,7 +21,7 @@ The first costs every consumer of a long DECIMAL a check of the form, batch by b
 one alive, so whatever keeps a batch must `compact()` it.
 
 ## Kernels never see a NULL
-`StrictCall` hands a kernel only the rows without NULL arguments and scatters the results back, so some seventy functions have no
+`StrictFunctionEvaluator` hands a kernel only the rows without NULL arguments and scatters the results back, so some seventy functions have no
 code for NULLs and cannot raise an error from one. For numbers it first lets the kernel run over the junk under the NULLs too, and
 stops doing so at the first error. That shortcut was reasoned, not measured: line items have no NULLs.
 

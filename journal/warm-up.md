@@ -59,7 +59,7 @@ lukewarm, and leaves them out of the profiling tier.
 The price is about 40 s more for each build (70 s in all on two cores), and 250 MB. Training in the background was not tried: it would disturb the first
 jobs, and make speed depend on timing. A JVM ignores a cache that does not fit: tried with another object layout, and expected
 with another JDK or a heap of over 32 GB. A build that is copied elsewhere keeps its caches, on JDK 25.0.3 even if its dates change.
-The training may fail without failing the build, so `LifecycleTest` checks that nodes really map their caches.
+The training may fail without failing the build, so `ClusterLifecycleTest` checks that nodes really map their caches.
 
 `AOTCompileEagerly` and `SkipTier2IfPossible` changed nothing but the start, from 1.6 to 2.6-3.0. A rehearsal of small jobs
 at each start brought the first 40 from about 17 to 10.5, but itself cost 8. It was left out: every restart would pay, and loading the

@@ -45,7 +45,7 @@ The process's own log is a file too, so the member's first report is lost, as it
 it comes back.
 
 At 9615486, eight seconds of this on two members left all three `up`, and an INSERT sent half a minute later was not answered.
-`WriteErrorsTest` now does the same.
+`CatalogDiskWriteErrorsTest` now does the same.
 
 ## Workers and coordinators
 They needed no change. A worker declines the task, which runs elsewhere, and remembers nothing of it. A coordinator writes only the input

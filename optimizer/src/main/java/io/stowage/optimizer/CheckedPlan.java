@@ -1,19 +1,19 @@
 package io.stowage.optimizer;
 
 import io.stowage.model.plan.JobPlan;
-import io.stowage.model.table.Assumption;
+import io.stowage.model.table.TableVersionAssumption;
 import java.util.List;
 
 /**
  * A plan that the checker has accepted.
  *
  * @param assumptions the table versions that it relies on
- * @param recipes how many alternatives the search costed
+ * @param alternativesTried how many alternatives the search costed
  * @param budgetExhausted whether the search stopped before it had seen every join order
  */
 public record CheckedPlan(
     JobPlan plan,
-    List<Assumption> assumptions,
+    List<TableVersionAssumption> assumptions,
     double cost,
-    long recipes,
+    long alternativesTried,
     boolean budgetExhausted) {}

@@ -1,12 +1,12 @@
 package io.stowage.optimizer;
 
-import io.stowage.model.layout.Cluster;
+import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
-import io.stowage.model.plan.Query;
-import io.stowage.model.table.Assumption;
-import io.stowage.model.table.Tables;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.optimizer.check.PlanChecker;
-import io.stowage.optimizer.search.Budget;
+import io.stowage.optimizer.search.SearchBudget;
 import java.util.List;
 
 /**
@@ -14,42 +14,43 @@ import java.util.List;
  * state of the catalog. {@code docs/optimizer.md} follows one query through it.
  */
 public final class Optimizer {
-  private final Tables tables;
-  private final Cluster cluster;
-  private final Settings settings;
+  private final TableLookup tables;
+  private final ClusterShape cluster;
+  private final OptimizerSettings settings;
 
-  public Optimizer(Tables tables, Cluster cluster, Settings settings) {
+  public Optimizer(TableLookup tables, ClusterShape cluster, OptimizerSettings settings) {
     this.tables = tables;
     this.cluster = cluster;
     this.settings = settings;
   }
 
-  public CheckedPlan plan(Query query) {
-    Budget budget = budget();
-    Draft draft = Draft.of(query);
-    Settings ordering = settingsForJoinOrder();
+  public CheckedPlan plan(LogicalQuery query) {
+    SearchBudget budget = budget();
+    DraftJobPlan draft = DraftJobPlan.of(query);
+    OptimizerSettings ordering = settingsForJoinOrder();
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
-      return checked(planning(draft, settings, Progress.NONE, budget).build(true), budget);
+      return checked(planning(draft, settings, RuntimeFeedback.NONE, budget).build(true), budget);
     }
-    Draft ordered = planning(draft, ordering, Progress.NONE, budget).settle(true);
-    return checked(withJoinsAsWritten(ordered, Progress.NONE, budget), budget);
+    DraftJobPlan ordered =
+        planning(draft, ordering, RuntimeFeedback.NONE, budget).chooseSharedLayouts(true);
+    return checked(withJoinsAsWritten(ordered, RuntimeFeedback.NONE, budget), budget);
   }
 
   /**
    * Re-plans the parts of a job that have not run yet. The logical plan does not change, so neither
    * does the byte bound.
    */
-  public JobPlan replan(JobPlan plan, Progress progress) {
-    return replan(Draft.of(plan, progress.measured().keySet()), progress);
+  public JobPlan replan(JobPlan plan, RuntimeFeedback feedback) {
+    return replan(DraftJobPlan.of(plan, feedback.measured().keySet()), feedback);
   }
 
   /** Re-plans as above, after splitting the operator that reads a skewed input. */
-  public JobPlan replan(JobPlan plan, Progress progress, HotKeys hot) {
-    return replan(hot.split(Draft.of(plan, progress.measured().keySet())), progress);
+  public JobPlan replan(JobPlan plan, RuntimeFeedback feedback, HotKeySplit hot) {
+    return replan(hot.split(DraftJobPlan.of(plan, feedback.measured().keySet())), feedback);
   }
 
-  private JobPlan replan(Draft draft, Progress progress) {
-    JobPlan plan = withJoinsAsWritten(draft, progress, budget()).plan();
+  private JobPlan replan(DraftJobPlan draft, RuntimeFeedback feedback) {
+    JobPlan plan = withJoinsAsWritten(draft, feedback, budget()).plan();
     PlanChecker.checkPinned(plan, tables);
     return plan;
   }
@@ -58,30 +59,33 @@ public final class Optimizer {
    * The settings under which the join order is chosen. The join order defines the naive plan, so it
    * must not depend on a session's settings or on how often the job has been retried.
    */
-  private Settings settingsForJoinOrder() {
-    Planner planner = settings.planner() == Planner.NAIVE ? Planner.AWARE : settings.planner();
-    return new Settings(planner, true, true, settings.widths(), settings.budget());
+  private OptimizerSettings settingsForJoinOrder() {
+    PlannerMode planner =
+        settings.planner() == PlannerMode.NAIVE ? PlannerMode.AWARE : settings.planner();
+    return new OptimizerSettings(planner, true, true, settings.widths(), settings.budget());
   }
 
-  private Planning.Outcome withJoinsAsWritten(Draft draft, Progress progress, Budget budget) {
-    Draft settled =
+  private PlanningPass.Outcome withJoinsAsWritten(
+      DraftJobPlan draft, RuntimeFeedback feedback, SearchBudget budget) {
+    DraftJobPlan settled =
         draft.hasUndecidedLayouts()
-            ? planning(draft, settings, progress, budget).settle(false)
+            ? planning(draft, settings, feedback, budget).chooseSharedLayouts(false)
             : draft;
-    return planning(settled, settings, progress, budget).build(false);
+    return planning(settled, settings, feedback, budget).build(false);
   }
 
-  private Planning planning(Draft draft, Settings with, Progress progress, Budget budget) {
-    return new Planning(draft, progress.view(tables), cluster, with, progress, budget);
+  private PlanningPass planning(
+      DraftJobPlan draft, OptimizerSettings with, RuntimeFeedback feedback, SearchBudget budget) {
+    return new PlanningPass(draft, feedback.view(tables), cluster, with, feedback, budget);
   }
 
-  private CheckedPlan checked(Planning.Outcome outcome, Budget budget) {
-    List<Assumption> assumptions = PlanChecker.check(outcome.plan(), tables);
+  private CheckedPlan checked(PlanningPass.Outcome outcome, SearchBudget budget) {
+    List<TableVersionAssumption> assumptions = PlanChecker.check(outcome.plan(), tables);
     return new CheckedPlan(
         outcome.plan(), assumptions, outcome.cost(), budget.spent(), budget.isExhausted());
   }
 
-  private Budget budget() {
-    return new Budget(settings.budget());
+  private SearchBudget budget() {
+    return new SearchBudget(settings.budget());
   }
 }

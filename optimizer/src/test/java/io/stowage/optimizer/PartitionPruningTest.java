@@ -3,9 +3,9 @@ package io.stowage.optimizer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.layout.KeyHash;
-import io.stowage.model.layout.Point;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -30,9 +30,10 @@ final class PartitionPruningTest {
   @Test
   void keepsOnlyTheHashPartitionsOfListedKeys() {
     int partition =
-        Fixture.CLUSTER
+        PlannerTestTables.CLUSTER
             .slicesFor(List.of(DataType.BIGINT, DataType.BIGINT))
-            .partitionOf(Point.ofHash(KeyHash.of(List.of(new Value.Whole(3), new Value.Whole(4)))));
+            .partitionOf(
+                RoutingPoint.ofHash(KeyHash.of(List.of(new Value.Whole(3), new Value.Whole(4)))));
     assertThat(partitions("lanes", "destination = 4 AND origin = 3")).containsExactly(partition);
     assertThat(partitions("lanes", "origin IN (3, 5) AND destination = 4"))
         .hasSize(2)
@@ -42,9 +43,12 @@ final class PartitionPruningTest {
   }
 
   private static List<Integer> partitions(String table, String condition) {
-    Scheme cuts = ((Spread.Partitioned) Fixture.TABLES.get(table).layout().spread()).cuts();
-    return Fixture.optimizer(Settings.DEFAULT)
-        .plan(Fixture.bind("SELECT * FROM %s WHERE %s".formatted(table, condition)))
+    Scheme cuts =
+        ((TablePartitioning.Partitioned)
+                PlannerTestTables.TABLES.get(table).layout().partitioning())
+            .cuts();
+    return PlannerTestTables.optimizer(OptimizerSettings.DEFAULT)
+        .plan(PlannerTestTables.bind("SELECT * FROM %s WHERE %s".formatted(table, condition)))
         .plan()
         .nodes()
         .flatMap(

@@ -6,17 +6,17 @@ import static org.assertj.core.api.Assertions.withinPercentage;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Join;
-import io.stowage.model.plan.Query;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Widths;
-import io.stowage.optimizer.memo.Knowledge;
+import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.optimizer.memo.Memo;
-import io.stowage.optimizer.rule.Policy;
-import io.stowage.optimizer.rule.Rulebook;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Rules;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.memo.PlannerTableView;
+import io.stowage.optimizer.rule.ImplementationRules;
+import io.stowage.optimizer.rule.RulePolicy;
+import io.stowage.optimizer.search.AlternativeGenerator;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -28,32 +28,34 @@ import org.junit.jupiter.api.Test;
 final class SearchTest {
   @Test
   void prunedSearchFindsTheCostOfExhaustiveSearch() {
-    RandomJobs jobs = new RandomJobs(1);
+    RandomQueryGenerator jobs = new RandomQueryGenerator(1);
     long tried = 0;
     long visited = 0;
     for (int i = 0; i < 300; i++) {
       String sql = jobs.next(1 + i % 3);
-      Query query = Fixture.bind(sql);
+      LogicalQuery query = PlannerTestTables.bind(sql);
       CheckedPlan pruned =
-          Fixture.optimizer(Settings.DEFAULT.withBudget(Long.MAX_VALUE)).plan(query);
+          PlannerTestTables.optimizer(OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE))
+              .plan(query);
       Exhaustive exhaustive = new Exhaustive(query);
       assertThat(pruned.cost()).as(sql).isCloseTo(exhaustive.cost(), withinPercentage(1e-9));
-      tried += pruned.recipes();
-      visited += exhaustive.recipes;
+      tried += pruned.alternativesTried();
+      visited += exhaustive.alternatives;
     }
     assertThat(tried).as("recipes tried, against all").isLessThan(visited / 10);
   }
 
   @Test
   void theCheckerAcceptsEveryPlanAndEveryReplan() {
-    RandomJobs jobs = new RandomJobs(2);
+    RandomQueryGenerator jobs = new RandomQueryGenerator(2);
     for (int i = 0; i < Integer.getInteger("jobs", 400); i++) {
       String sql = jobs.next(1 + i % 12);
-      Query query = Fixture.bind(sql);
-      for (Planner planner : Planner.values()) {
+      LogicalQuery query = PlannerTestTables.bind(sql);
+      for (PlannerMode planner : PlannerMode.values()) {
         Optimizer optimizer =
-            Fixture.optimizer(Settings.DEFAULT.with(planner).withBroadcast(i % 2 == 0));
-        assertThatCode(() -> optimizer.replan(optimizer.plan(query).plan(), Progress.NONE))
+            PlannerTestTables.optimizer(
+                OptimizerSettings.DEFAULT.with(planner).withBroadcast(i % 2 == 0));
+        assertThatCode(() -> optimizer.replan(optimizer.plan(query).plan(), RuntimeFeedback.NONE))
             .as("%s: %s", planner, sql)
             .doesNotThrowAnyException();
       }
@@ -62,56 +64,63 @@ final class SearchTest {
 
   @Test
   void naiveJoinsInTheOrderThatAwareChose() {
-    RandomJobs jobs = new RandomJobs(3);
+    RandomQueryGenerator jobs = new RandomQueryGenerator(3);
     for (int i = 0; i < 100; i++) {
       String sql = jobs.next(6);
-      Query query = Fixture.bind(sql);
-      assertThat(joins(query, Settings.DEFAULT.with(Planner.NAIVE)))
+      LogicalQuery query = PlannerTestTables.bind(sql);
+      assertThat(joins(query, OptimizerSettings.DEFAULT.with(PlannerMode.NAIVE)))
           .as(sql)
-          .isEqualTo(joins(query, Settings.DEFAULT))
-          .isEqualTo(joins(query, Settings.DEFAULT.withBroadcast(false)))
-          .isEqualTo(joins(query, Settings.DEFAULT.distrustingContents()));
+          .isEqualTo(joins(query, OptimizerSettings.DEFAULT))
+          .isEqualTo(joins(query, OptimizerSettings.DEFAULT.withBroadcast(false)))
+          .isEqualTo(joins(query, OptimizerSettings.DEFAULT.distrustingContents()));
     }
   }
 
   @Test
   void anExhaustedBudgetGivesTheBestPlanSoFar() {
-    Query clique =
-        Fixture.bind(
+    LogicalQuery clique =
+        PlannerTestTables.bind(
             IntStream.range(1, 9)
                 .mapToObj(
                     i ->
                         " JOIN imports t%d ON t%d.a = t%d.%s"
                             .formatted(i, i, i - 1, i % 3 == 0 ? "b" : "a"))
                 .collect(Collectors.joining("", "SELECT t0.v FROM imports t0", "")));
-    CheckedPlan hurried = Fixture.optimizer(Settings.DEFAULT.withBudget(1)).plan(clique);
+    CheckedPlan hurried =
+        PlannerTestTables.optimizer(OptimizerSettings.DEFAULT.withBudget(1)).plan(clique);
     CheckedPlan thorough =
-        Fixture.optimizer(Settings.DEFAULT.withBudget(Long.MAX_VALUE)).plan(clique);
+        PlannerTestTables.optimizer(OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE))
+            .plan(clique);
 
     assertThat(hurried.budgetExhausted()).isTrue();
     assertThat(thorough.budgetExhausted()).isFalse();
-    assertThat(hurried.recipes()).isLessThan(thorough.recipes());
+    assertThat(hurried.alternativesTried()).isLessThan(thorough.alternativesTried());
     assertThat(hurried.cost()).isGreaterThanOrEqualTo(thorough.cost());
   }
 
   @Test
   void aSearchThatIsOverdrawnFromTheStartStillFindsPlansThatTheCheckerAccepts() {
-    RandomJobs jobs = new RandomJobs(4);
+    RandomQueryGenerator jobs = new RandomQueryGenerator(4);
     long greedy = 0;
     long firstPass = 0;
     for (int i = 0; i < 100; i++) {
-      Query query = Fixture.bind(jobs.next(1 + i % 12));
-      Settings settings =
-          Settings.DEFAULT.with(List.of(Planner.values()).get(i % Planner.values().length));
-      greedy += Fixture.optimizer(settings.withBudget(Long.MIN_VALUE)).plan(query).recipes();
-      firstPass += Fixture.optimizer(settings.withBudget(0)).plan(query).recipes();
+      LogicalQuery query = PlannerTestTables.bind(jobs.next(1 + i % 12));
+      OptimizerSettings settings =
+          OptimizerSettings.DEFAULT.with(
+              List.of(PlannerMode.values()).get(i % PlannerMode.values().length));
+      greedy +=
+          PlannerTestTables.optimizer(settings.withBudget(Long.MIN_VALUE))
+              .plan(query)
+              .alternativesTried();
+      firstPass +=
+          PlannerTestTables.optimizer(settings.withBudget(0)).plan(query).alternativesTried();
     }
     assertThat(greedy).isLessThan(firstPass / 2);
   }
 
   /** For each join, the columns that it returns. */
-  private static Set<Set<Column>> joins(Query query, Settings settings) {
-    return Erasure.of(Fixture.optimizer(settings).plan(query).plan().root())
+  private static Set<Set<Column>> joins(LogicalQuery query, OptimizerSettings settings) {
+    return PhysicalToLogical.of(PlannerTestTables.optimizer(settings).plan(query).plan().root())
         .nodes()
         .filter(node -> node.operator() instanceof Join)
         .map(node -> Set.copyOf(node.columns()))
@@ -124,30 +133,31 @@ final class SearchTest {
    */
   private static final class Exhaustive {
     private final Memo memo;
-    private final Rules rules;
-    private final Query query;
-    private long recipes;
+    private final AlternativeGenerator rules;
+    private final LogicalQuery query;
+    private long alternatives;
 
-    Exhaustive(Query query) {
+    Exhaustive(LogicalQuery query) {
       this.query = query;
       memo =
           new Memo(
-              new Knowledge(Fixture.TABLES, true, true),
-              new CostModel(Fixture.CLUSTER, Widths.DEFAULT),
-              Draft.of(query).firstFreeColumnId());
-      rules = new Rulebook(memo, new Policy(true, true, Set.of(), Optional.empty()));
+              new PlannerTableView(PlannerTestTables.TABLES, true, true),
+              new CostModel(PlannerTestTables.CLUSTER, ExchangeWidthPolicy.DEFAULT),
+              DraftJobPlan.of(query).firstFreeColumnId());
+      rules = new ImplementationRules(memo, new RulePolicy(true, true, Set.of(), Optional.empty()));
     }
 
     double cost() {
-      return cost(Goal.anyhow(memo.addReordering(query.root())));
+      return cost(OptimizationGoal.unconstrained(memo.addReordering(query.root())));
     }
 
-    private double cost(Recipe recipe) {
-      recipes++;
-      return switch (recipe) {
-        case Step step -> step.cost() + step.inputs().stream().mapToDouble(this::cost).sum();
-        case Goal goal -> {
-          Stream<Recipe> implementations =
+    private double cost(PlanAlternative alternative) {
+      alternatives++;
+      return switch (alternative) {
+        case OperatorAlternative step ->
+            step.cost() + step.inputs().stream().mapToDouble(this::cost).sum();
+        case OptimizationGoal goal -> {
+          Stream<PlanAlternative> implementations =
               goal.mayMove()
                   ? Stream.empty()
                   : goal.group().expressions(Integer.MAX_VALUE).stream()

@@ -26,7 +26,7 @@ import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.NullMarked;
 
-@AnalyzeClasses(locations = BuiltModules.class)
+@AnalyzeClasses(locations = CompiledModuleLocations.class)
 final class ArchitectureTest {
   /** A module may use these, and whatever they may use. */
   private static final Map<String, List<String>> MAY_USE =

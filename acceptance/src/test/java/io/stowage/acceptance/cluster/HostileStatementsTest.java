@@ -11,6 +11,7 @@ final class HostileStatementsTest {
   void noNodeDiesAndTheNightIsRight() {
     List<Object> words =
         List.of("bench", "hostile", "--episodes", 9, "--megabytes", 8, "--workers", 2, "--seed", 2);
-    assertThat(Program.run(Program.STOWAGE, words).succeeded()).contains("problems=0");
+    assertThat(ExternalProcessRun.run(ExternalProcessRun.STOWAGE, words).succeeded())
+        .contains("problems=0");
   }
 }

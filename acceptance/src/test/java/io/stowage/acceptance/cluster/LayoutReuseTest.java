@@ -28,11 +28,13 @@ final class LayoutReuseTest {
   private static final int ROWS = 20_000;
   private static final long SUM_OF_KEYS = (long) ROWS * (ROWS + 1) / 2;
 
-  private static RealCluster cluster;
+  private static MultiProcessTestCluster cluster;
 
   @BeforeAll
   static void start() throws SQLException {
-    cluster = new RealCluster("--workers", "7", "--worker-cores", "1", "--worker-memory", "384m");
+    cluster =
+        new MultiProcessTestCluster(
+            "--workers", "7", "--worker-cores", "1", "--worker-memory", "384m");
     create("eights", "PARTITIONS 8");
     create("twelves", "PARTITIONS 12");
   }

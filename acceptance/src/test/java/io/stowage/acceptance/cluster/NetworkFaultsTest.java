@@ -9,7 +9,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Congestion is not taken for a failure, and does not hide a real one. */
-@ExtendWith(NeedsSandbox.class)
+@ExtendWith(RequiresNetworkNamespaces.class)
 final class NetworkFaultsTest {
   @TempDir Path folder;
 
@@ -28,9 +28,9 @@ final class NetworkFaultsTest {
   }
 
   private String faults(String options) {
-    Program run =
-        Program.run(
-            Program.STOWAGE,
+    ExternalProcessRun run =
+        ExternalProcessRun.run(
+            ExternalProcessRun.STOWAGE,
             "bench",
             "faults",
             List.of(options.split(" ", -1)),

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Eight jobs at once that all need the network, on links that they keep full for some twenty
  * seconds. That may delay them, but must not fail one or cause work to be repeated.
  */
-@ExtendWith(NeedsSandbox.class)
+@ExtendWith(RequiresNetworkNamespaces.class)
 final class SlowNetworkTest {
   private static final String NIGHT =
       "bench night --scale=0.5 --jobs=8 --reuse=none --warmup=0 --workers=8 --worker-cores=1 --worker-memory=384m ";
@@ -29,8 +29,8 @@ final class SlowNetworkTest {
   void fullLinksFailNoJobAndRepeatNoWork(String links, @TempDir Path folder) throws IOException {
     Path json = folder.resolve("report.json");
     String printed =
-        Program.run(
-                Program.STOWAGE,
+        ExternalProcessRun.run(
+                ExternalProcessRun.STOWAGE,
                 List.of((NIGHT + links).split(" ", -1)),
                 "--scratch=" + folder,
                 "--json=" + json)

@@ -2,36 +2,36 @@ package io.stowage.acceptance.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.reply.Publication;
+import io.stowage.catalog.reply.CommitReply;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /** Runs the first 30 seeds of the simulation. {@code scripts/simulate} runs thousands. */
 class SimulationTest {
-  private static final List<Verdict> VERDICTS =
-      LongStream.range(0, 30).mapToObj(seed -> Seeds.run(seed, false)).toList();
+  private static final List<SimulationResult> VERDICTS =
+      LongStream.range(0, 30).mapToObj(seed -> SimulationRunner.run(seed, false)).toList();
 
   @Test
   void everyPromiseIsKeptAndEverythingHeals() {
-    for (Verdict verdict : VERDICTS) {
-      assertThat(verdict.violation())
-          .as("`scripts/simulate %d` repeats this", verdict.seed())
+    for (SimulationResult result : VERDICTS) {
+      assertThat(result.violation())
+          .as("`scripts/simulate %d` repeats this", result.seed())
           .isEmpty();
     }
   }
 
   @Test
   void aSeedDecidesEverything() {
-    for (Verdict first : VERDICTS) {
-      assertThat(Seeds.run(first.seed(), false).trace()).isEqualTo(first.trace());
+    for (SimulationResult first : VERDICTS) {
+      assertThat(SimulationRunner.run(first.seed(), false).trace()).isEqualTo(first.trace());
     }
-    assertThat(VERDICTS).extracting(Verdict::trace).doesNotHaveDuplicates();
+    assertThat(VERDICTS).extracting(SimulationResult::trace).doesNotHaveDuplicates();
   }
 
   @Test
   void theFaultsReachTheCodeThatRecoversFromThem() {
-    assertThat(VERDICTS.stream().flatMap(verdict -> verdict.counts().keySet().stream()))
+    assertThat(VERDICTS.stream().flatMap(result -> result.counts().keySet().stream()))
         .contains(
             "message lost",
             "message late",
@@ -46,8 +46,8 @@ class SimulationTest {
             "write to a full disk",
             "running job taken over",
             "commit delivered just after a takeover",
-            "commit answered with " + Publication.Conflict.class.getSimpleName(),
-            "commit answered with " + Publication.ShortOfCopies.class.getSimpleName(),
+            "commit answered with " + CommitReply.Conflict.class.getSimpleName(),
+            "commit answered with " + CommitReply.TooFewReplicas.class.getSimpleName(),
             "surplus or damaged copy deleted");
   }
 }

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
-import io.stowage.acceptance.sqlfuzz.generate.Feature;
+import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -21,15 +21,15 @@ class SqlFuzzTest {
         PostgresServer.HOW_TO_INSTALL);
     assertThat(programs).as(PostgresServer.HOW_TO_INSTALL).isPresent();
 
-    FuzzResults findings = new FuzzResults(1);
-    new SqlFuzzer(programs.get(), findings).run(0, QUERIES, 4);
+    SqlFuzzResults results = new SqlFuzzResults(1);
+    new SqlFuzzer(programs.get(), results).run(0, QUERIES, 4);
 
     // Speed is for the long run to judge, on a machine that does nothing else.
-    assertThat(findings.failures()).isEmpty();
-    assertThat(findings.of(Verdict.REFUSED)).as("%s", findings).isLessThan(QUERIES / 100);
-    assertThat(findings.withRows()).as("%s", findings).isGreaterThan(QUERIES * 2 / 3);
-    assertThat(Feature.values())
-        .as("%s", findings)
-        .allMatch(feature -> findings.using(feature) > QUERIES / 20);
+    assertThat(results.failures()).isEmpty();
+    assertThat(results.of(ComparisonVerdict.REFUSED)).as("%s", results).isLessThan(QUERIES / 100);
+    assertThat(results.withRows()).as("%s", results).isGreaterThan(QUERIES * 2 / 3);
+    assertThat(SqlFeature.values())
+        .as("%s", results)
+        .allMatch(feature -> results.using(feature) > QUERIES / 20);
   }
 }

@@ -1,6 +1,6 @@
 package io.stowage.bench.freight;
 
-import io.stowage.bench.workload.Table;
+import io.stowage.bench.workload.WorkloadTable;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Map;
@@ -14,47 +14,55 @@ final class FreightTables {
   static final int DAYS = FIRST_DAY.lengthOfYear();
 
   private final double scale;
-  private final Draws draws;
+  private final RandomSqlExpressions draws;
   private final Map<String, String> facts =
-      Section.readAll("facts.sql").stream().collect(Collectors.toMap(Section::name, Section::sql));
+      SqlFileSection.readAll("facts.sql").stream()
+          .collect(Collectors.toMap(SqlFileSection::name, SqlFileSection::sql));
 
   FreightTables(double scale, long seed) {
     this.scale = scale;
-    this.draws = new Draws(seed);
+    this.draws = new RandomSqlExpressions(seed);
   }
 
-  List<Table> all() {
-    return Section.readAll("tables.sql").stream()
-        .<Table>map(
-            table -> new Table.Computed(table.name(), fill(table.layout()), fill(table.sql())))
+  List<WorkloadTable> all() {
+    return SqlFileSection.readAll("tables.sql").stream()
+        .<WorkloadTable>map(
+            table ->
+                new WorkloadTable.Computed(table.name(), fill(table.layout()), fill(table.sql())))
         .toList();
   }
 
   private String fill(String template) {
-    return Placeholder.fill(template, this::filling);
+    return SqlTemplatePlaceholder.fill(template, this::filling);
   }
 
-  private String filling(Placeholder gap) {
-    return switch (gap.name()) {
-      case "uniform" -> draws.uniform(gap.text(0), gap.text(1), gap.number(2));
-      case "chance" -> draws.chance(gap.text(0), gap.text(1), gap.number(2));
-      case "heavy" -> draws.heavy(gap.text(0), gap.text(1), gap.number(2));
-      case "zipf" -> draws.zipf(gap.text(0), gap.text(1), gap.number(2));
-      case "one_of" -> draws.oneOf(gap.text(0), gap.text(1), gap.words(2));
-      case "scaled" -> Long.toString(Math.max(1, Math.round(gap.number(0) * scale)));
+  private String filling(SqlTemplatePlaceholder placeholder) {
+    return switch (placeholder.name()) {
+      case "uniform" ->
+          draws.uniform(placeholder.text(0), placeholder.text(1), placeholder.number(2));
+      case "chance" ->
+          draws.chance(placeholder.text(0), placeholder.text(1), placeholder.number(2));
+      case "heavy" -> draws.heavy(placeholder.text(0), placeholder.text(1), placeholder.number(2));
+      case "zipf" -> draws.zipf(placeholder.text(0), placeholder.text(1), placeholder.number(2));
+      case "one_of" -> draws.oneOf(placeholder.text(0), placeholder.text(1), placeholder.words(2));
+      case "scaled" -> Long.toString(Math.max(1, Math.round(placeholder.number(0) * scale)));
       case "rows" ->
-          rows(gap.list().stream().mapToLong(Long::parseLong).reduce(1, Math::multiplyExact));
-      case "timestamp" -> timestamp(gap.arguments());
-      case "date" -> "CAST(%s AS DATE)".formatted(timestamp(gap.arguments()));
-      case "partitions" -> Long.toString(partitions(gap.number(0)));
-      case "day_bounds" -> dayBounds(Math.min(DAYS, partitions(gap.number(0))));
-      default -> Optional.ofNullable(facts.get(gap.name())).orElseThrow(gap::unknown);
+          rows(
+              placeholder.list().stream()
+                  .mapToLong(Long::parseLong)
+                  .reduce(1, Math::multiplyExact));
+      case "timestamp" -> timestamp(placeholder.arguments());
+      case "date" -> "CAST(%s AS DATE)".formatted(timestamp(placeholder.arguments()));
+      case "partitions" -> Long.toString(partitions(placeholder.number(0)));
+      case "day_bounds" -> dayBounds(Math.min(DAYS, partitions(placeholder.number(0))));
+      default ->
+          Optional.ofNullable(facts.get(placeholder.name())).orElseThrow(placeholder::unknown);
     };
   }
 
   /** The cast is for PostgreSQL, whose series of small numbers is one of INTEGERs. */
   private String rows(long count) {
-    if (count > Draws.KEY_LIMIT) {
+    if (count > RandomSqlExpressions.KEY_LIMIT) {
       throw new IllegalArgumentException(
           "scale " + scale + " needs more keys than the generator has: use a smaller one");
     }

@@ -1,14 +1,14 @@
 package io.stowage.bench.hostile;
 
-import io.stowage.bench.freight.Freight;
-import io.stowage.bench.hostile.HostileClient.Leeway;
-import io.stowage.bench.night.Answers;
-import io.stowage.bench.night.Night;
-import io.stowage.bench.night.Outcome;
-import io.stowage.bench.reference.Scratch;
-import io.stowage.bench.systems.LocalCluster;
-import io.stowage.bench.systems.StowageOverJdbc;
-import io.stowage.bench.workload.Slate;
+import io.stowage.bench.freight.FreightWorkload;
+import io.stowage.bench.hostile.HostileStatementClient.AllowedErrors;
+import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.BenchmarkJobOutcome;
+import io.stowage.bench.runner.DuckDbAnswerChecker;
+import io.stowage.bench.runner.WorkloadRunner;
+import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.workload.BenchmarkJobList;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.net.URI;
@@ -48,25 +48,25 @@ import picocli.CommandLine.Spec;
     showDefaultValues = true)
 public final class HostileStatementFuzzer implements Callable<Integer> {
   /** The kinds of episode, which are used in turn. */
-  private static final List<Consumer<Attack>> KINDS =
+  private static final List<Consumer<HostileFuzzEpisode>> KINDS =
       List.of(
-          WideValues::run,
-          GrowingExpressions::run,
-          HugeStatements::run,
-          EndlessStatements::run,
-          ManyColumns::run,
-          HostileUploads::blocks,
-          HugeStatements::parameters,
-          HugeStatements::partitions,
-          HostileUploads::records,
-          WideValues::run,
-          GrowingExpressions::run,
-          HugeStatements::run);
+          WideTextQueryGenerator::run,
+          LongTextExpressionGenerator::run,
+          HugeStatementGenerator::run,
+          EndlessStatementGenerator::run,
+          ManyColumnQueryGenerator::run,
+          HostileCopyInputGenerator::blocks,
+          HugeStatementGenerator::parameters,
+          HugeStatementGenerator::partitions,
+          HostileCopyInputGenerator::records,
+          WideTextQueryGenerator::run,
+          LongTextExpressionGenerator::run,
+          HugeStatementGenerator::run);
 
   private static final int TRACED_LINES = 14;
   private static final int JOBS_PER_NIGHT = 40;
   private static final Duration TIMEOUT = Duration.ofSeconds(2);
-  private static final Duration GLANCE = Duration.ofMillis(200);
+  private static final Duration SAMPLE_INTERVAL = Duration.ofMillis(200);
 
   /**
    * Work that goes on for this long after its cancellation is not merely slowed by a busy machine.
@@ -134,14 +134,15 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       description = "The command that starts the cluster.")
   Path launcher;
 
-  private final FuzzResults findings = new FuzzResults();
+  private final HostileFuzzResults findings = new HostileFuzzResults();
   private final AtomicInteger started = new AtomicInteger();
 
   @Override
   public Integer call() throws IOException, SQLException, InterruptedException, ExecutionException {
     PrintWriter out = command.commandLine().getOut();
-    try (Scratch scratch = Scratch.in(scratchParent);
-        LocalCluster cluster = new LocalCluster(launcher, scratch.folder().resolve("cluster"))) {
+    try (TemporaryFolder scratch = TemporaryFolder.in(scratchParent);
+        LocalClusterController cluster =
+            new LocalClusterController(launcher, scratch.folder().resolve("cluster"))) {
       cluster.start(
           List.of(
               "--port",
@@ -156,7 +157,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
               "640m",
               "--catalog-memory",
               "320m"));
-      List<LocalCluster.Node> nodes = cluster.nodes();
+      List<LocalClusterController.Node> nodes = cluster.nodes();
       List<URI> urls = cluster.urls();
       try {
         int rightJobs = attackBesideNights(urls, nodes, scratch.folder());
@@ -171,7 +172,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
       } catch (SQLException | IOException e) {
         findings.problem("the night could not go on", e.toString());
       }
-      for (LocalCluster.Node node : nodes) {
+      for (LocalClusterController.Node node : nodes) {
         inspect(node);
       }
     }
@@ -183,15 +184,16 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   /**
    * Runs nights for as long as the episodes last, and returns how many of their jobs were right.
    */
-  private int attackBesideNights(List<URI> urls, List<LocalCluster.Node> nodes, Path scratch)
+  private int attackBesideNights(
+      List<URI> urls, List<LocalClusterController.Node> nodes, Path scratch)
       throws IOException, SQLException, InterruptedException, ExecutionException {
-    Freight freight = new Freight(0.01, seed);
+    FreightWorkload freight = new FreightWorkload(0.01, seed);
     int right = 0;
-    try (StowageOverJdbc system = new StowageOverJdbc(urls, "aware");
-        Answers answers = new Answers(freight.tables(), scratch);
+    try (StowageSystemUnderTest system = new StowageSystemUnderTest(urls, "aware");
+        DuckDbAnswerChecker answers = new DuckDbAnswerChecker(freight.tables(), scratch);
         ExecutorService threads = Executors.newFixedThreadPool(clients)) {
-      Night night = new Night(system, answers, 4, _ -> {});
-      night.load(freight.tables());
+      WorkloadRunner runner = new WorkloadRunner(system, answers, 4, _ -> {});
+      runner.load(freight.tables());
       List<Future<?>> attackers = new ArrayList<>();
       attackers.add(threads.submit(() -> replayReported(urls)));
       for (int client = 0; client < clients; client++) {
@@ -199,10 +201,10 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
         attackers.add(threads.submit(() -> attack(urls, nodes, table)));
       }
       for (int round = 0; round == 0 || !attackers.stream().allMatch(Future::isDone); round++) {
-        for (Outcome job :
-            night.run(
-                Slate.of(freight, _ -> true, "night", JOBS_PER_NIGHT, seed + round),
-                Night.Timekeeper.NONE)) {
+        for (BenchmarkJobOutcome job :
+            runner.run(
+                BenchmarkJobList.of(freight, _ -> true, "night", JOBS_PER_NIGHT, seed + round),
+                WorkloadRunner.TimingListener.NONE)) {
           if (job.problem() == null) {
             right++;
           } else {
@@ -218,38 +220,39 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   }
 
   private @Nullable Void replayReported(List<URI> urls) throws SQLException {
-    try (HostileClient client = new HostileClient(urls, findings, this::trace)) {
-      ReportedStatements.run(client);
+    try (HostileStatementClient client = new HostileStatementClient(urls, findings, this::trace)) {
+      KnownCrashingStatements.run(client);
     }
     return null;
   }
 
   /** Takes episodes until none is left or a node has died. */
-  private @Nullable Void attack(List<URI> urls, List<LocalCluster.Node> nodes, String table)
-      throws SQLException {
+  private @Nullable Void attack(
+      List<URI> urls, List<LocalClusterController.Node> nodes, String table) throws SQLException {
 
     for (int next = started.getAndIncrement();
         next < episodes && nodes.stream().allMatch(HostileStatementFuzzer::isAlive);
         next = started.getAndIncrement()) {
       int episode = first + next * step;
-      try (HostileClient client =
-          new HostileClient(urls, findings, line -> trace("episode " + episode + ": " + line))) {
+      try (HostileStatementClient client =
+          new HostileStatementClient(
+              urls, findings, line -> trace("episode " + episode + ": " + line))) {
         Random random = new Random(new SplittableRandom(seed << 32 | episode).nextLong());
         KINDS
             .get(episode % KINDS.size())
-            .accept(new Attack(client, random, table, megabytes << 20));
+            .accept(new HostileFuzzEpisode(client, random, table, megabytes << 20));
       }
     }
     return null;
   }
 
-  private void timeCancels(List<URI> urls, List<LocalCluster.Node> nodes, PrintWriter out)
+  private void timeCancels(List<URI> urls, List<LocalClusterController.Node> nodes, PrintWriter out)
       throws SQLException, InterruptedException {
-    try (HostileClient client = new HostileClient(urls, findings, this::trace)) {
-      for (String statement : EndlessStatements.ALL) {
+    try (HostileStatementClient client = new HostileStatementClient(urls, findings, this::trace)) {
+      for (String statement : EndlessStatementGenerator.ALL) {
         String sql = statement.replace("$t", "endless");
         long start = System.nanoTime();
-        client.abandon(sql, Leeway.LIMIT, TIMEOUT);
+        client.abandon(sql, AllowedErrors.LIMIT, TIMEOUT);
         Duration answered = Duration.ofNanos(System.nanoTime() - start).minus(TIMEOUT);
         out.printf(
             "answered %5d ms and idle %5d ms after the timeout: %.100s%n",
@@ -259,14 +262,14 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
   }
 
   /** How long it takes until the nodes together use less than half a core. */
-  private Duration awaitIdle(List<LocalCluster.Node> nodes, String after)
+  private Duration awaitIdle(List<LocalClusterController.Node> nodes, String after)
       throws InterruptedException {
     long start = System.nanoTime();
     while (true) {
       Duration waited = Duration.ofNanos(System.nanoTime() - start);
       Duration before = processorTime(nodes);
-      Thread.sleep(GLANCE);
-      if (processorTime(nodes).minus(before).compareTo(GLANCE.dividedBy(2)) < 0) {
+      Thread.sleep(SAMPLE_INTERVAL);
+      if (processorTime(nodes).minus(before).compareTo(SAMPLE_INTERVAL.dividedBy(2)) < 0) {
         return waited;
       }
       if (waited.compareTo(STUCK) > 0) {
@@ -276,7 +279,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
     }
   }
 
-  private static Duration processorTime(List<LocalCluster.Node> nodes) {
+  private static Duration processorTime(List<LocalClusterController.Node> nodes) {
     return nodes.stream()
         .flatMap(
             node ->
@@ -290,7 +293,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
    * Checks that a node is alive and logged no fatal error. A worker survives running out of memory,
    * but that is a last defence which must never be needed.
    */
-  private void inspect(LocalCluster.Node node) throws IOException {
+  private void inspect(LocalClusterController.Node node) throws IOException {
     if (!isAlive(node)) {
       findings.problem("a node has died", node.name());
     }
@@ -309,7 +312,7 @@ public final class HostileStatementFuzzer implements Callable<Integer> {
     }
   }
 
-  private static boolean isAlive(LocalCluster.Node node) {
+  private static boolean isAlive(LocalClusterController.Node node) {
     return ProcessHandle.of(node.pid()).filter(ProcessHandle::isAlive).isPresent();
   }
 

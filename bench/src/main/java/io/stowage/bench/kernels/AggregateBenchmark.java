@@ -48,13 +48,13 @@ public class AggregateBenchmark {
   }
 
   @Param public Keys keys;
-  private SideBySide tables;
-  private SideBySide.Input input;
+  private DuckDbComparisonTables tables;
+  private DuckDbComparisonTables.Input input;
   private Aggregate aggregate;
 
   @Setup
   public void load() throws SQLException {
-    tables = new SideBySide();
+    tables = new DuckDbComparisonTables();
     String order = keys == Keys.SORTED ? "ORDER BY 3" : "";
     input =
         tables.create(
@@ -80,7 +80,8 @@ public class AggregateBenchmark {
   public long stowage() {
     StreamAggregate plan =
         new StreamAggregate(aggregate, keys == Keys.SORTED ? aggregate.keys() : List.of());
-    return SideBySide.compute(context -> new StreamAggregateOperator(context, plan, input.read()));
+    return DuckDbComparisonTables.compute(
+        context -> new StreamAggregateOperator(context, plan, input.read()));
   }
 
   /** Only the part that runs before an exchange, which may give up and pass rows through. */
@@ -88,11 +89,13 @@ public class AggregateBenchmark {
   public long partial() {
     List<Column> states =
         aggregate.calls().stream().map(call -> tables.column(call.stateType())).toList();
-    Aggregate.States carried = new Aggregate.States(tables.column(DataType.BOOLEAN), states);
+    Aggregate.PartialStates carried =
+        new Aggregate.PartialStates(tables.column(DataType.BOOLEAN), states);
     PartialAggregate plan =
         new PartialAggregate(
             new Aggregate(aggregate.keys(), aggregate.calls(), Optional.of(carried)));
-    return SideBySide.compute(context -> new PartialAggregateOperator(context, plan, input.read()));
+    return DuckDbComparisonTables.compute(
+        context -> new PartialAggregateOperator(context, plan, input.read()));
   }
 
   @Benchmark

@@ -16,21 +16,24 @@ import org.openjdk.jmh.annotations.State;
 
 /** Blocks of seven numeric columns and of two text columns, and LZ4 alone as the obvious rival. */
 @State(Scope.Thread)
-@OperationsPerInvocation(LineItems.ROWS)
+@OperationsPerInvocation(LineItemSampleBatches.ROWS)
 public class CodecBenchmark {
-  private static final int NUMBERS = LineItems.MODE.id();
+  private static final int NUMBERS = LineItemSampleBatches.MODE.id();
 
-  private final LineItems items = new LineItems();
-  private final LineItems numbers =
+  private final LineItemSampleBatches items = new LineItemSampleBatches();
+  private final LineItemSampleBatches numbers =
       items.map(batch -> batch.project(IntStream.range(0, NUMBERS).toArray()));
-  private final LineItems texts = items.map(batch -> batch.project(NUMBERS, NUMBERS + 1));
-  private final BlockCodec numberCodec = new BlockCodec(LineItems.TYPES.subList(0, NUMBERS));
+  private final LineItemSampleBatches texts =
+      items.map(batch -> batch.project(NUMBERS, NUMBERS + 1));
+  private final BlockCodec numberCodec =
+      new BlockCodec(LineItemSampleBatches.TYPES.subList(0, NUMBERS));
   private final BlockCodec textCodec = new BlockCodec(List.of(DataType.TEXT, DataType.TEXT));
   private final List<byte[]> numberBlocks =
       numbers.batches.stream().map(numberCodec::encode).toList();
   private final List<byte[]> textBlocks = texts.batches.stream().map(textCodec::encode).toList();
   private final ByteBuffer plain =
-      ByteBuffer.allocate(NUMBERS * LineItems.ROWS * Long.BYTES).order(ByteOrder.LITTLE_ENDIAN);
+      ByteBuffer.allocate(NUMBERS * LineItemSampleBatches.ROWS * Long.BYTES)
+          .order(ByteOrder.LITTLE_ENDIAN);
 
   @Benchmark
   public byte[] encodeNumbers() {
@@ -41,7 +44,7 @@ public class CodecBenchmark {
   public byte[] encodeNumbersWithLz4Alone() {
     for (int c = 0, batch = numbers.nextIndex(); c < NUMBERS; c++) {
       long[] values = ((LongVector) numbers.batches.get(batch).column(c)).values();
-      plain.asLongBuffer().put(c * LineItems.ROWS, values);
+      plain.asLongBuffer().put(c * LineItemSampleBatches.ROWS, values);
     }
     return LZ4Factory.fastestInstance().fastCompressor().compress(plain.array());
   }

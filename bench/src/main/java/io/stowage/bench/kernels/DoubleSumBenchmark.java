@@ -3,7 +3,7 @@ package io.stowage.bench.kernels;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.execution.aggregate.Accumulator;
+import io.stowage.execution.aggregate.AggregateAccumulator;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
@@ -68,8 +68,9 @@ public class DoubleSumBenchmark {
 
   private Vector aggregate(AggregateFunction function) {
     Column column = new Column(0, "x", DataType.DOUBLE);
-    Accumulator accumulator =
-        Accumulator.of(new AggregateCall(column, function, Optional.of(column), Optional.empty()));
+    AggregateAccumulator accumulator =
+        AggregateAccumulator.of(
+            new AggregateCall(column, function, Optional.of(column), Optional.empty()));
     accumulator.grow(groups);
     for (int b = 0; b < BATCHES; b++) {
       accumulator.add(DoubleVector.of(values[b]), groupOfRow[b]);

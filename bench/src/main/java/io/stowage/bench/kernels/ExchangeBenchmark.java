@@ -3,14 +3,14 @@ package io.stowage.bench.kernels;
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.type.DataType;
-import io.stowage.protocol.engine.RowForm;
-import io.stowage.protocol.link.Arrangement;
-import io.stowage.worker.held.ArrangedPiece;
-import io.stowage.worker.held.HeldPiece;
-import io.stowage.worker.held.HoldingSpace;
-import io.stowage.worker.text.RowText;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.link.ShuffleReadSpec;
+import io.stowage.worker.output.PartitionedTaskOutput;
+import io.stowage.worker.output.TaskOutputBuffer;
+import io.stowage.worker.output.TaskOutputMemoryBudget;
+import io.stowage.worker.text.ResultRowFormatter;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -27,17 +27,18 @@ import org.openjdk.jmh.annotations.State;
  * includes the steps before it.
  */
 @State(Scope.Thread)
-@OperationsPerInvocation(LineItems.ROWS * LineItems.BATCHES)
+@OperationsPerInvocation(LineItemSampleBatches.ROWS * LineItemSampleBatches.BATCHES)
 public class ExchangeBenchmark {
-  private final LineItems items = new LineItems();
-  private final HoldingSpace space = new HoldingSpace(new MemoryPool(1 << 30), Path.of("unused"));
-  private final BlockCodec codec = new BlockCodec(LineItems.TYPES);
-  private final Arrangement narrow = routed(16);
-  private final Arrangement wide = routed(600);
+  private final LineItemSampleBatches items = new LineItemSampleBatches();
+  private final TaskOutputMemoryBudget space =
+      new TaskOutputMemoryBudget(new MemoryPool(1 << 30), Path.of("unused"));
+  private final BlockCodec codec = new BlockCodec(LineItemSampleBatches.TYPES);
+  private final ShuffleReadSpec narrow = routed(16);
+  private final ShuffleReadSpec wide = routed(600);
 
   @Benchmark
   public int hold() {
-    try (HeldPiece piece = held()) {
+    try (TaskOutputBuffer piece = held()) {
       return piece.batches();
     }
   }
@@ -64,37 +65,40 @@ public class ExchangeBenchmark {
 
   @Benchmark
   public long readAsText() {
-    try (HeldPiece piece = held()) {
+    try (TaskOutputBuffer piece = held()) {
       long bytes = 0;
       for (int page = 0; page < piece.pages(); page++) {
-        bytes += RowText.page(piece, page, RowForm.VALUES).rows().values().size();
+        bytes +=
+            ResultRowFormatter.page(piece, page, ResultRowFormat.VALUES).rows().values().size();
       }
       return bytes;
     }
   }
 
-  private HeldPiece held() {
-    HeldPiece piece = new HeldPiece(LineItems.TYPES, space);
+  private TaskOutputBuffer held() {
+    TaskOutputBuffer piece = new TaskOutputBuffer(LineItemSampleBatches.TYPES, space);
     items.batches.forEach(piece::append);
     return piece;
   }
 
   @SuppressWarnings("ByteBufferBackingArray") // A block is the whole of its array.
-  private long deliver(Arrangement arrangement, ToLongFunction<byte[]> reader) {
-    try (HeldPiece piece = held()) {
-      ArrangedPiece arranged = piece.arranged(arrangement, Runnable::run).join();
-      return IntStream.range(0, arrangement.partitions())
+  private long deliver(ShuffleReadSpec readSpec, ToLongFunction<byte[]> reader) {
+    try (TaskOutputBuffer piece = held()) {
+      PartitionedTaskOutput arranged = piece.partitioned(readSpec, Runnable::run).join();
+      return IntStream.range(0, readSpec.partitions())
           .mapToObj(partition -> arranged.portion(partition, Long.MAX_VALUE))
-          .flatMap(portion -> portion.blocks().stream())
+          .flatMap(partitionData -> partitionData.blocks().stream())
           .mapToLong(block -> reader.applyAsLong(block.array()))
           .sum();
     }
   }
 
-  private static Arrangement routed(int partitions) {
+  private static ShuffleReadSpec routed(int partitions) {
     Scheme cuts = Scheme.hash(List.of(DataType.BIGINT), partitions);
-    return new Arrangement(
-        HeldScan.whole(0, LineItems.COLUMNS),
-        Optional.of(new Arrangement.Route(cuts, List.of(LineItems.PART), OptionalInt.empty())));
+    return new ShuffleReadSpec(
+        MaterializedScan.whole(0, LineItemSampleBatches.COLUMNS),
+        Optional.of(
+            new ShuffleReadSpec.Route(
+                cuts, List.of(LineItemSampleBatches.PART), OptionalInt.empty())));
   }
 }

@@ -1,14 +1,14 @@
 package io.stowage.bench.kernels;
 
-import static io.stowage.bench.kernels.LineItems.COLUMNS;
-import static io.stowage.bench.kernels.LineItems.COMMENT;
-import static io.stowage.bench.kernels.LineItems.DISCOUNT;
-import static io.stowage.bench.kernels.LineItems.MODE;
-import static io.stowage.bench.kernels.LineItems.PRICE;
-import static io.stowage.bench.kernels.LineItems.QUANTITY;
-import static io.stowage.bench.kernels.LineItems.ROWS;
-import static io.stowage.bench.kernels.LineItems.SHIPPED;
-import static io.stowage.bench.kernels.LineItems.TAX;
+import static io.stowage.bench.kernels.LineItemSampleBatches.COLUMNS;
+import static io.stowage.bench.kernels.LineItemSampleBatches.COMMENT;
+import static io.stowage.bench.kernels.LineItemSampleBatches.DISCOUNT;
+import static io.stowage.bench.kernels.LineItemSampleBatches.MODE;
+import static io.stowage.bench.kernels.LineItemSampleBatches.PRICE;
+import static io.stowage.bench.kernels.LineItemSampleBatches.QUANTITY;
+import static io.stowage.bench.kernels.LineItemSampleBatches.ROWS;
+import static io.stowage.bench.kernels.LineItemSampleBatches.SHIPPED;
+import static io.stowage.bench.kernels.LineItemSampleBatches.TAX;
 import static io.stowage.model.expr.ScalarFunction.ADD;
 import static io.stowage.model.expr.ScalarFunction.AND;
 import static io.stowage.model.expr.ScalarFunction.CASE;
@@ -23,18 +23,18 @@ import static io.stowage.model.expr.ScalarFunction.MULTIPLY;
 import static io.stowage.model.expr.ScalarFunction.SUBSTRING;
 import static io.stowage.model.expr.ScalarFunction.SUBTRACT;
 
-import io.stowage.columns.expression.Projection;
-import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.expression.CompiledFilter;
+import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.model.type.ValueText;
+import io.stowage.model.type.ValueTextFormat;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,48 +45,53 @@ import org.openjdk.jmh.annotations.State;
 
 /** Filters and projections, each also on the vector form that it is meant to avoid. */
 @State(Scope.Thread)
-@OperationsPerInvocation(LineItems.ROWS)
+@OperationsPerInvocation(LineItemSampleBatches.ROWS)
 public class ExpressionBenchmark {
   private static final Expr IN_1994_AT_A_DISCOUNT =
-      Call.predicate(
+      FunctionCall.predicate(
           AND,
-          Call.predicate(GREATER_OR_EQUAL, SHIPPED, date("1994-01-01")),
-          Call.predicate(LESS, SHIPPED, date("1995-01-01")),
-          Call.predicate(GREATER_OR_EQUAL, DISCOUNT, decimal("0.05")),
-          Call.predicate(LESS_OR_EQUAL, DISCOUNT, decimal("0.07")),
-          Call.predicate(LESS, QUANTITY, decimal("24")));
+          FunctionCall.predicate(GREATER_OR_EQUAL, SHIPPED, date("1994-01-01")),
+          FunctionCall.predicate(LESS, SHIPPED, date("1995-01-01")),
+          FunctionCall.predicate(GREATER_OR_EQUAL, DISCOUNT, decimal("0.05")),
+          FunctionCall.predicate(LESS_OR_EQUAL, DISCOUNT, decimal("0.07")),
+          FunctionCall.predicate(LESS, QUANTITY, decimal("24")));
   private static final Expr CHARGE =
-      Call.of(
+      FunctionCall.of(
           MULTIPLY,
           DataType.decimal(38, 6),
-          Call.of(
+          FunctionCall.of(
               MULTIPLY,
               DataType.decimal(31, 4),
               PRICE,
-              Call.of(SUBTRACT, DataType.decimal(16, 2), decimal("1"), DISCOUNT)),
-          Call.of(ADD, DataType.decimal(16, 2), decimal("1"), TAX));
+              FunctionCall.of(SUBTRACT, DataType.decimal(16, 2), decimal("1"), DISCOUNT)),
+          FunctionCall.of(ADD, DataType.decimal(16, 2), decimal("1"), TAX));
 
-  private final LineItems items = new LineItems();
-  private final LineItems flatModes =
+  private final LineItemSampleBatches items = new LineItemSampleBatches();
+  private final LineItemSampleBatches flatModes =
       items.map(batch -> Batch.concat(List.of(batch, batch.slice(0, 0))));
-  private final LineItems hugePrices = items.map(ExpressionBenchmark::withHugePrices);
+  private final LineItemSampleBatches hugePrices = items.map(ExpressionBenchmark::withHugePrices);
   private final int[] rows = new int[ROWS];
 
-  private final RowFilter fiveConjuncts = filter(IN_1994_AT_A_DISCOUNT);
-  private final RowFilter half = filter(Call.predicate(LESS, QUANTITY, decimal("26")));
-  private final RowFilter modeIn =
-      filter(Call.predicate(IN, MODE, Literal.text("MAIL"), Literal.text("SHIP")));
-  private final RowFilter like =
-      filter(Call.predicate(LIKE, COMMENT, Literal.text("%special%requests%"), Literal.text("")));
-  private final Projection charge = project(CHARGE);
-  private final Projection unitPrice =
-      project(Call.of(DIVIDE, DataType.decimal(38, 14), PRICE, QUANTITY));
-  private final Projection year =
-      project(Call.of(EXTRACT, DataType.BIGINT, Literal.text("year"), SHIPPED));
-  private final Projection substring =
-      project(Call.of(SUBSTRING, DataType.TEXT, COMMENT, Literal.bigint(2), Literal.bigint(4)));
-  private final Projection choice =
-      project(Call.of(CASE, PRICE.type(), Call.predicate(LESS, TAX, DISCOUNT), PRICE, QUANTITY));
+  private final CompiledFilter fiveConjuncts = filter(IN_1994_AT_A_DISCOUNT);
+  private final CompiledFilter half = filter(FunctionCall.predicate(LESS, QUANTITY, decimal("26")));
+  private final CompiledFilter modeIn =
+      filter(FunctionCall.predicate(IN, MODE, Literal.text("MAIL"), Literal.text("SHIP")));
+  private final CompiledFilter like =
+      filter(
+          FunctionCall.predicate(
+              LIKE, COMMENT, Literal.text("%special%requests%"), Literal.text("")));
+  private final CompiledProjection charge = project(CHARGE);
+  private final CompiledProjection unitPrice =
+      project(FunctionCall.of(DIVIDE, DataType.decimal(38, 14), PRICE, QUANTITY));
+  private final CompiledProjection year =
+      project(FunctionCall.of(EXTRACT, DataType.BIGINT, Literal.text("year"), SHIPPED));
+  private final CompiledProjection substring =
+      project(
+          FunctionCall.of(SUBSTRING, DataType.TEXT, COMMENT, Literal.bigint(2), Literal.bigint(4)));
+  private final CompiledProjection choice =
+      project(
+          FunctionCall.of(
+              CASE, PRICE.type(), FunctionCall.predicate(LESS, TAX, DISCOUNT), PRICE, QUANTITY));
 
   @Benchmark
   public int filterFiveConjuncts() {
@@ -173,16 +178,16 @@ public class ExpressionBenchmark {
     return BigDecimal.valueOf(((LongVector) batch.column(column.id())).values()[row], 2);
   }
 
-  private static RowFilter filter(Expr predicate) {
-    return RowFilter.compile(predicate, COLUMNS);
+  private static CompiledFilter filter(Expr predicate) {
+    return CompiledFilter.compile(predicate, COLUMNS);
   }
 
-  private static Projection project(Expr expression) {
-    return Projection.compile(List.of(expression), COLUMNS);
+  private static CompiledProjection project(Expr expression) {
+    return CompiledProjection.compile(List.of(expression), COLUMNS);
   }
 
   private static Literal date(String text) {
-    return new Literal(ValueText.parse(DataType.DATE, text), DataType.DATE);
+    return new Literal(ValueTextFormat.parse(DataType.DATE, text), DataType.DATE);
   }
 
   private static Literal decimal(String text) {

@@ -6,9 +6,9 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
-import io.stowage.model.plan.Side;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import java.sql.SQLException;
 import java.util.List;
 import org.openjdk.jmh.annotations.Benchmark;
@@ -56,16 +56,16 @@ public class JoinBenchmark {
   }
 
   @Param public Keys keys;
-  private SideBySide tables;
-  private SideBySide.Input left;
-  private SideBySide.Input right;
+  private DuckDbComparisonTables tables;
+  private DuckDbComparisonTables.Input left;
+  private DuckDbComparisonTables.Input right;
   private Join join;
 
   @Setup
   public void load() throws SQLException {
-    tables = new SideBySide();
-    SideBySide.Input large = create("large", keys.large, ROWS);
-    SideBySide.Input small = create("small", keys.small, SMALL_ROWS);
+    tables = new DuckDbComparisonTables();
+    DuckDbComparisonTables.Input large = create("large", keys.large, ROWS);
+    DuckDbComparisonTables.Input small = create("small", keys.small, SMALL_ROWS);
     left = keys == Keys.SORTED_ONE_TO_MANY ? small : large;
     right = keys == Keys.SORTED_ONE_TO_MANY ? large : small;
     Join.Key key = new Join.Key(left.columns().get(0), right.columns().get(0), false);
@@ -84,13 +84,16 @@ public class JoinBenchmark {
 
   @Benchmark
   public long stowage() {
-    return SideBySide.compute(
+    return DuckDbComparisonTables.compute(
         context ->
             keys.areSorted()
                 ? new MergeJoinOperator(
-                    context, new MergeJoin(join, List.of(Direction.ASC)), left.read(), right.read())
+                    context,
+                    new MergeJoin(join, List.of(SortDirection.ASC)),
+                    left.read(),
+                    right.read())
                 : new HashJoinOperator(
-                    context, new HashJoin(join, Side.RIGHT), left.read(), right.read(), false));
+                    context, new HashJoin(join, JoinSide.RIGHT), left.read(), right.read(), false));
   }
 
   @Benchmark
@@ -98,7 +101,8 @@ public class JoinBenchmark {
     return tables.compute("SELECT large.v AS a, small.v AS b FROM large JOIN small USING (k)");
   }
 
-  private SideBySide.Input create(String name, String key, int rows) throws SQLException {
+  private DuckDbComparisonTables.Input create(String name, String key, int rows)
+      throws SQLException {
     return tables.create(
         name,
         "SELECT %s AS k, r AS v FROM (SELECT i, (hash(i) >> 1)::BIGINT AS r FROM range(%d) t(i)) %s"

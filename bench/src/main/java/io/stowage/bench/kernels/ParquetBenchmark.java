@@ -1,12 +1,12 @@
 package io.stowage.bench.kernels;
 
-import io.stowage.bench.reference.DuckDb;
-import io.stowage.bench.reference.Rows;
+import io.stowage.bench.reference.DuckDbDatabase;
+import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.read.ScanSpec;
-import io.stowage.storage.read.TableReader;
-import io.stowage.storage.store.NewFile;
+import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.PreparedScan;
+import io.stowage.storage.store.StoreFileWriter;
 import io.stowage.storage.write.ParquetWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -24,28 +24,29 @@ import org.openjdk.jmh.infra.Blackhole;
 
 /** Reads and writes a large file in the page cache, against DuckDB on one thread. Nothing syncs. */
 @State(Scope.Thread)
-@OperationsPerInvocation(Parcels.ROWS)
+@OperationsPerInvocation(ParquetBenchmarkTable.ROWS)
 @SuppressWarnings("NullAway.Init") // JMH sets the parameter, and then calls the set-up.
 public class ParquetBenchmark {
-  /** Any of the columns of {@link Parcels} may be given. */
+  /** Any of the columns of {@link ParquetBenchmarkTable} may be given. */
   @Param({"*", "reference", "level", "status", "note"})
   public String columns;
 
-  private Parcels parcels;
-  private TableReader reader;
-  private ScanSpec everything;
+  private ParquetBenchmarkTable parcels;
+  private DataFileReader reader;
+  private PreparedScan everything;
   private DataFile file;
 
   @Setup
   public void write() throws SQLException, IOException {
-    parcels = new Parcels(columns);
-    reader = new TableReader(parcels.store);
+    parcels = new ParquetBenchmarkTable(columns);
+    reader = new DataFileReader(parcels.store);
     everything = parcels.spec();
     file = parcels.write(parcels.batches);
     parcels.store.sync(List.of(file.id()));
     System.out.printf(
         "bytes a row: %.2f ours, %.2f DuckDB's%n",
-        (double) file.size() / Parcels.ROWS, (double) Files.size(parcels.duckFile) / Parcels.ROWS);
+        (double) file.size() / ParquetBenchmarkTable.ROWS,
+        (double) Files.size(parcels.duckFile) / ParquetBenchmarkTable.ROWS);
   }
 
   @TearDown
@@ -55,22 +56,22 @@ public class ParquetBenchmark {
 
   @Benchmark
   public void scan(Blackhole sink) {
-    Parcels.scan(reader, everything, file, sink::consume);
+    ParquetBenchmarkTable.scan(reader, everything, file, sink::consume);
   }
 
   @Benchmark
-  public Rows scanOursByDuckDb() throws SQLException {
+  public JdbcResultRows scanOursByDuckDb() throws SQLException {
     return scanByDuckDb(parcels.store.pathOf(file.id()));
   }
 
   @Benchmark
-  public Rows scanItsOwnByDuckDb() throws SQLException {
+  public JdbcResultRows scanItsOwnByDuckDb() throws SQLException {
     return scanByDuckDb(parcels.duckFile);
   }
 
   /** FIRST is the cheapest aggregate that DuckDB answers by decoding every row. */
-  private Rows scanByDuckDb(Path path) throws SQLException {
-    return parcels.duck.query("SELECT first(COLUMNS(*)) FROM " + DuckDb.literal(path));
+  private JdbcResultRows scanByDuckDb(Path path) throws SQLException {
+    return parcels.duck.query("SELECT first(COLUMNS(*)) FROM " + DuckDbDatabase.literal(path));
   }
 
   @Benchmark
@@ -81,7 +82,7 @@ public class ParquetBenchmark {
   /** The same file but for the summaries, so the difference is what they cost. */
   @Benchmark
   public void writeWithoutSummaries() {
-    try (NewFile target = parcels.store.create(new FileId(2, 0, 0))) {
+    try (StoreFileWriter target = parcels.store.create(new FileId(2, 0, 0))) {
       ParquetWriter writer = ParquetWriter.plain(parcels.shape.fields(), target::write);
       parcels.batches.forEach(writer::write);
       writer.finish();
@@ -90,6 +91,6 @@ public class ParquetBenchmark {
 
   @Benchmark
   public void writeByDuckDb() throws SQLException {
-    parcels.duck.execute("COPY parcels TO " + DuckDb.literal(parcels.duckFile));
+    parcels.duck.execute("COPY parcels TO " + DuckDbDatabase.literal(parcels.duckFile));
   }
 }

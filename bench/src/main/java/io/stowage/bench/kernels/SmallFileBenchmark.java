@@ -3,8 +3,8 @@ package io.stowage.bench.kernels;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.read.ScanSpec;
-import io.stowage.storage.read.TableReader;
+import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.PreparedScan;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.stream.Stream;
@@ -22,19 +22,19 @@ import org.openjdk.jmh.infra.Blackhole;
 public class SmallFileBenchmark {
   private static final int FILES_PER_SYNC = 16;
 
-  private Parcels parcels;
+  private ParquetBenchmarkTable parcels;
   private List<Batch> rows;
   private DataFile file;
-  private ScanSpec spec;
-  private TableReader reader;
+  private PreparedScan spec;
+  private DataFileReader reader;
 
   @Setup
   public void prepare() throws SQLException {
-    parcels = new Parcels("*");
+    parcels = new ParquetBenchmarkTable("*");
     rows = List.of(parcels.batches.getFirst().slice(0, 100));
     file = parcels.write(rows);
     spec = parcels.spec();
-    reader = new TableReader(parcels.store);
+    reader = new DataFileReader(parcels.store);
     parcels.store.sync(List.of(file.id()));
   }
 
@@ -45,12 +45,12 @@ public class SmallFileBenchmark {
 
   @Benchmark
   public void scan(Blackhole sink) {
-    Parcels.scan(reader, spec, file, sink::consume);
+    ParquetBenchmarkTable.scan(reader, spec, file, sink::consume);
   }
 
   @Benchmark
   public void scanUncached(Blackhole sink) {
-    Parcels.scan(new TableReader(parcels.store), spec, file, sink::consume);
+    ParquetBenchmarkTable.scan(new DataFileReader(parcels.store), spec, file, sink::consume);
   }
 
   @Benchmark

@@ -1,15 +1,15 @@
 package io.stowage.bench.kernels;
 
-import static io.stowage.bench.kernels.Readings.AMPLE_MEMORY;
-import static io.stowage.bench.kernels.Readings.AT;
-import static io.stowage.bench.kernels.Readings.DEPOT;
-import static io.stowage.bench.kernels.Readings.LABEL;
-import static io.stowage.bench.kernels.Readings.SHIPMENT;
-import static io.stowage.bench.kernels.Readings.WEIGHT;
-import static io.stowage.bench.kernels.Readings.by;
+import static io.stowage.bench.kernels.SensorSampleBatches.AMPLE_MEMORY;
+import static io.stowage.bench.kernels.SensorSampleBatches.AT;
+import static io.stowage.bench.kernels.SensorSampleBatches.DEPOT;
+import static io.stowage.bench.kernels.SensorSampleBatches.LABEL;
+import static io.stowage.bench.kernels.SensorSampleBatches.SHIPMENT;
+import static io.stowage.bench.kernels.SensorSampleBatches.WEIGHT;
+import static io.stowage.bench.kernels.SensorSampleBatches.by;
 
-import io.stowage.execution.sort.MergeOperator;
 import io.stowage.execution.sort.SortOperator;
+import io.stowage.execution.sort.SortedMergeOperator;
 import io.stowage.execution.sort.TopNOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
 import io.stowage.model.expr.Column;
@@ -29,16 +29,16 @@ import org.openjdk.jmh.annotations.State;
 
 /** Sorting, merging and keeping the first of two million rows of five columns. */
 @State(Scope.Thread)
-@OperationsPerInvocation(Readings.ROWS)
+@OperationsPerInvocation(SensorSampleBatches.ROWS)
 public class SortBenchmark {
   private static final long TENTH_OF_THE_ROWS = 10 << 20;
 
-  private final Readings shuffled = Readings.shuffled();
+  private final SensorSampleBatches shuffled = SensorSampleBatches.shuffled();
 
   /** The same rows, sorted. */
   @State(Scope.Thread)
   public static class Sorted {
-    final Readings byShipment = Readings.shuffled().sorted(SHIPMENT);
+    final SensorSampleBatches byShipment = SensorSampleBatches.shuffled().sorted(SHIPMENT);
   }
 
   /** The same rows in runs, each sorted by shipment and time. */
@@ -47,11 +47,14 @@ public class SortBenchmark {
     @Param({"2", "32"})
     int count;
 
-    List<Readings> runs = List.of();
+    List<SensorSampleBatches> runs = List.of();
 
     @Setup
     public void sort() {
-      runs = Readings.shuffled().cut(count).stream().map(run -> run.sorted(SHIPMENT, AT)).toList();
+      runs =
+          SensorSampleBatches.shuffled().cut(count).stream()
+              .map(run -> run.sorted(SHIPMENT, AT))
+              .toList();
     }
   }
 
@@ -98,7 +101,8 @@ public class SortBenchmark {
   @Benchmark
   public long topHundred() {
     TopN plan = new TopN(by(WEIGHT), 100);
-    return Readings.run(AMPLE_MEMORY, context -> new TopNOperator(context, plan, shuffled.rows()));
+    return SensorSampleBatches.run(
+        AMPLE_MEMORY, context -> new TopNOperator(context, plan, shuffled.rows()));
   }
 
   @Benchmark
@@ -115,17 +119,19 @@ public class SortBenchmark {
     TopNPerGroup plan =
         new TopNPerGroup(
             List.of(key), by(WEIGHT), new Window.RankLimit(WindowCall.Ranking.Kind.RANK, 3));
-    return Readings.run(
+    return SensorSampleBatches.run(
         AMPLE_MEMORY, context -> new TopNPerGroupOperator(context, plan, shuffled.rows()));
   }
 
-  private static long sort(long memory, Sort plan, Readings input) {
-    return Readings.run(memory, context -> SortOperator.of(context, plan, input.rows()));
+  private static long sort(long memory, Sort plan, SensorSampleBatches input) {
+    return SensorSampleBatches.run(memory, context -> SortOperator.of(context, plan, input.rows()));
   }
 
-  private static long merge(List<SortKey> order, List<Readings> runs) {
-    return Readings.run(
+  private static long merge(List<SortKey> order, List<SensorSampleBatches> runs) {
+    return SensorSampleBatches.run(
         AMPLE_MEMORY,
-        context -> new MergeOperator(context, order, runs.stream().map(Readings::rows).toList()));
+        context ->
+            new SortedMergeOperator(
+                context, order, runs.stream().map(SensorSampleBatches::rows).toList()));
   }
 }

@@ -1,12 +1,12 @@
 package io.stowage.bench.planning;
 
-import io.stowage.model.plan.Query;
-import io.stowage.model.table.Tables;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
-import io.stowage.optimizer.Settings;
-import io.stowage.sql.bind.Binder;
-import io.stowage.sql.statement.Statement;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.bind.StatementBinder;
+import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -21,31 +21,32 @@ public final class PlanningBenchmark {
   private static final int MOST_OPERATORS = 60;
   private static final int WARM_UP_JOBS = 1000;
 
-  private static final List<Shapes.Shape> SHAPES = List.of(Shapes.Shape.values());
+  private static final List<QueryShapeGenerator.Shape> SHAPES =
+      List.of(QueryShapeGenerator.Shape.values());
 
-  private final Shapes shapes;
+  private final QueryShapeGenerator shapes;
   private final Random random;
-  private final Binder binder;
+  private final StatementBinder binder;
   private final Optimizer optimizer;
 
   private record Timing(
-      Shapes.Shape shape,
+      QueryShapeGenerator.Shape shape,
       long operators,
       double millis,
       double bindingMillis,
       boolean exhausted,
       double cost) {}
 
-  private PlanningBenchmark(long seed, Settings settings) {
+  private PlanningBenchmark(long seed, OptimizerSettings settings) {
     random = new Random(seed);
-    shapes = new Shapes(random);
-    Tables tables = Warehouse.tables(random);
-    binder = new Binder(tables, Warehouse.CLUSTER, Instant.EPOCH);
-    optimizer = new Optimizer(tables, Warehouse.CLUSTER, settings);
+    shapes = new QueryShapeGenerator(random);
+    TableLookup tables = PlanningBenchmarkCatalog.tables(random);
+    binder = new StatementBinder(tables, PlanningBenchmarkCatalog.CLUSTER, Instant.EPOCH);
+    optimizer = new Optimizer(tables, PlanningBenchmarkCatalog.CLUSTER, settings);
   }
 
   /** The report. The warm-up plans other jobs than those that are timed. */
-  public static String run(int jobs, long seed, Settings settings) {
+  public static String run(int jobs, long seed, OptimizerSettings settings) {
     PlanningBenchmark benchmark = new PlanningBenchmark(seed, settings);
     benchmark.time(Math.min(jobs, WARM_UP_JOBS));
     List<Timing> timings = benchmark.time(jobs);
@@ -53,7 +54,7 @@ public final class PlanningBenchmark {
         new StringBuilder(
             "%-14s %6s %9s %9s %9s %12s %10s%n"
                 .formatted("", "jobs", "p50 ms", "p99 ms", "max ms", "binding p50", "exhausted"));
-    for (Shapes.Shape shape : SHAPES) {
+    for (QueryShapeGenerator.Shape shape : SHAPES) {
       report.append(
           line(
               shape.name().toLowerCase(Locale.ROOT),
@@ -74,11 +75,11 @@ public final class PlanningBenchmark {
   private List<Timing> time(int jobs) {
     List<Timing> timings = new ArrayList<>();
     while (timings.size() < jobs) {
-      Shapes.Shape shape = SHAPES.get(timings.size() % SHAPES.size());
+      QueryShapeGenerator.Shape shape = SHAPES.get(timings.size() % SHAPES.size());
       String sql =
           shapes.job(shape, random.nextInt(3) == 0 ? random.nextInt(8, 30) : random.nextInt(1, 10));
       long start = System.nanoTime();
-      Query query = binder.bind((Statement.Planned) StatementParser.parseOne(sql));
+      LogicalQuery query = binder.bind((SqlStatement.Planned) StatementParser.parseOne(sql));
       long bound = System.nanoTime();
       long operators = query.nodes().count();
       if (operators >= FEWEST_OPERATORS && operators <= MOST_OPERATORS) {

@@ -1,7 +1,7 @@
 package io.stowage.bench.systems;
 
-import io.stowage.bench.workload.Job;
-import io.stowage.bench.workload.Table;
+import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.bench.workload.WorkloadTable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -10,13 +10,13 @@ import java.util.Map;
 /** Something that can run a workload. Several threads call it at once. */
 public interface SystemUnderTest extends AutoCloseable {
   /** Makes the table, with as much of its layout as this system can keep. */
-  void load(Table table) throws SQLException, IOException;
+  void load(WorkloadTable table) throws SQLException, IOException;
 
   /** Returns once later jobs can read the output. This is the only call that is timed. */
-  void run(Job job) throws SQLException;
+  void run(WorkloadJob job) throws SQLException;
 
   /** What the system says that its jobs cost, by job name: at least those since the last call. */
-  Map<String, Costs> costs() throws SQLException;
+  Map<String, ReportedJobCosts> costs() throws SQLException;
 
   /** Writes a table in its stored order, as PostgreSQL's {@code COPY (FORMAT csv)} would. */
   void export(String table, Path csv) throws SQLException, IOException;

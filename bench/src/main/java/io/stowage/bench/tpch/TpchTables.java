@@ -1,6 +1,6 @@
 package io.stowage.bench.tpch;
 
-import io.stowage.bench.workload.Table;
+import io.stowage.bench.workload.WorkloadTable;
 import io.trino.tpch.TpchColumn;
 import io.trino.tpch.TpchEntity;
 import io.trino.tpch.TpchTable;
@@ -17,20 +17,20 @@ final class TpchTables {
 
   private TpchTables() {}
 
-  static <E extends TpchEntity> Table.Streamed of(TpchTable<E> table, double scale) {
-    List<Table.Column> columns =
+  static <E extends TpchEntity> WorkloadTable.Streamed of(TpchTable<E> table, double scale) {
+    List<WorkloadTable.Column> columns =
         table.getColumns().stream()
-            .map(column -> new Table.Column(column.getColumnName(), type(column)))
+            .map(column -> new WorkloadTable.Column(column.getColumnName(), type(column)))
             .toList();
     int count = (int) Math.ceil(scale * PARTS_PER_SCALE_FACTOR);
-    List<Table.Part> parts =
+    List<WorkloadTable.Part> parts =
         IntStream.rangeClosed(1, count)
-            .<Table.Part>mapToObj(
+            .<WorkloadTable.Part>mapToObj(
                 part ->
                     out ->
                         write(table.createGenerator(scale, part, count), table.getColumns(), out))
             .toList();
-    return new Table.Streamed(
+    return new WorkloadTable.Streamed(
         table.getTableName(),
         layout(table.getTableName(), columns.getFirst().name()),
         columns,

@@ -4,11 +4,11 @@ import java.util.List;
 
 /** Tables of a fixed size and content, and any number of jobs over them. */
 public interface Workload {
-  List<Table> tables();
+  List<WorkloadTable> tables();
 
   /**
    * The same jobs for the same seed, each listed after those whose output it reads. Their names
    * start with {@code prefix}.
    */
-  List<Job> jobs(String prefix, int count, long seed);
+  List<WorkloadJob> jobs(String prefix, int count, long seed);
 }

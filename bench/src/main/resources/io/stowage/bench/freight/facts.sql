@@ -1,5 +1,5 @@
 -- Facts that several tables must agree on. Each is a pure function of a key, so tables that never read each other
--- still tell one story. The functions are those of Draws.java and FreightTables.java.
+-- still tell one story. The functions are those of RandomSqlExpressions.java and FreightTables.java.
 
 -- fact shipments
 ${scaled(1000000)};

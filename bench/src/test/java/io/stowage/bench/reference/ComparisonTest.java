@@ -19,11 +19,11 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Every case goes through both comparisons, which must give the same verdict. */
 @TestInstance(TestInstance.Lifecycle.PER_CLASS)
 final class ComparisonTest {
-  private DuckDb reference;
+  private DuckDbDatabase reference;
 
   @BeforeAll
   void open(@TempDir Path folder) throws SQLException {
-    reference = new DuckDb(folder, 2);
+    reference = new DuckDbDatabase(folder, 2);
   }
 
   @AfterAll
@@ -112,7 +112,7 @@ final class ComparisonTest {
     String rows = "SELECT i, %s FROM range(200000) AS t(i)";
     assertThat(
             compareTable(rows.formatted("'x'"), rows.formatted("if(i = 77777, 'y', 'x')"), false))
-        .map(Difference::description)
+        .map(AnswerDifference::description)
         .hasValue(
             """
             1 missing and 1 unexpected rows
@@ -138,7 +138,7 @@ final class ComparisonTest {
         Files.writeString(
             reference.folder().resolve("spelt.csv"),
             "t,NaN,-Infinity,1e+100,2024-01-01 10:00:00.5\n");
-    assertThat(TableComparison.compare(reference, "spelt", csv, false)).isEmpty();
+    assertThat(CsvToTableComparison.compare(reference, "spelt", csv, false)).isEmpty();
   }
 
   @Test
@@ -153,20 +153,23 @@ final class ComparisonTest {
 
   private void assertVerdict(String expected, String actual, boolean ordered, boolean same)
       throws SQLException {
-    Rows wanted = reference.query(expected);
-    Rows found = reference.query(actual);
-    Optional<Difference> inMemory =
-        ordered ? RowComparison.inOrder(wanted, found) : RowComparison.asMultisets(wanted, found);
-    Optional<Difference> inDuckDb = compareTable(expected, actual, ordered);
+    JdbcResultRows wanted = reference.query(expected);
+    JdbcResultRows found = reference.query(actual);
+    Optional<AnswerDifference> inMemory =
+        ordered
+            ? InMemoryRowComparison.inOrder(wanted, found)
+            : InMemoryRowComparison.asMultisets(wanted, found);
+    Optional<AnswerDifference> inDuckDb = compareTable(expected, actual, ordered);
     assertThat(inMemory.isEmpty()).as("in memory: %s", inMemory).isEqualTo(same);
     assertThat(inDuckDb.isEmpty()).as("in DuckDB: %s", inDuckDb).isEqualTo(same);
   }
 
-  private Optional<Difference> compareTable(String expected, String actual, boolean ordered)
+  private Optional<AnswerDifference> compareTable(String expected, String actual, boolean ordered)
       throws SQLException {
     Path csv = reference.folder().resolve("actual.csv");
     reference.execute("CREATE OR REPLACE TABLE expected AS " + expected);
-    reference.execute("COPY (%s) TO %s (HEADER false)".formatted(actual, DuckDb.literal(csv)));
-    return TableComparison.compare(reference, "expected", csv, ordered);
+    reference.execute(
+        "COPY (%s) TO %s (HEADER false)".formatted(actual, DuckDbDatabase.literal(csv)));
+    return CsvToTableComparison.compare(reference, "expected", csv, ordered);
   }
 }

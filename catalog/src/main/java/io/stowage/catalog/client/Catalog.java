@@ -1,14 +1,14 @@
 package io.stowage.catalog.client;
 
-import io.stowage.catalog.access.Need;
-import io.stowage.catalog.job.Job;
+import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.job.JobFilter;
-import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.TableSummary;
-import io.stowage.catalog.request.Query;
-import io.stowage.catalog.request.Request;
-import io.stowage.model.access.Principal;
-import io.stowage.model.table.Tables;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.table.TableLookup;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -28,7 +28,7 @@ public interface Catalog {
    *     query went unanswered. With any other state if the request was rejected, and changed
    *     nothing.
    */
-  <R> R call(Request<R> request);
+  <R> R call(CatalogRequest<R> request);
 
   /** Asks each member of the catalog for its status. An in-memory catalog has no members. */
   default List<CatalogMember> members() {
@@ -36,13 +36,16 @@ public interface Catalog {
   }
 
   /** Returns those of the named tables that exist, all from one consistent state of the catalog. */
-  default Tables tables(Collection<String> names) {
-    List<Need> needs = names.stream().map(name -> new Need(name, Need.Right.NONE)).toList();
-    return Tables.of(call(new Query.ReadTables(Principal.ADMIN, needs)).tables());
+  default TableLookup tables(Collection<String> names) {
+    List<RequiredPrivilege> needs =
+        names.stream()
+            .map(name -> new RequiredPrivilege(name, RequiredPrivilege.Right.NONE))
+            .toList();
+    return TableLookup.of(call(new CatalogQuery.ReadTables(UserIdentity.ADMIN, needs)).tables());
   }
 
-  default Topology topology() {
-    return call(new Query.ReadTopology(0)).orElseThrow();
+  default ClusterTopology topology() {
+    return call(new CatalogQuery.ReadTopology(0)).orElseThrow();
   }
 
   /** Every table, read a page at a time as the stream is consumed. */
@@ -50,18 +53,19 @@ public interface Catalog {
     return pages(
         last ->
             call(
-                new Query.ListTables(
-                    last.map(summary -> summary.table().name()).orElse(""), Query.MAX_PAGE)));
+                new CatalogQuery.ListTables(
+                    last.map(summary -> summary.table().name()).orElse(""),
+                    CatalogQuery.MAX_PAGE)));
   }
 
   /** Every job in the history, read a few pages at a time as the stream is consumed. */
-  default Stream<Job> allJobs() {
-    return jobs(new Query.ListJobs(JobFilter.ALL, false, true, Query.MAX_PAGE));
+  default Stream<JobRecord> allJobs() {
+    return jobs(new CatalogQuery.ListJobs(JobFilter.ALL, false, true, CatalogQuery.MAX_PAGE));
   }
 
   /** The jobs of this page and of all pages after it, read as the stream is consumed. */
-  default Stream<Job> jobs(Query.ListJobs first) {
-    return new JobScan(this::call, first).jobs();
+  default Stream<JobRecord> jobs(CatalogQuery.ListJobs first) {
+    return new JobHistoryPager(this::call, first).jobs();
   }
 
   private static <T> Stream<T> pages(Function<Optional<T>, List<T>> after) {

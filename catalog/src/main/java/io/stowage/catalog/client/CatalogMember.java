@@ -1,7 +1,7 @@
 package io.stowage.catalog.client;
 
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.Optional;
 
 /**
@@ -9,7 +9,11 @@ import java.util.Optional;
  * address.
  */
 public record CatalogMember(
-    String name, String machine, Address address, State state, Optional<Release> release) {
+    String name,
+    String machine,
+    NodeAddress address,
+    State state,
+    Optional<SoftwareRelease> release) {
   public enum State {
     UP,
     /** It answers, but has not caught up or knows no leader. */

@@ -1,11 +1,11 @@
 package io.stowage.catalog.client;
 
 import io.stowage.catalog.node.WorkerState;
-import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -18,10 +18,10 @@ public record ClusterUpgrade(int clusterVersion, List<NodeRelease> nodes) {
    * @param release the release that the node was last seen to run. It is unknown for a catalog
    *     member that is down.
    */
-  public record NodeRelease(String name, boolean up, Optional<Release> release) {}
+  public record NodeRelease(String name, boolean up, Optional<SoftwareRelease> release) {}
 
   public static ClusterUpgrade read(Catalog catalog) {
-    Topology topology = catalog.topology();
+    ClusterTopology topology = catalog.topology();
     List<NodeRelease> nodes = new ArrayList<>();
     for (CatalogMember member : catalog.members()) {
       boolean up = member.state() == CatalogMember.State.UP;
@@ -43,7 +43,7 @@ public record ClusterUpgrade(int clusterVersion, List<NodeRelease> nodes) {
   public int target() {
     return nodes.stream()
         .flatMap(node -> node.release().stream())
-        .mapToInt(Release::newestVersion)
+        .mapToInt(SoftwareRelease::newestVersion)
         .reduce(clusterVersion, Math::max);
   }
 

@@ -1,8 +1,8 @@
 package io.stowage.catalog.client;
 
-import io.stowage.catalog.request.Command;
-import io.stowage.catalog.request.Query;
-import io.stowage.catalog.request.Request;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import java.time.InstantSource;
@@ -17,10 +17,10 @@ public final class InMemoryCatalog implements Catalog {
   }
 
   @Override
-  public <R> R call(Request<R> request) {
+  public <R> R call(CatalogRequest<R> request) {
     return switch (request) {
-      case Command<R> command -> state.apply(command, CatalogTime.exactly(clock.millis()));
-      case Query<R> query -> state.read(query);
+      case CatalogCommand<R> command -> state.apply(command, CatalogTime.exactly(clock.millis()));
+      case CatalogQuery<R> query -> state.read(query);
     };
   }
 }

@@ -1,26 +1,26 @@
 package io.stowage.catalog.client;
 
 import com.google.protobuf.UnsafeByteOperations;
-import io.stowage.catalog.codec.RequestCodec;
-import io.stowage.catalog.disk.Durably;
-import io.stowage.catalog.disk.ImageFile;
-import io.stowage.catalog.request.Command;
-import io.stowage.catalog.request.Request;
+import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.disk.CatalogImageFile;
+import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.origin.Origin;
-import io.stowage.protocol.remote.CatalogCalls;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.DeadlineException;
-import io.stowage.protocol.rpc.Peer;
-import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.version.Release;
-import io.stowage.protocol.version.VersionWire;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.remote.CatalogRpcMethods;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcDeadlineException;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.version.VersionedMessageCodec;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import io.stowage.protocol.wire.CatalogProto.CatalogCall;
 import io.stowage.protocol.wire.CatalogProto.CatalogReply;
 import io.stowage.protocol.wire.CatalogProto.MemberStatus;
-import io.stowage.protocol.wire.MembershipWire;
+import io.stowage.protocol.wire.MembershipMessageCodec;
 import io.stowage.protocol.wire.PlanProto.Nothing;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -45,7 +45,7 @@ import java.util.function.Supplier;
  */
 public final class RemoteCatalog implements Catalog {
   /** Long enough for several leader elections. */
-  public static final Duration DEFAULT_PATIENCE = Duration.ofSeconds(20);
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
 
   /**
    * The first deadline is short, so that the client soon gives up on a frozen leader. It is doubled
@@ -56,49 +56,50 @@ public final class RemoteCatalog implements Catalog {
   private static final Duration BACKUP_DEADLINE = Duration.ofMinutes(30);
   private static final long PAUSE_MILLIS = 25;
 
-  private final Transport transport;
-  private final List<Address> members;
-  private final Duration patience;
-  private final Supplier<Optional<Origin>> origin;
-  private final Map<Address, MemberStatus> lastHeard = new ConcurrentHashMap<>();
-  private volatile Address leader;
+  private final RpcTransport transport;
+  private final List<NodeAddress> members;
+  private final Duration timeout;
+  private final Supplier<Optional<CatalogOrigin>> origin;
+  private final Map<NodeAddress, MemberStatus> lastHeard = new ConcurrentHashMap<>();
+  private volatile NodeAddress leader;
 
-  public RemoteCatalog(Transport transport, List<Address> members) {
-    this(transport, members, DEFAULT_PATIENCE);
+  public RemoteCatalog(RpcTransport transport, List<NodeAddress> members) {
+    this(transport, members, DEFAULT_TIMEOUT);
   }
 
-  public RemoteCatalog(Transport transport, List<Address> members, Duration patience) {
-    this(transport, members, patience, Optional::empty);
+  public RemoteCatalog(RpcTransport transport, List<NodeAddress> members, Duration timeout) {
+    this(transport, members, timeout, Optional::empty);
   }
 
   /** Once {@code origin} supplies a value, a catalog with any other origin rejects every call. */
   public RemoteCatalog(
-      Transport transport,
-      List<Address> members,
-      Duration patience,
-      Supplier<Optional<Origin>> origin) {
+      RpcTransport transport,
+      List<NodeAddress> members,
+      Duration timeout,
+      Supplier<Optional<CatalogOrigin>> origin) {
     this.transport = transport;
     this.origin = origin;
     this.members = List.copyOf(members);
-    this.patience = patience;
+    this.timeout = timeout;
     leader = members.getFirst();
   }
 
   @Override
-  public <R> R call(Request<R> request) {
+  public <R> R call(CatalogRequest<R> request) {
     CatalogCall.Builder call =
         CatalogCall.newBuilder()
-            .setRequest(UnsafeByteOperations.unsafeWrap(RequestCodec.encode(request)));
-    origin.get().map(MembershipWire::encode).ifPresent(call::setOrigin);
+            .setRequest(UnsafeByteOperations.unsafeWrap(CatalogRequestCodec.encode(request)));
+    origin.get().map(MembershipMessageCodec::encode).ifPresent(call::setOrigin);
     SqlState unanswered =
-        request instanceof Command
+        request instanceof CatalogCommand
             ? SqlState.STATEMENT_COMPLETION_UNKNOWN
             : SqlState.CONNECTION_FAILURE;
-    return RequestCodec.decodeReply(
+    return CatalogRequestCodec.decodeReply(
         request,
         atLeader(
                 unanswered,
-                (member, deadline) -> peer(member).call(CatalogCalls.CALL, call.build(), deadline))
+                (member, deadline) ->
+                    peer(member).call(CatalogRpcMethods.CALL, call.build(), deadline))
             .getAnswer()
             .toByteArray());
   }
@@ -116,8 +117,8 @@ public final class RemoteCatalog implements Catalog {
     Path draft = file.resolveSibling(file.getFileName() + ".part");
     try {
       atLeader(SqlState.CONNECTION_FAILURE, (member, _) -> download(member, draft));
-      ImageFile.verify(draft);
-      Durably.move(draft, file);
+      CatalogImageFile.verify(draft);
+      DurableFileOperations.move(draft, file);
     } catch (IOException | UncheckedIOException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -127,10 +128,11 @@ public final class RemoteCatalog implements Catalog {
   }
 
   /** Returns the status that one member reports, or empty if it does not answer. */
-  public Optional<MemberStatus> describe(Address member) {
+  public Optional<MemberStatus> describe(NodeAddress member) {
     try {
       MemberStatus status =
-          peer(member).call(CatalogCalls.DESCRIBE, Nothing.getDefaultInstance(), FIRST_DEADLINE);
+          peer(member)
+              .call(CatalogRpcMethods.DESCRIBE, Nothing.getDefaultInstance(), FIRST_DEADLINE);
       lastHeard.put(member, status);
       return Optional.of(status);
     } catch (StowageException _) {
@@ -138,9 +140,10 @@ public final class RemoteCatalog implements Catalog {
     }
   }
 
-  private CatalogMember member(Address address) {
+  private CatalogMember member(NodeAddress address) {
     Optional<MemberStatus> answer = describe(address);
-    Optional<Release> release = answer.map(status -> VersionWire.decode(status.getRelease()));
+    Optional<SoftwareRelease> release =
+        answer.map(status -> VersionedMessageCodec.decode(status.getRelease()));
     CatalogMember.State state =
         answer
             .map(status -> status.getUp() ? CatalogMember.State.UP : CatalogMember.State.JOINING)
@@ -151,12 +154,12 @@ public final class RemoteCatalog implements Catalog {
         : new CatalogMember(heard.getName(), heard.getMachine(), address, state, release);
   }
 
-  private CatalogReply download(Address member, Path file) {
+  private CatalogReply download(NodeAddress member, Path file) {
     try (OutputStream out = Files.newOutputStream(file)) {
       var position = BackupPosition.newBuilder().setBackup(ThreadLocalRandom.current().nextLong());
       while (true) {
         CatalogReply stretch =
-            peer(member).call(CatalogCalls.BACKUP, position.build(), BACKUP_DEADLINE);
+            peer(member).call(CatalogRpcMethods.BACKUP, position.build(), BACKUP_DEADLINE);
         if (stretch.getAnswer().isEmpty()) {
           return stretch;
         }
@@ -169,14 +172,14 @@ public final class RemoteCatalog implements Catalog {
   }
 
   private CatalogReply atLeader(
-      SqlState unanswered, BiFunction<Address, Duration, CatalogReply> send) {
-    long end = System.nanoTime() + patience.toNanos();
-    Map<Address, String> excuses = new TreeMap<>();
-    Map<Address, Duration> deadlines = new HashMap<>();
-    Address member = leader;
+      SqlState unanswered, BiFunction<NodeAddress, Duration, CatalogReply> send) {
+    long end = System.nanoTime() + timeout.toNanos();
+    Map<NodeAddress, String> errors = new TreeMap<>();
+    Map<NodeAddress, Duration> deadlines = new HashMap<>();
+    NodeAddress member = leader;
     for (int tries = 1; System.nanoTime() - end < 0 && pause(tries); tries++) {
       Duration deadline = deadlines.getOrDefault(member, FIRST_DEADLINE);
-      Address next = members.get(tries % members.size());
+      NodeAddress next = members.get(tries % members.size());
       try {
         CatalogReply reply =
             send.apply(
@@ -187,14 +190,14 @@ public final class RemoteCatalog implements Catalog {
           return reply;
         }
         MemberStatus status = reply.getDeclined();
-        excuses.put(member, member + ": " + status.getDetail());
-        next = status.getLeader().isEmpty() ? next : Address.parse(status.getLeader());
+        errors.put(member, member + ": " + status.getDetail());
+        next = status.getLeader().isEmpty() ? next : NodeAddress.parse(status.getLeader());
       } catch (StowageException failure) {
         if (failure.state() != SqlState.CONNECTION_FAILURE) {
           throw failure;
         }
-        excuses.putIfAbsent(member, String.valueOf(failure.getMessage()));
-        if (failure instanceof DeadlineException) {
+        errors.putIfAbsent(member, String.valueOf(failure.getMessage()));
+        if (failure instanceof RpcDeadlineException) {
           deadlines.put(member, deadline.multipliedBy(2));
         }
         next = next.equals(member) ? members.get((tries + 1) % members.size()) : next;
@@ -204,7 +207,7 @@ public final class RemoteCatalog implements Catalog {
     throw new StowageException(
         unanswered,
         "the catalog gave no answer in %d s; a majority of its members must be up (%s)"
-            .formatted(patience.toSeconds(), String.join("; ", excuses.values())));
+            .formatted(timeout.toSeconds(), String.join("; ", errors.values())));
   }
 
   /**
@@ -221,7 +224,7 @@ public final class RemoteCatalog implements Catalog {
     }
   }
 
-  private Peer peer(Address member) {
-    return new Peer(transport, member, CatalogCalls.SERVICE);
+  private RpcStub peer(NodeAddress member) {
+    return new RpcStub(transport, member, CatalogRpcMethods.SERVICE);
   }
 }

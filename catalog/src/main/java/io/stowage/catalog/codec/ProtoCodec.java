@@ -3,8 +3,8 @@ package io.stowage.catalog.codec;
 import com.google.common.reflect.TypeToken;
 import com.google.protobuf.Message;
 import com.google.protobuf.UnsafeByteOperations;
-import io.stowage.protocol.rpc.Form;
-import io.stowage.protocol.version.VersionWire;
+import io.stowage.protocol.rpc.RpcMessageCodec;
+import io.stowage.protocol.version.VersionedMessageCodec;
 
 /**
  * Converts a Java type to a protobuf message and back. The two are matched by name when the codec
@@ -20,18 +20,18 @@ import io.stowage.protocol.version.VersionWire;
  *
  * <p>A list or a set is a repeated field, and a map is a map. Where one of these or an optional is
  * nested in another, the inner one is a message with a single field. A field that was not written
- * reads as zero, or as empty. {@link ValueBindings} lists the types that have hand-written
+ * reads as zero, or as empty. {@link BuiltInProtoBindings} lists the types that have hand-written
  * conversions.
  */
 public final class ProtoCodec<T, M extends Message> {
   private final Class<T> type;
   private final M prototype;
-  private final Binding binding;
+  private final ProtoValueBinding binding;
 
   public ProtoCodec(Class<T> type, M prototype) {
     this.type = type;
     this.prototype = prototype;
-    binding = MessageBindings.of(TypeToken.of(type), prototype);
+    binding = ProtoMessageBindings.of(TypeToken.of(type), prototype);
   }
 
   public Class<T> type() {
@@ -53,10 +53,11 @@ public final class ProtoCodec<T, M extends Message> {
 
   /** Refuses bytes that hold anything which this release does not know. */
   public T decode(byte[] bytes) {
-    return fromMessage(VersionWire.parseExactly(UnsafeByteOperations.unsafeWrap(bytes), prototype));
+    return fromMessage(
+        VersionedMessageCodec.parseExactly(UnsafeByteOperations.unsafeWrap(bytes), prototype));
   }
 
-  public Form<T> form() {
-    return new Form<>(this::encode, this::decode);
+  public RpcMessageCodec<T> form() {
+    return new RpcMessageCodec<>(this::encode, this::decode);
   }
 }

@@ -1,8 +1,8 @@
 package io.stowage.catalog.history;
 
-import io.stowage.catalog.history.RecordLogImage.Condition;
-import io.stowage.catalog.job.Job;
+import io.stowage.catalog.history.CompressedRecordLogImage.Condition;
 import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import java.util.List;
 import java.util.Optional;
@@ -23,34 +23,37 @@ public final class JobHistory {
   static final int OLDER_TEXT_CHARS = 120;
 
   private final Bounds bounds;
-  private final RecordLog<Job> older;
-  private final RecordLog<Job> recent;
-  private final RecordLog<Job> refused;
+  private final CompressedRecordLog<JobRecord> older;
+  private final CompressedRecordLog<JobRecord> recent;
+  private final CompressedRecordLog<JobRecord> refused;
 
-  public JobHistory(HistoryImage image) {
+  public JobHistory(JobHistoryImage image) {
     this(image, Bounds.DEFAULT);
   }
 
-  JobHistory(HistoryImage image, Bounds bounds) {
+  JobHistory(JobHistoryImage image, Bounds bounds) {
     this.bounds = bounds;
-    older = new RecordLog<>(image.jobs.older);
-    recent = new RecordLog<>(image.jobs.recent);
-    refused = new RecordLog<>(image.jobs.refused);
+    older = new CompressedRecordLog<>(image.jobs.older);
+    recent = new CompressedRecordLog<>(image.jobs.recent);
+    refused = new CompressedRecordLog<>(image.jobs.refused);
   }
 
   /** The history at one moment, which any thread may search. */
   public static final class View {
-    final RecordLogImage<Job> older;
-    final RecordLogImage<Job> recent;
-    final RecordLogImage<Job> refused;
+    final CompressedRecordLogImage<JobRecord> older;
+    final CompressedRecordLogImage<JobRecord> recent;
+    final CompressedRecordLogImage<JobRecord> refused;
 
-    View(RecordLogImage<Job> older, RecordLogImage<Job> recent, RecordLogImage<Job> refused) {
+    View(
+        CompressedRecordLogImage<JobRecord> older,
+        CompressedRecordLogImage<JobRecord> recent,
+        CompressedRecordLogImage<JobRecord> refused) {
       this.older = older;
       this.recent = recent;
       this.refused = refused;
     }
 
-    public Optional<Job> find(long id) {
+    public Optional<JobRecord> find(long id) {
       return select(JobFilter.ALL.withIdsIn(new JobFilter.Range(id, id)), 1, true).findAny();
     }
 
@@ -58,8 +61,8 @@ public final class JobHistory {
      * Returns, unordered, at least the {@code limit} oldest or newest jobs that pass the filter.
      * The result may also include a few jobs that do not pass it.
      */
-    public Stream<Job> select(JobFilter filter, int limit, boolean newest) {
-      List<Condition> conditions = JobTags.conditions(filter);
+    public Stream<JobRecord> select(JobFilter filter, int limit, boolean newest) {
+      List<Condition> conditions = JobSearchTags.conditions(filter);
       return Stream.of(recent, refused, older)
           .flatMap(
               log -> log.select(filter.ids().min(), filter.ids().max(), conditions, limit, newest));
@@ -71,17 +74,18 @@ public final class JobHistory {
   }
 
   /** Finds only recent jobs, since a submission is sent again within minutes or never. */
-  public Optional<Job> findByToken(String token) {
+  public Optional<JobRecord> findByToken(String token) {
     return Stream.of(recent, refused)
         .flatMap(
             log ->
                 log
-                    .findLatest(JobTags.of(token), job -> job.submission().token().equals(token))
+                    .findLatest(
+                        JobSearchTags.of(token), job -> job.submission().token().equals(token))
                     .stream())
         .findAny();
   }
 
-  public void add(Job job) {
+  public void add(JobRecord job) {
     if (job.state() == JobState.REFUSED) {
       refused.append(job);
       while (refused.size() > bounds.refusals() || refused.bytes() > bounds.refusalBytes()) {
@@ -93,7 +97,7 @@ public final class JobHistory {
     while (recent.bytes() > bounds.recentBytes()) {
       recent
           .removeOldestBlock()
-          .read(JobTags.SCHEMA, _ -> true)
+          .read(JobSearchTags.SCHEMA, _ -> true)
           .forEach(old -> older.append(old.summary(OLDER_TEXT_CHARS)));
     }
     while (older.size() + recent.size() > bounds.jobs() || older.bytes() > bounds.olderBytes()) {

@@ -37,7 +37,7 @@ public record JobFilter(
     return new JobFilter(ids.intersect(range), submitted, keys, users, targets, states);
   }
 
-  public boolean accepts(Job job) {
+  public boolean accepts(JobRecord job) {
     return ids.contains(job.id())
         && submitted.contains(job.submittedAt())
         && (keys.isEmpty() || job.submission().key().filter(keys::contains).isPresent())

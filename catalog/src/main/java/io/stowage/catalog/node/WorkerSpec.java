@@ -1,8 +1,8 @@
 package io.stowage.catalog.node;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 
 /**
  * The identity, location and resources that a worker registers with.
@@ -13,15 +13,15 @@ import io.stowage.protocol.version.Release;
  */
 public record WorkerSpec(
     WorkerId id,
-    Address address,
+    NodeAddress address,
     String machine,
     String rack,
     int cores,
     long memory,
-    Release release) {
+    SoftwareRelease release) {
   /** A worker of this process's own release. */
   public WorkerSpec(
-      WorkerId id, Address address, String machine, String rack, int cores, long memory) {
-    this(id, address, machine, rack, cores, memory, Release.CURRENT);
+      WorkerId id, NodeAddress address, String machine, String rack, int cores, long memory) {
+    this(id, address, machine, rack, cores, memory, SoftwareRelease.CURRENT);
   }
 }

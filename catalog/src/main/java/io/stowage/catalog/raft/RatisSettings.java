@@ -18,7 +18,7 @@ final class RatisSettings {
   static RaftProperties forFolder(Path folder) {
     RaftProperties properties = new RaftProperties();
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
-    RaftConfigKeys.Rpc.setType(properties, new PeerRpc.Type());
+    RaftConfigKeys.Rpc.setType(properties, new RatisTransportAdapter.Type());
 
     // Members may share their cores with workers, so a short silence must not start an election.
     RaftServerConfigKeys.Rpc.setTimeoutMin(properties, millis(600));
@@ -42,7 +42,7 @@ final class RatisSettings {
     RaftServerConfigKeys.Log.setWriteBufferSize(
         properties, SizeInBytes.valueOf(MAX_BATCH_BYTES + 8));
     RaftServerConfigKeys.Log.Appender.setSnapshotChunkSizeMax(
-        properties, SizeInBytes.valueOf(Tutor.CHUNK_BYTES));
+        properties, SizeInBytes.valueOf(RejoinLogSender.CHUNK_BYTES));
     RaftServerConfigKeys.Log.setSegmentSizeMax(properties, SizeInBytes.valueOf(4 << 20));
 
     // Ratis offers a snapshot at every entry, and Snapshots decides. An absent member must not hold

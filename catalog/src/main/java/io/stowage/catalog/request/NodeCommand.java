@@ -1,26 +1,26 @@
 package io.stowage.catalog.request;
 
 import io.stowage.catalog.node.CoordinatorId;
-import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.origin.Origin;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.List;
 
 /**
  * Commands that record nodes joining and leaving. Heartbeats are not commands: coordinators watch
  * them, and tell the catalog only their conclusions.
  */
-public sealed interface NodeCommand<R> extends Command<R> {
+public sealed interface NodeCommand<R> extends CatalogCommand<R> {
   /**
    * Presents the origin of the catalog that a node has joined before, and is rejected unless that
    * is this catalog. If that catalog is an earlier one, this one was founded by mistake on empty
    * disks, and it rejects every request from then on.
    */
-  record Present(Origin remembered) implements NodeCommand<Origin> {}
+  record VerifyOrigin(CatalogOrigin remembered) implements NodeCommand<CatalogOrigin> {}
 
   /**
    * Starts a new incarnation of a worker, in the state JOINING. The replicas of earlier
@@ -28,7 +28,7 @@ public sealed interface NodeCommand<R> extends Command<R> {
    *
    * @param token unique to this registration
    */
-  record RegisterWorker(WorkerSpec spec, String token) implements NodeCommand<Worker> {}
+  record RegisterWorker(WorkerSpec spec, String token) implements NodeCommand<RegisteredWorker> {}
 
   /**
    * Lets a joining worker serve, as the holder of exactly those live files that it has. Answers
@@ -38,16 +38,17 @@ public sealed interface NodeCommand<R> extends Command<R> {
    * @param files listed after the incarnation was issued
    */
   record ReportInventory(WorkerId worker, long incarnation, List<FileId> files)
-      implements NodeCommand<Worker> {}
+      implements NodeCommand<RegisteredWorker> {}
 
   /** Declares one incarnation dead. Its place in copysets is kept until a {@link Rebalance}. */
-  record DeclareWorkerDead(WorkerId worker, long incarnation) implements NodeCommand<Worker> {}
+  record DeclareWorkerDead(WorkerId worker, long incarnation)
+      implements NodeCommand<RegisteredWorker> {}
 
   /**
    * Takes a worker out of its copysets, so that repair empties it; or, with {@code leaving} false,
    * lets it back in.
    */
-  record Drain(WorkerId worker, boolean leaving) implements NodeCommand<Worker> {}
+  record Drain(WorkerId worker, boolean leaving) implements NodeCommand<RegisteredWorker> {}
 
   /**
    * Reassigns the copyset places of workers that have not served for this long. Replies with the
@@ -61,11 +62,11 @@ public sealed interface NodeCommand<R> extends Command<R> {
    * @param token unique to this registration
    */
   record RegisterCoordinator(
-      String name, Address address, String machine, String token, Release release)
+      String name, NodeAddress address, String machine, String token, SoftwareRelease release)
       implements NodeCommand<CoordinatorId> {
     /** For a coordinator of this process's own release. */
-    public RegisterCoordinator(String name, Address address, String machine, String token) {
-      this(name, address, machine, token, Release.CURRENT);
+    public RegisterCoordinator(String name, NodeAddress address, String machine, String token) {
+      this(name, address, machine, token, SoftwareRelease.CURRENT);
     }
   }
 

@@ -1,11 +1,11 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.disk.MemberFolder;
-import io.stowage.catalog.raft.Group;
+import io.stowage.catalog.disk.CatalogMemberFolder;
+import io.stowage.catalog.raft.CatalogRaftGroup;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,11 +22,11 @@ import java.util.Set;
 public record CatalogConfig(
     String name,
     String machine,
-    Address listen,
-    Address advertise,
-    List<Address> seeds,
+    NodeAddress listen,
+    NodeAddress advertise,
+    List<NodeAddress> seeds,
     Path data,
-    Secrets secrets,
+    ClusterSecrets secrets,
     boolean founding) {
   public CatalogConfig {
     seeds = seeds.stream().distinct().sorted().toList();
@@ -38,11 +38,12 @@ public record CatalogConfig(
     }
   }
 
-  Group group() {
-    return new Group(secrets.clusterId(), seeds, seeds.indexOf(advertise));
+  CatalogRaftGroup group() {
+    return new CatalogRaftGroup(secrets.clusterId(), seeds, seeds.indexOf(advertise));
   }
 
-  MemberFolder openFolder() throws IOException {
-    return MemberFolder.open(data, new MemberFolder.Owner(secrets.clusterId(), seeds, advertise));
+  CatalogMemberFolder openFolder() throws IOException {
+    return CatalogMemberFolder.open(
+        data, new CatalogMemberFolder.MemberIdentity(secrets.clusterId(), seeds, advertise));
   }
 }

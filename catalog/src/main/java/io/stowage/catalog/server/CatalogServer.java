@@ -2,12 +2,12 @@ package io.stowage.catalog.server;
 
 import com.google.common.base.Throwables;
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.stowage.catalog.disk.ImageFile;
-import io.stowage.catalog.disk.MemberFolder;
-import io.stowage.catalog.raft.Replica;
+import io.stowage.catalog.disk.CatalogImageFile;
+import io.stowage.catalog.disk.CatalogMemberFolder;
+import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
@@ -29,13 +29,13 @@ public final class CatalogServer implements AutoCloseable {
   private static final String LOADING = "loading its log";
 
   private final CatalogConfig config;
-  private final MemberFolder folder;
-  private final Transport transport;
+  private final CatalogMemberFolder folder;
+  private final RpcTransport transport;
   private final QuorumClock clock;
-  private final ClientService clients;
-  private final Thread lives =
-      Thread.ofPlatform().name("catalog-member").unstarted(this::liveUntilClosed);
-  private volatile @Nullable Member member;
+  private final CatalogClientService clients;
+  private final Thread memberThread =
+      Thread.ofPlatform().name("catalog-member").unstarted(this::runUntilClosed);
+  private volatile @Nullable CatalogMemberRuntime member;
   private volatile String whyStopped = LOADING;
   private volatile boolean closed;
   private final CompletableFuture<StowageException> fatalError = new CompletableFuture<>();
@@ -46,13 +46,13 @@ public final class CatalogServer implements AutoCloseable {
    */
   private boolean founding;
 
-  private CatalogServer(CatalogConfig config, MemberFolder folder) {
+  private CatalogServer(CatalogConfig config, CatalogMemberFolder folder) {
     this.config = config;
     this.folder = folder;
     founding = config.founding();
-    transport = new Transport(config.secrets());
+    transport = new RpcTransport(config.secrets());
     clock = new QuorumClock(config.group(), transport);
-    clients = new ClientService(config, clock, this::living, () -> whyStopped);
+    clients = new CatalogClientService(config, clock, this::runningMember, () -> whyStopped);
   }
 
   /**
@@ -75,14 +75,15 @@ public final class CatalogServer implements AutoCloseable {
    * start all members as founding. The restored catalog collects no garbage until it is told to.
    */
   public static void restore(Path backup, CatalogConfig config) {
-    try (MemberFolder folder = config.openFolder()) {
+    try (CatalogMemberFolder folder = config.openFolder()) {
       if (Files.exists(folder.raft())) {
         throw new StowageException(
             SqlState.IO_ERROR,
             "%s already holds a catalog; move it away before restoring".formatted(config.data()));
       }
       long now = System.currentTimeMillis();
-      Replica.seed(config.group(), folder.raft(), ImageFile.read(backup).restoredAt(now), now);
+      RaftReplica.seed(
+          config.group(), folder.raft(), CatalogImageFile.read(backup).restoredAt(now), now);
     } catch (IOException e) {
       throw new StowageException(
           SqlState.IO_ERROR,
@@ -104,8 +105,8 @@ public final class CatalogServer implements AutoCloseable {
   @Override
   public void close() {
     closed = true;
-    lives.interrupt();
-    Uninterruptibles.joinUninterruptibly(lives);
+    memberThread.interrupt();
+    Uninterruptibles.joinUninterruptibly(memberThread);
     transport.close();
     try {
       folder.close();
@@ -117,23 +118,25 @@ public final class CatalogServer implements AutoCloseable {
   private void listen() {
     try {
       transport.serve(
-          config.listen(), clients.service(), new PeerService(clock, this::living).service());
+          config.listen(),
+          clients.service(),
+          new RaftPeerService(clock, this::runningMember).service());
     } catch (StowageException e) {
       close();
       throw e;
     }
-    lives.start();
+    memberThread.start();
   }
 
-  private Optional<Member> living() {
-    return Optional.ofNullable(member).filter(life -> life.replica().isAlive());
+  private Optional<CatalogMemberRuntime> runningMember() {
+    return Optional.ofNullable(member).filter(incarnation -> incarnation.replica().isAlive());
   }
 
-  private void liveUntilClosed() {
+  private void runUntilClosed() {
     try {
       while (!closed && !fatalError.isDone()) {
         try {
-          live();
+          runMember();
         } catch (IOException | RuntimeException e) {
           noteFailure(e);
         }
@@ -162,7 +165,7 @@ public final class CatalogServer implements AutoCloseable {
     whyStopped = why;
   }
 
-  private void live() throws IOException, InterruptedException {
+  private void runMember() throws IOException, InterruptedException {
     // Rejoining costs the others an election, so it is not tried on a disk that will fail again.
     folder.requireWritable();
     if (!whyStopped.equals(LOADING)) {
@@ -170,23 +173,23 @@ public final class CatalogServer implements AutoCloseable {
       LOGGER.log(System.Logger.Level.WARNING, "this catalog member had " + whyStopped);
       whyStopped = LOADING;
     }
-    try (Member life = load()) {
-      member = life;
-      life.rejoin();
-      founding &= !life.standing().votes();
-      while (!closed && life.replica().isAlive()) {
+    try (CatalogMemberRuntime incarnation = load()) {
+      member = incarnation;
+      incarnation.rejoin();
+      founding &= !incarnation.status().votes();
+      while (!closed && incarnation.replica().isAlive()) {
         clock.refresh();
         Thread.sleep(WATCH_INTERVAL);
       }
-      life.replica().failure().ifPresent(this::noteFailure);
+      incarnation.replica().failure().ifPresent(this::noteFailure);
     } finally {
       member = null;
     }
   }
 
-  private Member load() throws IOException {
+  private CatalogMemberRuntime load() throws IOException {
     try {
-      return new Member(config.group(), folder, transport, clock, founding);
+      return new CatalogMemberRuntime(config.group(), folder, transport, clock, founding);
     } catch (StowageException e) {
       if (e.state() != SqlState.DATA_CORRUPTED || config.seeds().size() == 1 || closed) {
         throw e;
@@ -195,8 +198,8 @@ public final class CatalogServer implements AutoCloseable {
           System.Logger.Level.ERROR,
           "setting a damaged log aside, to catch up from the other members",
           e);
-      folder.setAside();
-      return new Member(config.group(), folder, transport, clock, false);
+      folder.moveDamagedLogAside();
+      return new CatalogMemberRuntime(config.group(), folder, transport, clock, false);
     }
   }
 }

@@ -1,11 +1,11 @@
 package io.stowage.catalog.server;
 
-import io.stowage.catalog.raft.Group;
-import io.stowage.catalog.raft.PeerCalls;
+import io.stowage.catalog.raft.CatalogRaftGroup;
+import io.stowage.catalog.raft.RaftPeerRpcMethods;
 import io.stowage.catalog.time.CatalogTime;
-import io.stowage.catalog.time.LocalClock;
-import io.stowage.protocol.rpc.Peer;
-import io.stowage.protocol.rpc.Transport;
+import io.stowage.catalog.time.JumpDetectingClock;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.ArrayList;
@@ -29,17 +29,20 @@ final class QuorumClock {
 
   private record Sample(CatalogTime reading, long receivedAt) {}
 
-  private final LocalClock local = new LocalClock(InstantSource.system(), QuorumClock::monotonic);
-  private final List<Peer> others;
+  private final JumpDetectingClock local =
+      new JumpDetectingClock(InstantSource.system(), QuorumClock::monotonic);
+  private final List<RpcStub> others;
   private final int majority;
   private final Map<Integer, Sample> samples = new ConcurrentHashMap<>();
   private long askedAt = monotonic() - ASK_EVERY_MS;
 
-  QuorumClock(Group group, Transport transport) {
+  QuorumClock(CatalogRaftGroup group, RpcTransport transport) {
     others =
         IntStream.range(0, group.members().size())
             .filter(member -> member != group.self())
-            .mapToObj(member -> new Peer(transport, group.members().get(member), PeerCalls.SERVICE))
+            .mapToObj(
+                member ->
+                    new RpcStub(transport, group.members().get(member), RaftPeerRpcMethods.SERVICE))
             .toList();
     majority = group.members().size() / 2 + 1;
   }
@@ -75,7 +78,11 @@ final class QuorumClock {
     var _ =
         others
             .get(other)
-            .start(PeerCalls.READ_CLOCK, new byte[0], Optional.of(DEADLINE), reading -> reading)
+            .start(
+                RaftPeerRpcMethods.READ_CLOCK,
+                new byte[0],
+                Optional.of(DEADLINE),
+                reading -> reading)
             .thenAccept(reading -> samples.put(other, new Sample(reading, monotonic())));
   }
 

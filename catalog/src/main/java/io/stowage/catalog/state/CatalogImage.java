@@ -1,13 +1,13 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.access.Grant;
-import io.stowage.catalog.access.Rights;
-import io.stowage.catalog.access.User;
-import io.stowage.catalog.history.HistoryImage;
-import io.stowage.catalog.job.Job;
-import io.stowage.catalog.node.Coordinator;
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.WorkerState;
-import io.stowage.catalog.table.Lineage;
+import io.stowage.catalog.table.TableVersionSet;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,18 +21,18 @@ import java.util.Map;
 public final class CatalogImage {
   public static final CatalogImage EMPTY =
       new CatalogImage(
-          new Head(
-              Charter.BLANK,
+          new ImageHeader(
+              CatalogOriginState.BLANK,
               1,
               0,
-              Roster.Image.EMPTY,
-              CopyRules.Image.EMPTY,
+              NodeRegistry.Image.EMPTY,
+              ReplicaTracker.Image.EMPTY,
               List.of(),
               List.of(),
               List.of(),
               List.of()),
           List.of(),
-          HistoryImage.EMPTY,
+          JobHistoryImage.EMPTY,
           Map.of());
 
   /**
@@ -42,28 +42,31 @@ public final class CatalogImage {
   private static final long NUMBERS_PER_MS = 1000;
 
   /** The parts that are small enough to be encoded in one piece. */
-  record Head(
-      Charter charter,
+  record ImageHeader(
+      CatalogOriginState originState,
       long counter,
       long lastJob,
-      Roster.Image roster,
-      CopyRules.Image copies,
-      List<Losses.Loss> losses,
-      List<User> users,
-      List<Rights.Ownership> owners,
-      List<Grant> grants) {}
+      NodeRegistry.Image nodes,
+      ReplicaTracker.Image replicas,
+      List<GarbageHintLog.GarbageHint> garbageHints,
+      List<CatalogUser> users,
+      List<AccessControl.TableOwnership> owners,
+      List<TableGrant> grants) {}
 
-  final Head head;
-  final List<Job> unfinished;
-  final HistoryImage history;
-  final Map<String, Lineage> lineages;
+  final ImageHeader head;
+  final List<JobRecord> unfinished;
+  final JobHistoryImage history;
+  final Map<String, TableVersionSet> lineages;
 
   CatalogImage(
-      Head head, List<Job> unfinished, HistoryImage history, Map<String, Lineage> lineages) {
+      ImageHeader head,
+      List<JobRecord> unfinished,
+      JobHistoryImage history,
+      Map<String, TableVersionSet> versionSets) {
     this.head = head;
     this.unfinished = unfinished;
     this.history = history;
-    this.lineages = lineages;
+    this.lineages = versionSets;
   }
 
   /**
@@ -73,19 +76,19 @@ public final class CatalogImage {
    */
   public CatalogImage restoredAt(long now) {
     long skipped = Math.max(head.counter(), now * NUMBERS_PER_MS) + 1;
-    Roster.Image roster = head.roster();
+    NodeRegistry.Image roster = head.nodes();
     var absent =
-        new Roster.Image(
+        new NodeRegistry.Image(
             skipped,
             roster.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
-            roster.coordinators().stream().map(Coordinator::dead).toList(),
+            roster.coordinators().stream().map(RegisteredCoordinator::dead).toList(),
             roster.placement(),
             roster.clusterVersion());
     // Forget the revocations: a revoked replica may since have become one of the last.
-    var copies = new CopyRules.Image(true, List.of(), Map.of());
+    var copies = new ReplicaTracker.Image(true, List.of(), Map.of());
     return new CatalogImage(
-        new Head(
-            head.charter().restored(),
+        new ImageHeader(
+            head.originState().restored(),
             skipped,
             Math.max(head.lastJob(), skipped),
             absent,
@@ -100,10 +103,10 @@ public final class CatalogImage {
   }
 
   public void writeTo(OutputStream stream) throws IOException {
-    ImageFormat.write(this, stream);
+    CatalogImageFormat.write(this, stream);
   }
 
   public static CatalogImage readFrom(InputStream stream) throws IOException {
-    return ImageFormat.read(stream);
+    return CatalogImageFormat.read(stream);
   }
 }

@@ -1,35 +1,35 @@
 package io.stowage.catalog.state;
 
-import io.stowage.catalog.access.Need;
-import io.stowage.catalog.access.Rights;
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.RequiredPrivilege;
 import io.stowage.catalog.node.CoordinatorId;
-import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
-import io.stowage.catalog.placement.Topology;
+import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
-import io.stowage.catalog.reply.Repairs;
+import io.stowage.catalog.reply.ReadTablesReply;
+import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.TableSummary;
-import io.stowage.catalog.reply.TablesRead;
-import io.stowage.catalog.request.Command;
-import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.Query;
-import io.stowage.catalog.table.Lineage;
-import io.stowage.catalog.table.RepairSurvey;
-import io.stowage.catalog.table.Summaries;
-import io.stowage.catalog.table.TableStore;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.table.ReplicaRepairFinder;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.table.TableSummaryBuilder;
+import io.stowage.catalog.table.TableVersionSet;
 import io.stowage.catalog.time.CatalogTime;
-import io.stowage.model.access.Principal;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.FileId;
-import io.stowage.model.table.Manifest;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.origin.Origin;
+import io.stowage.protocol.origin.CatalogOrigin;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -53,57 +53,58 @@ public final class CatalogState {
   private static final int MANIFESTS_PER_PAGE = 16;
   private static final int FILES_PER_PAGE = 10_000;
 
-  private final Counter counter;
-  private final Roster roster;
-  private final TableStore tables;
-  private final Rights rights;
-  private final JobBook book;
-  private final JobRules jobs;
-  private final CopyRules copies;
-  private final Losses losses;
+  private final CatalogSequence sequence;
+  private final NodeRegistry nodes;
+  private final TableMetadataStore tables;
+  private final AccessControl accessControl;
+  private final JobRecordStore jobStore;
+  private final JobCommandProcessor jobs;
+  private final ReplicaTracker replicas;
+  private final GarbageHintLog garbageHints;
 
-  private volatile Charter charter;
-  private @Nullable RepairSurvey survey;
+  private volatile CatalogOriginState originState;
+  private @Nullable ReplicaRepairFinder survey;
 
   public CatalogState() {
     this(CatalogImage.EMPTY);
   }
 
   public CatalogState(CatalogImage image) {
-    counter = new Counter(image.head.counter());
+    sequence = new CatalogSequence(image.head.counter());
 
-    charter = image.head.charter();
-    roster = new Roster(image.head.roster(), counter);
-    losses = new Losses(image.head.losses(), counter);
-    tables = new TableStore(image.lineages, losses::add);
-    rights =
-        new Rights(
+    originState = image.head.originState();
+    nodes = new NodeRegistry(image.head.nodes(), sequence);
+    garbageHints = new GarbageHintLog(image.head.garbageHints(), sequence);
+    tables = new TableMetadataStore(image.lineages, garbageHints::add);
+    accessControl =
+        new AccessControl(
             image.head.users(),
             image.head.owners(),
             image.head.grants(),
             name -> tables.table(name).isPresent());
-    book = new JobBook(image.head.lastJob(), image.unfinished, image.history);
-    jobs = new JobRules(counter, roster, tables, book, losses, rights);
-    copies = new CopyRules(image.head.copies(), counter, roster, tables, jobs.liveAttempts());
+    jobStore = new JobRecordStore(image.head.lastJob(), image.unfinished, image.history);
+    jobs = new JobCommandProcessor(sequence, nodes, tables, jobStore, garbageHints, accessControl);
+    replicas =
+        new ReplicaTracker(image.head.replicas(), sequence, nodes, tables, jobs.liveAttempts());
   }
 
   public synchronized CatalogImage image() {
     var head =
-        new CatalogImage.Head(
-            charter,
-            counter.last(),
-            book.lastId(),
-            roster.image(),
-            copies.image(),
-            losses.image(),
-            rights.users(),
-            rights.owners(),
-            rights.grants());
+        new CatalogImage.ImageHeader(
+            originState,
+            sequence.last(),
+            jobStore.lastId(),
+            nodes.image(),
+            replicas.image(),
+            garbageHints.image(),
+            accessControl.users(),
+            accessControl.owners(),
+            accessControl.grants());
     return new CatalogImage(
         head,
-        List.copyOf(book.unfinished()),
-        book.historyImage(),
-        new TreeMap<>(tables.lineages()));
+        List.copyOf(jobStore.unfinished()),
+        jobStore.historyImage(),
+        new TreeMap<>(tables.versionSets()));
   }
 
   /**
@@ -112,116 +113,118 @@ public final class CatalogState {
    * @param now the time at which it was accepted, which may be before that of the last command
    */
   @SuppressWarnings("unchecked") // Each case answers with the type that its command declares.
-  public synchronized <R> R apply(Command<R> command, CatalogTime now) {
-    charter.requireRightful();
+  public synchronized <R> R apply(CatalogCommand<R> command, CatalogTime now) {
+    originState.requireNoPredecessor();
 
     Object reply =
-        switch ((Command<?>) command) {
+        switch ((CatalogCommand<?>) command) {
           case JobCommand<?> job -> jobs.apply(job, now);
           case NodeCommand<?> node -> applyToNodes(node, now.millis());
-          case CopyCommand copy -> copies.apply(copy);
+          case ReplicaCommand copy -> replicas.apply(copy);
         };
     return (R) reply;
   }
 
   @SuppressWarnings("unchecked") // Each case answers with the type that its query declares.
-  public <R> R read(Query<R> query) {
-    charter.requireRightful();
+  public <R> R read(CatalogQuery<R> query) {
+    originState.requireNoPredecessor();
     return (R) prepare(query).get();
   }
 
   /** Empty until a node has registered. It never falls, and reading it takes no lock. */
   public OptionalInt clusterVersion() {
-    int version = roster.clusterVersion();
-    return version == Roster.UNFOUNDED ? OptionalInt.empty() : OptionalInt.of(version);
+    int version = nodes.clusterVersion();
+    return version == NodeRegistry.UNFOUNDED ? OptionalInt.empty() : OptionalInt.of(version);
   }
 
   /**
    * Whether this catalog has that origin. Once true it stays true, so a follower can answer it too.
    */
-  public boolean stemsFrom(Origin origin) {
-    return charter.origin().equals(Optional.of(origin));
+  public boolean hasOrigin(CatalogOrigin origin) {
+    return originState.origin().equals(Optional.of(origin));
   }
 
   private Object applyToNodes(NodeCommand<?> command, long now) {
     return switch (command) {
-      case NodeCommand.Present(Origin remembered) -> {
-        charter = charter.shown(remembered);
-        yield charter.require(remembered);
+      case NodeCommand.VerifyOrigin(CatalogOrigin remembered) -> {
+        originState = originState.afterSeeing(remembered);
+        yield originState.require(remembered);
       }
-      case NodeCommand.RegisterWorker register -> roster.register(register, now);
+      case NodeCommand.RegisterWorker register -> nodes.register(register, now);
       case NodeCommand.ReportInventory inventory -> admit(inventory, now);
-      case NodeCommand.DeclareWorkerDead dead -> roster.declareDead(dead, now);
-      case NodeCommand.Drain drain -> roster.drain(drain, now);
-      case NodeCommand.Rebalance rebalance -> roster.rebalance(rebalance, now);
+      case NodeCommand.DeclareWorkerDead dead -> nodes.declareDead(dead, now);
+      case NodeCommand.Drain drain -> nodes.drain(drain, now);
+      case NodeCommand.Rebalance rebalance -> nodes.rebalance(rebalance, now);
       case NodeCommand.RegisterCoordinator register -> {
-        charter = charter.founded(new Origin(now, register.token()));
-        yield roster.register(register);
+        originState = originState.founded(new CatalogOrigin(now, register.token()));
+        yield nodes.register(register);
       }
-      case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> roster.declareDead(id);
-      case NodeCommand.RaiseClusterVersion(int version) -> roster.raiseClusterVersion(version);
+      case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> nodes.declareDead(id);
+      case NodeCommand.RaiseClusterVersion(int version) -> nodes.raiseClusterVersion(version);
     };
   }
 
-  private Worker admit(NodeCommand.ReportInventory inventory, long now) {
-    Worker worker = roster.worker(inventory.worker());
+  private RegisteredWorker admit(NodeCommand.ReportInventory inventory, long now) {
+    RegisteredWorker worker = nodes.worker(inventory.worker());
     if (worker.incarnation() != inventory.incarnation() || worker.state() != WorkerState.JOINING) {
       return worker;
     }
-    copies.correct(worker.id(), inventory.files());
-    return roster.admit(worker, now);
+    replicas.applyInventory(worker.id(), inventory.files());
+    return nodes.admit(worker, now);
   }
 
-  private synchronized Supplier<?> prepare(Query<?> query) {
+  private synchronized Supplier<?> prepare(CatalogQuery<?> query) {
     return switch (query) {
-      case Query.ReadTables(Principal user, List<Need> needs) -> ready(tablesFor(user, needs));
-      case Query.ReadManifest(String name) -> manifest(name);
-      case Query.ListManifests(String after) -> manifests(after);
-      case Query.ListTables(String after, int limit) -> summaries(after, limit);
-      case Query.ListPartitions(String name) -> partitions(name);
-      case Query.FindAlike(Layout layout) -> alike(layout);
-      case Query.ReadJob(long id) -> book.find(id);
-      case Query.FindEnded(List<Long> ids) -> book.endedAmong(ids);
-      case Query.ListJobs page -> book.page(page);
-      case Query.ReadTopology(long known) ->
-          ready(known == roster.version() ? Optional.empty() : Optional.of(roster.topology()));
-      case Query.CountJobs() -> ready(jobs.demand());
-      case Query.ReadUser(String name) -> ready(rights.find(name));
-      case Query.ListUsers() -> ready(rights.users());
-      case Query.ListGrants() -> ready(rights.grants());
-      case Query.ReadSight(Principal user) -> ready(rights.sight(user));
-      case Query.ReadOrigin() -> ready(charter.origin());
-      case Query.CountHoldings() -> ready(tables.holdings());
-      case Query.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
-      case Query.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
-          ready(copies.garbage(worker, files, losses.since(since)));
-      case Query.ListLiveAttempts() ->
-          ready(new LiveAttempts(counter.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
+      case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->
+          ready(tablesFor(user, needs));
+      case CatalogQuery.ReadManifest(String name) -> manifest(name);
+      case CatalogQuery.ListManifests(String after) -> manifests(after);
+      case CatalogQuery.ListTables(String after, int limit) -> summaries(after, limit);
+      case CatalogQuery.ListPartitions(String name) -> partitions(name);
+      case CatalogQuery.FindLayoutsWithSameRouting(Layout layout) -> alike(layout);
+      case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
+      case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
+      case CatalogQuery.ListJobs page -> jobStore.page(page);
+      case CatalogQuery.ReadTopology(long known) ->
+          ready(known == nodes.version() ? Optional.empty() : Optional.of(nodes.topology()));
+      case CatalogQuery.CountJobs() -> ready(jobs.countUnfinishedJobs());
+      case CatalogQuery.ReadUser(String name) -> ready(accessControl.find(name));
+      case CatalogQuery.ListUsers() -> ready(accessControl.users());
+      case CatalogQuery.ListGrants() -> ready(accessControl.grants());
+      case CatalogQuery.ReadVisibility(UserIdentity user) ->
+          ready(accessControl.visibilityFor(user));
+      case CatalogQuery.ReadOrigin() -> ready(originState.origin());
+      case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
+      case CatalogQuery.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
+      case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
+          ready(replicas.garbage(worker, files, garbageHints.since(since)));
+      case CatalogQuery.ListLiveAttempts() ->
+          ready(new LiveAttempts(sequence.last(), new TreeSet<>(jobs.liveAttempts().keySet())));
     };
   }
 
-  private TablesRead tablesFor(Principal user, List<Need> needs) {
-    rights.require(user, needs);
-    return new TablesRead(
+  private ReadTablesReply tablesFor(UserIdentity user, List<RequiredPrivilege> needs) {
+    accessControl.require(user, needs);
+    return new ReadTablesReply(
         needs.stream()
-            .map(Need::table)
+            .map(RequiredPrivilege::table)
             .distinct()
             .flatMap(name -> tables.table(name).stream())
             .toList(),
-        roster.version());
+        nodes.version());
   }
 
-  private Supplier<Optional<Manifest>> manifest(String name) {
-    Lineage lineage = tables.lineage(name);
-    return () -> lineage.current().map(lineage::manifest);
+  private Supplier<Optional<TableManifest>> manifest(String name) {
+    TableVersionSet versionSet = tables.versionsOf(name);
+    return () -> versionSet.current().map(versionSet::manifest);
   }
 
-  private Supplier<List<Manifest>> manifests(String after) {
-    List<Lineage> candidates = tablesAfter(after, MANIFESTS_PER_PAGE);
+  private Supplier<List<TableManifest>> manifests(String after) {
+    List<TableVersionSet> candidates = tablesAfter(after, MANIFESTS_PER_PAGE);
     return () -> {
-      List<Manifest> page = new ArrayList<>();
+      List<TableManifest> page = new ArrayList<>();
       for (int files = 0; page.size() < candidates.size() && files < FILES_PER_PAGE; ) {
-        Lineage next = candidates.get(page.size());
+        TableVersionSet next = candidates.get(page.size());
         page.add(next.manifest(next.current().orElseThrow()));
         files += page.getLast().files().size();
       }
@@ -229,41 +232,46 @@ public final class CatalogState {
     };
   }
 
-  private List<Lineage> tablesAfter(String after, int limit) {
-    return tables.lineages().tailMap(after, false).values().stream()
-        .filter(lineage -> lineage.current().isPresent())
+  private List<TableVersionSet> tablesAfter(String after, int limit) {
+    return tables.versionSets().tailMap(after, false).values().stream()
+        .filter(versionSet -> versionSet.current().isPresent())
         .limit(limit)
         .toList();
   }
 
   private Supplier<List<TableSummary>> summaries(String after, int limit) {
-    List<Lineage> page = tablesAfter(after, Math.clamp(limit, 0, Query.MAX_PAGE));
-    Topology topology = roster.topology();
+    List<TableVersionSet> page = tablesAfter(after, Math.clamp(limit, 0, CatalogQuery.MAX_PAGE));
+    ClusterTopology topology = nodes.topology();
     List<String> owners =
         page.stream()
-            .map(lineage -> rights.ownerOf(lineage.current().orElseThrow().table().name()))
+            .map(
+                versionSet ->
+                    accessControl.ownerOf(versionSet.current().orElseThrow().table().name()))
             .toList();
     return () ->
         IntStream.range(0, page.size())
-            .mapToObj(i -> Summaries.table(page.get(i), owners.get(i), topology))
+            .mapToObj(i -> TableSummaryBuilder.table(page.get(i), owners.get(i), topology))
             .toList();
   }
 
   private Supplier<List<PartitionSummary>> partitions(String name) {
-    Supplier<Optional<Manifest>> manifest = manifest(name);
-    Topology topology = roster.topology();
+    Supplier<Optional<TableManifest>> manifest = manifest(name);
+    ClusterTopology topology = nodes.topology();
     return () ->
-        manifest.get().map(found -> Summaries.partitions(found, topology)).orElse(List.of());
+        manifest
+            .get()
+            .map(found -> TableSummaryBuilder.partitions(found, topology))
+            .orElse(List.of());
   }
 
   private Supplier<List<Layout>> alike(Layout layout) {
     List<Table> alike =
-        tables.lineages().keySet().stream()
+        tables.versionSets().keySet().stream()
             .flatMap(name -> tables.table(name).stream())
             .filter(
                 table ->
-                    table.layout().spread() instanceof Spread.Partitioned other
-                        && layout.spread() instanceof Spread.Partitioned own
+                    table.layout().partitioning() instanceof TablePartitioning.Partitioned other
+                        && layout.partitioning() instanceof TablePartitioning.Partitioned own
                         && own.scheme().routing().equals(other.scheme().routing()))
             .toList();
     return () ->
@@ -271,19 +279,19 @@ public final class CatalogState {
             .sorted(Comparator.comparingLong(Table::layoutVersion))
             .map(Table::layout)
             .distinct()
-            .limit(Query.MAX_PAGE)
+            .limit(CatalogQuery.MAX_PAGE)
             .toList();
   }
 
-  private Supplier<Repairs> repairs(int limit) {
-    if (survey == null || survey.topologyVersion() != roster.version()) {
-      survey = new RepairSurvey(roster.topology());
+  private Supplier<ReplicaRepairList> repairs(int limit) {
+    if (survey == null || survey.topologyVersion() != nodes.version()) {
+      survey = new ReplicaRepairFinder(nodes.topology());
     }
-    RepairSurvey current = survey;
-    List<Lineage> lineages = List.copyOf(tables.lineages().values());
-    BiPredicate<WorkerId, FileId> barred = copies.barred();
-    long asOf = counter.last();
-    return () -> new Repairs(asOf, current.find(lineages, limit, barred));
+    ReplicaRepairFinder current = survey;
+    List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
+    BiPredicate<WorkerId, FileId> barred = replicas.barred();
+    long asOf = sequence.last();
+    return () -> new ReplicaRepairList(asOf, current.find(versionSets, limit, barred));
   }
 
   private static Supplier<Object> ready(Object reply) {

@@ -3,13 +3,13 @@ package io.stowage.catalog.history;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
-import io.stowage.catalog.job.Figures;
-import io.stowage.catalog.job.Fingerprint;
-import io.stowage.catalog.job.Job;
 import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobOutcome;
+import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
-import io.stowage.catalog.job.Outcome;
-import io.stowage.catalog.job.Submission;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.time.CatalogTime;
 import java.util.ArrayList;
@@ -25,7 +25,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class JobHistoryTest {
-  private static final int BLOCK = RecordLog.BLOCK_RECORDS;
+  private static final int BLOCK = CompressedRecordLog.BLOCK_RECORDS;
   private static final long MINUTE = 60_000;
 
   private final Random random = new Random(1);
@@ -34,7 +34,7 @@ class JobHistoryTest {
   void aFloodOfRefusalsPushesOutOnlyRefusals() {
     JobHistory history =
         new JobHistory(
-            HistoryImage.EMPTY,
+            JobHistoryImage.EMPTY,
             new JobHistory.Bounds(4 * BLOCK, 1 << 20, 1 << 20, 2 * BLOCK, 1 << 20));
     LongStream.range(0, 3 * BLOCK).forEach(id -> history.add(job(id, JobState.DONE, "a")));
     LongStream.range(3 * BLOCK, 20 * BLOCK)
@@ -54,13 +54,13 @@ class JobHistoryTest {
   void longTextsAreShortenedBeforeAnyJobIsForgotten() {
     JobHistory history =
         new JobHistory(
-            HistoryImage.EMPTY, new JobHistory.Bounds(10 * BLOCK, 1 << 20, 1 << 20, 0, 0));
+            JobHistoryImage.EMPTY, new JobHistory.Bounds(10 * BLOCK, 1 << 20, 1 << 20, 0, 0));
     for (int id = 0; id < 10 * BLOCK; id++) {
       String text = random.longs(200).mapToObj(Long::toHexString).collect(Collectors.joining());
       history.add(job(id, JobState.DONE, text));
     }
 
-    List<Job> kept = all(history, JobState.DONE);
+    List<JobRecord> kept = all(history, JobState.DONE);
     assertThat(kept).hasSize(10 * BLOCK);
     assertThat(kept.getFirst().submission().text()).hasSize(JobHistory.OLDER_TEXT_CHARS);
     assertThat(kept.getLast().submission().text()).hasSizeGreaterThan(3000);
@@ -68,7 +68,7 @@ class JobHistoryTest {
 
   @Test
   void searchesFindWhatAListWouldAlsoAfterASnapshot() {
-    List<Job> jobs = new ArrayList<>();
+    List<JobRecord> jobs = new ArrayList<>();
     for (int id = 0; id < 12 * BLOCK + 7; id++) {
       jobs.add(
           job(
@@ -76,15 +76,16 @@ class JobHistoryTest {
               List.of(JobState.DONE, JobState.FAILED, JobState.REFUSED).get(random.nextInt(3)),
               "text " + id));
     }
-    List<Job> byEnd = new ArrayList<>(jobs);
+    List<JobRecord> byEnd = new ArrayList<>(jobs);
     Collections.shuffle(byEnd.subList(BLOCK, 6 * BLOCK), random);
-    JobHistory written = new JobHistory(HistoryImage.EMPTY);
+    JobHistory written = new JobHistory(JobHistoryImage.EMPTY);
     byEnd.forEach(written::add);
     JobHistory history =
-        new JobHistory(reloaded(HistoryImage.of(written, new JobKeys(HistoryImage.EMPTY))));
+        new JobHistory(
+            reloaded(JobHistoryImage.of(written, new IdempotencyKeyStore(JobHistoryImage.EMPTY))));
 
     for (int round = 0; round < 200; round++) {
-      Job some = jobs.get(random.nextInt(jobs.size()));
+      JobRecord some = jobs.get(random.nextInt(jobs.size()));
       assertThat(history.view().find(some.id())).contains(some);
       assertThat(history.findByToken(some.submission().token())).contains(some);
 
@@ -98,24 +99,26 @@ class JobHistoryTest {
 
   @Test
   void keysAreFoundAndCountedUntilTheyExpireWhateverTheirOrder() {
-    JobKeys written = new JobKeys(HistoryImage.EMPTY);
-    List<Job> jobs =
+    IdempotencyKeyStore written = new IdempotencyKeyStore(JobHistoryImage.EMPTY);
+    List<JobRecord> jobs =
         LongStream.range(0, 100 * BLOCK + 8).mapToObj(id -> job(id, JobState.DONE, "a")).toList();
-    for (Job job : jobs) {
+    for (JobRecord job : jobs) {
       // The first ends while a clock is a year ahead.
       CatalogTime now =
-          new CatalogTime(0, 0, job.id() == 0 ? 365 * JobKeys.LIFE_MS : job.id() % 2 * 10 * MINUTE);
+          new CatalogTime(
+              0, 0, job.id() == 0 ? 365 * IdempotencyKeyStore.LIFE_MS : job.id() % 2 * 10 * MINUTE);
       assertThat(written.find(keyOf(job), now)).isEmpty();
       written.add(keyOf(job), job, now);
     }
     assertThat(jobs)
         .filteredOn(job -> job.id() % 50 == 0)
         .allMatch(job -> written.find(keyOf(job), CatalogTime.exactly(0)).isPresent());
-    JobKeys keys =
-        new JobKeys(reloaded(HistoryImage.of(new JobHistory(HistoryImage.EMPTY), written)));
+    IdempotencyKeyStore keys =
+        new IdempotencyKeyStore(
+            reloaded(JobHistoryImage.of(new JobHistory(JobHistoryImage.EMPTY), written)));
     assertThat(keys.countOf(1)).isEqualTo(jobs.size() / 4);
 
-    CatalogTime later = CatalogTime.exactly(JobKeys.LIFE_MS + 5 * MINUTE);
+    CatalogTime later = CatalogTime.exactly(IdempotencyKeyStore.LIFE_MS + 5 * MINUTE);
     keys.sweep(later);
     assertThat(keys.size()).isEqualTo(jobs.size() / 2 + 1);
     assertThat(List.of(keys.countOf(0), keys.countOf(1))).containsExactly(1, jobs.size() / 4);
@@ -126,7 +129,7 @@ class JobHistoryTest {
     assertThat(keys.size()).isOne();
   }
 
-  private JobFilter filterAround(Job job) {
+  private JobFilter filterAround(JobRecord job) {
     long minute = job.submittedAt() / MINUTE * MINUTE;
     return new JobFilter(
         random.nextBoolean()
@@ -145,33 +148,33 @@ class JobHistoryTest {
     return random.nextInt(3) == 0 ? List.of(value) : List.of();
   }
 
-  private static List<Job> all(JobHistory history, JobState state) {
+  private static List<JobRecord> all(JobHistory history, JobState state) {
     return first(history.view().select(JobFilter.inStates(state), 1 << 20, false), 1 << 20, false);
   }
 
-  private static List<Job> first(Stream<Job> jobs, int limit, boolean newest) {
+  private static List<JobRecord> first(Stream<JobRecord> jobs, int limit, boolean newest) {
     return jobs.sorted(Comparator.comparingLong(job -> newest ? -job.id() : job.id()))
         .limit(limit)
         .toList();
   }
 
-  private static HistoryImage reloaded(HistoryImage image) {
-    HistoryImage.Reader reader = new HistoryImage.Reader();
+  private static JobHistoryImage reloaded(JobHistoryImage image) {
+    JobHistoryImage.Reader reader = new JobHistoryImage.Reader();
     image.toMessages().forEach(reader::add);
     return reader.image();
   }
 
-  private static ByteString keyOf(Job job) {
-    return JobKeys.digest(job.submission()).orElseThrow();
+  private static ByteString keyOf(JobRecord job) {
+    return IdempotencyKeyStore.digest(job.submission()).orElseThrow();
   }
 
-  private static Job job(long id, JobState state, String text) {
-    Submission submission =
-        new Submission(
+  private static JobRecord job(long id, JobState state, String text) {
+    JobSubmission submission =
+        new JobSubmission(
             "token" + id,
             new CoordinatorId("c", 1),
             Optional.of("key" + id),
-            Fingerprint.NONE,
+            SubmissionFingerprint.NONE,
             "user" + id % 4,
             id % 4,
             text,
@@ -179,7 +182,7 @@ class JobHistoryTest {
             false,
             Map.of(),
             Optional.of("table" + id % 7));
-    return Job.queued(id, submission, id * 1000)
-        .endedWith(new Outcome(state, 0, Optional.empty(), Figures.NONE));
+    return JobRecord.queued(id, submission, id * 1000)
+        .endedWith(new JobOutcome(state, 0, Optional.empty(), JobMetrics.NONE));
   }
 }

@@ -15,15 +15,18 @@ class RejoinSimulationTest {
 
   @Test
   void nothingCommittedIsLostAndTheGroupAlwaysRecovers() {
-    assertThat(violations(Rejoin.ROUNDS, SEEDS)).isEmpty();
+    assertThat(violations(RejoinProtocol.ROUNDS, SEEDS)).isEmpty();
   }
 
   @Test
   void everyKindOfFaultFires() {
-    List<Simulation> runs =
-        LongStream.range(0, 20).mapToObj(seed -> new Simulation(seed, Rejoin.ROUNDS)).toList();
-    runs.forEach(Simulation::run);
-    assertThat(runs).anyMatch(run -> run.oldDisks > 0 && run.emptyDisks > 0 && run.lessons > 0);
+    List<RejoinSimulation> runs =
+        LongStream.range(0, 20)
+            .mapToObj(seed -> new RejoinSimulation(seed, RejoinProtocol.ROUNDS))
+            .toList();
+    runs.forEach(RejoinSimulation::run);
+    assertThat(runs)
+        .anyMatch(run -> run.oldDisks > 0 && run.emptyDisks > 0 && run.logTransfers > 0);
   }
 
   @Test
@@ -32,16 +35,16 @@ class RejoinSimulationTest {
   }
 
   /** The seeds that broke each promise. */
-  private static Map<String, List<Long>> violations(List<Question.Step> rounds, int seeds) {
+  private static Map<String, List<Long>> violations(List<RejoinRequest.Step> rounds, int seeds) {
     return LongStream.range(0, seeds)
         .parallel()
         .boxed()
         .flatMap(
             seed -> {
               try {
-                new Simulation(seed, rounds).run();
+                new RejoinSimulation(seed, rounds).run();
                 return Stream.empty();
-              } catch (Simulation.Violation violation) {
+              } catch (RejoinSimulation.Violation violation) {
                 return Stream.of(Map.entry(String.valueOf(violation.getMessage()), seed));
               }
             })

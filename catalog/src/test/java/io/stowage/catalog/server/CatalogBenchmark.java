@@ -1,23 +1,23 @@
 package io.stowage.catalog.server;
 
-import static io.stowage.catalog.client.Scenario.w;
+import static io.stowage.catalog.client.CatalogTestDriver.w;
 
 import com.google.common.io.MoreFiles;
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.client.Scenario;
-import io.stowage.catalog.disk.ImageFile;
-import io.stowage.catalog.placement.Placement;
-import io.stowage.catalog.request.Command;
-import io.stowage.catalog.request.Query;
-import io.stowage.catalog.request.Request;
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.disk.CatalogImageFile;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -63,10 +63,10 @@ final class CatalogBenchmark {
   }
 
   private static void latency(Path root) throws Exception {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 600);
-      Placement placement = group.catalog.topology().placement();
-      Layout layout = Scenario.partitioned(Scheme.hash(List.of(DataType.BIGINT), 600));
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 600);
+      ClusterPlacement placement = group.catalog.topology().placement();
+      Layout layout = CatalogTestDriver.partitioned(Scheme.hash(List.of(DataType.BIGINT), 600));
       AtomicInteger names = new AtomicInteger();
       for (int clients : List.of(1, 1, 16)) {
         measure("job of 1 file", clients, () -> s.write("t", w(0), w(1)));
@@ -105,8 +105,8 @@ final class CatalogBenchmark {
   }
 
   private static void restart(Path root) {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       Runnable job = () -> s.write("t", w(0), w(1));
       for (int round = 0; round < 8; round++) {
         int leader = group.leader();
@@ -139,7 +139,7 @@ final class CatalogBenchmark {
     Path backup = root.resolve("backup");
     build(count, ownBounds, backup);
     int[] all = IntStream.range(0, members).toArray();
-    try (LocalGroup group = new LocalGroup(root, members)) {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, members)) {
       CatalogServer.restore(backup, group.config(0, true));
       IO.println("start from a backup: %.0f ms".formatted(millis(group::found)));
       IO.println("backup: %.0f ms".formatted(millis(() -> group.catalog.backUp(backup))));
@@ -164,19 +164,19 @@ final class CatalogBenchmark {
 
   private static void build(int count, boolean ownBounds, Path backup) throws IOException {
     CatalogState state = new CatalogState();
-    Scenario s =
-        new Scenario(
+    CatalogTestDriver s =
+        new CatalogTestDriver(
             new Catalog() {
               @Override
-              public <R> R call(Request<R> request) {
-                return request instanceof Command<R> command
+              public <R> R call(CatalogRequest<R> request) {
+                return request instanceof CatalogCommand<R> command
                     ? state.apply(command, CatalogTime.exactly(0))
-                    : state.read((Query<R>) request);
+                    : state.read((CatalogQuery<R>) request);
               }
             },
             600);
-    Placement placement = s.catalog.topology().placement();
-    var byId = new Routing.Range(List.of(DataType.BIGINT), List.of(Direction.ASC));
+    ClusterPlacement placement = s.catalog.topology().placement();
+    var byId = new Routing.Range(List.of(DataType.BIGINT), List.of(SortDirection.ASC));
     for (int i = 0; i < count; i++) {
       long first = i;
       Scheme scheme =
@@ -184,21 +184,21 @@ final class CatalogBenchmark {
               ? Scheme.of(
                   byId,
                   LongStream.range(1, 600)
-                      .mapToObj(bound -> Point.of(new Value.Whole(first + 100_000 * bound)))
+                      .mapToObj(bound -> RoutingPoint.of(new Value.Whole(first + 100_000 * bound)))
                       .toList())
               : Scheme.of(Routing.hash(List.of(DataType.BIGINT)), placement.sliceBounds());
-      s.writeHashed("t" + i, placement, Scenario.partitioned(scheme));
+      s.writeHashed("t" + i, placement, CatalogTestDriver.partitioned(scheme));
     }
     IO.println("heap: %d MB".formatted(heapMegabytes()));
-    Runnable survey = () -> s.catalog.call(new Query.FindRepairs(1000));
+    Runnable survey = () -> s.catalog.call(new CatalogQuery.FindRepairs(1000));
     IO.println(
         "survey for repair: %.0f ms, again %.0f ms".formatted(millis(survey), millis(survey)));
     IO.println(
         "a worker joins on an empty disk: %.0f ms"
-            .formatted(millis(() -> s.join(Scenario.spec(0, "m0"), List.of()))));
+            .formatted(millis(() -> s.join(CatalogTestDriver.spec(0, "m0"), List.of()))));
     IO.println("taking an image: %.0f ms".formatted(millis(state::image)));
     long started = System.nanoTime();
-    ImageFile.write(state.image(), backup);
+    CatalogImageFile.write(state.image(), backup);
     IO.println(
         "writing it: %d ms, %d MB"
             .formatted((System.nanoTime() - started) / 1_000_000, Files.size(backup) >> 20));

@@ -1,27 +1,27 @@
 package io.stowage.catalog.server;
 
-import static io.stowage.catalog.client.Scenario.w;
+import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
+import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
-import io.stowage.catalog.client.Scenario;
-import io.stowage.catalog.request.CopyCommand;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.Query;
+import io.stowage.catalog.request.ReplicaCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.protocol.remote.CatalogCalls;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Peer;
-import io.stowage.protocol.rpc.Secrets;
-import io.stowage.protocol.rpc.Transport;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.remote.CatalogRpcMethods;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -42,9 +42,9 @@ class CatalogServerTest {
 
   @Test
   void oneMemberKeepsItsTablesAcrossARestartAndRefusesStrangers() {
-    try (LocalGroup group = new LocalGroup(root, 1).found();
-        Transport stranger = new Transport(Secrets.generate())) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found();
+        RpcTransport stranger = new RpcTransport(ClusterSecrets.generate())) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       FileId file = s.write("t", w(0), w(1));
       group.stop(0);
       group.start(0);
@@ -56,11 +56,11 @@ class CatalogServerTest {
               e -> assertThat(e.state()).isEqualTo(SqlState.UNDEFINED_OBJECT));
       assertThatThrownBy(
               () ->
-                  new Peer(stranger, group.seeds.getFirst(), CatalogCalls.SERVICE)
+                  new RpcStub(stranger, group.seeds.getFirst(), CatalogRpcMethods.SERVICE)
                       .call(
-                          CatalogCalls.BACKUP,
+                          CatalogRpcMethods.BACKUP,
                           BackupPosition.getDefaultInstance(),
-                          RemoteCatalog.DEFAULT_PATIENCE))
+                          RemoteCatalog.DEFAULT_TIMEOUT))
           .hasMessageContaining("credential");
       assertThatThrownBy(
               () -> new RemoteCatalog(stranger, group.seeds, Duration.ofSeconds(5)).topology())
@@ -72,8 +72,8 @@ class CatalogServerTest {
 
   @Test
   void aMemberThatHasStoppedIsListedUnderItsName() {
-    try (LocalGroup group = new LocalGroup(root, 1).found()) {
-      Address address = group.seeds.getFirst();
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      NodeAddress address = group.seeds.getFirst();
       assertThat(group.catalog.members())
           .containsExactly(
               new CatalogMember(
@@ -81,7 +81,7 @@ class CatalogServerTest {
                   "machine0",
                   address,
                   CatalogMember.State.UP,
-                  Optional.of(Release.CURRENT)));
+                  Optional.of(SoftwareRelease.CURRENT)));
       group.stop(0);
       assertThat(group.catalog.members())
           .containsExactly(
@@ -92,8 +92,8 @@ class CatalogServerTest {
 
   @Test
   void goesOnWithoutItsLeaderButNotWithoutAMajority() {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       s.write("a", w(0), w(1));
       int first = group.leader();
       group.stop(first);
@@ -116,8 +116,8 @@ class CatalogServerTest {
   /** Plain Ratis lets 1 and 2 elect a leader here, and so loses the write. */
   @Test
   void aMemberOnAnOldDiskDoesNotOutvoteAnAcknowledgedWrite() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       group.stop(1);
       group.keepDisk(1);
       group.start(1);
@@ -140,8 +140,8 @@ class CatalogServerTest {
   /** Plain Ratis lets them, and serves an empty catalog. */
   @Test
   void twoEmptiedMembersDoNotElectEachOther() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      new Scenario(group.catalog, 2).write("t", w(0), w(1));
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
       group.stop(0, 1, 2);
       group.keepDisk(2);
       group.wipe(1);
@@ -159,8 +159,8 @@ class CatalogServerTest {
   @ParameterizedTest
   @ValueSource(strings = {"old", "empty", "missing", "old and missing", "empty and missing"})
   void fiveMembersComeBackFromAFullStopWithBadDisks(String disks) throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 5).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 5).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       group.stop(1);
       group.keepDisk(1);
       group.start(1);
@@ -182,12 +182,12 @@ class CatalogServerTest {
 
   @Test
   void theLogStaysShortAndASnapshotMendsAnEmptiedOrDamagedMember() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       for (int i = 0; i < 60; i++) {
         group.catalog.call(
             new JobCommand.Refuse(
-                s.submission("x".repeat(500_000), Optional.empty()), Scenario.FAILURE));
+                s.submission("x".repeat(500_000), Optional.empty()), CatalogTestDriver.FAILURE));
       }
       s.write("t", w(0), w(1));
       group.stop(0);
@@ -198,7 +198,7 @@ class CatalogServerTest {
       group.start(0);
       group.awaitUp();
       group.stop(1);
-      LocalGroup.flipMiddleByte(group.files(1, "snapshot.").getFirst());
+      InProcessCatalogGroup.flipMiddleByte(group.files(1, "snapshot.").getFirst());
       group.start(1);
       group.awaitUp();
       group.stop(2);
@@ -211,8 +211,8 @@ class CatalogServerTest {
 
   @Test
   void aMemberWhoseVoteCannotBeReadCatchesUpFromNothing() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      new Scenario(group.catalog, 2).write("t", w(0), w(1));
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      new CatalogTestDriver(group.catalog, 2).write("t", w(0), w(1));
       group.stop(0);
       Path vote = group.files(0, "raft-meta").getFirst();
       Files.writeString(vote, Files.readString(vote).replace("votedFor", "wotedFor"));
@@ -228,8 +228,8 @@ class CatalogServerTest {
 
   @Test
   void aMemberWhoseVoteWasEmptiedByAFullDiskKeepsItsLog() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       group.stop(2);
       s.write("t", w(0), w(1));
       group.stop(0, 1);
@@ -248,12 +248,12 @@ class CatalogServerTest {
 
   @Test
   void aBackupRestoresWithCollectionSuspended() throws IOException {
-    try (LocalGroup group = new LocalGroup(root, 3).found()) {
-      Scenario s = new Scenario(group.catalog, 2);
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       s.write("saved", w(0), w(1));
       Path backup = root.resolve("backup");
       group.catalog.backUp(backup);
-      var later = new Query.FindGarbage(w(0), 0, List.of(s.write("later", w(0), w(1))));
+      var later = new CatalogQuery.FindGarbage(w(0), 0, List.of(s.write("later", w(0), w(1))));
       group.stop(0, 1, 2);
       assertThatThrownBy(() -> CatalogServer.restore(backup, group.config(1, true)))
           .hasMessageContaining("already holds a catalog");
@@ -265,17 +265,17 @@ class CatalogServerTest {
       group.found().stop(1);
       assertThat(names(group)).containsExactly("saved");
       assertThat(group.catalog.call(later).dead()).isEmpty();
-      group.catalog.call(new CopyCommand.SuspendCollection(false));
+      group.catalog.call(new ReplicaCommand.SuspendGarbageCollection(false));
       assertThat(group.catalog.call(later).dead()).hasSize(1);
     }
   }
 
-  private static List<String> names(LocalGroup group) {
+  private static List<String> names(InProcessCatalogGroup group) {
     return group.catalog.allTables().map(summary -> summary.table().name()).toList();
   }
 
   /** For longer than an election, and than a member holds out for the others. */
-  private static void assertStaysDown(LocalGroup group, String why) {
+  private static void assertStaysDown(InProcessCatalogGroup group, String why) {
     assertThatThrownBy(
             () -> new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(5)).topology())
         .hasMessageContaining(why);

@@ -1,24 +1,24 @@
 package io.stowage.catalog.state;
 
-import static io.stowage.catalog.client.Scenario.w;
+import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.ClusterUpgrade;
-import io.stowage.catalog.node.Worker;
+import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.NodeCommand;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class ClusterVersionTest {
-  private static final Release OLD = new Release("old", 4, 5);
-  private static final Release NEW = new Release("new", 5, 6);
+  private static final SoftwareRelease OLD = new SoftwareRelease("old", 4, 5);
+  private static final SoftwareRelease NEW = new SoftwareRelease("new", 5, 6);
 
-  private final CheckedCatalog catalog = new CheckedCatalog();
+  private final ReplayCheckingCatalog catalog = new ReplayCheckingCatalog();
 
   @BeforeEach
   void foundWithTheOldRelease() {
@@ -63,17 +63,17 @@ class ClusterVersionTest {
 
   @Test
   void aReleaseCannotBeSkipped() {
-    assertThatThrownBy(() -> startWorker(0, new Release("later", 6, 7)))
+    assertThatThrownBy(() -> startWorker(0, new SoftwareRelease("later", 6, 7)))
         .hasMessageContaining("the releases in between");
   }
 
-  private void startCoordinator(Release release) {
+  private void startCoordinator(SoftwareRelease release) {
     catalog.call(
-        new NodeCommand.RegisterCoordinator("c0", Address.loopback(1), "m", token(), release));
+        new NodeCommand.RegisterCoordinator("c0", NodeAddress.loopback(1), "m", token(), release));
   }
 
-  private Worker startWorker(int number, Release release) {
-    var spec = new WorkerSpec(w(number), Address.loopback(2), "m" + number, "", 1, 1, release);
+  private RegisteredWorker startWorker(int number, SoftwareRelease release) {
+    var spec = new WorkerSpec(w(number), NodeAddress.loopback(2), "m" + number, "", 1, 1, release);
     return catalog.call(new NodeCommand.RegisterWorker(spec, token()));
   }
 

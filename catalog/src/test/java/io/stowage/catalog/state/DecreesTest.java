@@ -1,19 +1,19 @@
 package io.stowage.catalog.state;
 
-import static io.stowage.catalog.client.Scenario.w;
+import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.access.User;
-import io.stowage.catalog.client.Scenario;
-import io.stowage.catalog.job.Change;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.JobState;
-import io.stowage.catalog.reply.Admission;
-import io.stowage.catalog.reply.Publication;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.Query;
-import io.stowage.model.access.Decree;
+import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
-import io.stowage.model.access.Verifier;
+import io.stowage.model.access.ScramVerifier;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -22,56 +22,61 @@ import org.junit.jupiter.api.Test;
 
 /** The checked catalog also sends each of these twice, and to a replica loaded from a snapshot. */
 class DecreesTest {
-  private static final Optional<Verifier> PASSWORD = Optional.of(new Verifier(1, "a", "b", "c"));
-  private static final Decree.Privileges READING =
-      new Decree.Privileges(List.of(Privilege.SELECT), List.of("t"), List.of("eve"));
+  private static final Optional<ScramVerifier> PASSWORD =
+      Optional.of(new ScramVerifier(1, "a", "b", "c"));
+  private static final AccessCommand.Privileges READING =
+      new AccessCommand.Privileges(List.of(Privilege.SELECT), List.of("t"), List.of("eve"));
 
-  private final CheckedCatalog catalog = new CheckedCatalog();
-  private final Scenario s = new Scenario(catalog, 2);
+  private final ReplayCheckingCatalog catalog = new ReplayCheckingCatalog();
+  private final CatalogTestDriver s = new CatalogTestDriver(catalog, 2);
 
   @BeforeEach
   void start() {
     s.write("t", w(0), w(1));
-    enact(new Decree.CreateUser("eve", PASSWORD, false, List.of()));
+    enact(new AccessCommand.CreateUser("eve", PASSWORD, false, List.of()));
   }
 
   @Test
   void aLateCopyOfAGrantDoesNotUndoARevoke() {
-    JobCommand.Enact grant = enact(new Decree.GrantPrivileges(READING));
-    enact(new Decree.RevokePrivileges(READING));
+    JobCommand.RunAccessCommand grant = enact(new AccessCommand.GrantPrivileges(READING));
+    enact(new AccessCommand.RevokePrivileges(READING));
     catalog.call(grant);
-    assertThat(catalog.call(new Query.ListGrants())).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.ListGrants())).isEmpty();
   }
 
   @Test
   void usersOwnersAndGrantsSurviveARestore() {
     s.write("u", w(0), w(1));
     s.write("secret", w(0), w(1));
-    enact(new Decree.GrantPrivileges(READING));
-    enact(new Decree.SetOwner("u", "eve"));
-    enact(new Decree.AlterUser("eve", false, Optional.empty(), Optional.of(false), List.of()));
+    enact(new AccessCommand.GrantPrivileges(READING));
+    enact(new AccessCommand.SetOwner("u", "eve"));
+    enact(
+        new AccessCommand.AlterUser("eve", false, Optional.empty(), Optional.of(false), List.of()));
     catalog.state = new CatalogState(catalog.state.image().restoredAt(catalog.now));
 
-    assertThat(catalog.call(new Query.ReadUser("eve")).flatMap(User::password)).isEqualTo(PASSWORD);
+    assertThat(catalog.call(new CatalogQuery.ReadUser("eve")).flatMap(CatalogUser::password))
+        .isEqualTo(PASSWORD);
     assertThat(
             catalog
                 .call(
-                    new Query.ReadSight(
-                        catalog.call(new Query.ReadUser("eve")).orElseThrow().principal()))
+                    new CatalogQuery.ReadVisibility(
+                        catalog.call(new CatalogQuery.ReadUser("eve")).orElseThrow().principal()))
                 .tables())
         .contains(Set.of("t", "u"));
   }
 
   @Test
   void aCancelledJobCannotCommit() {
-    Scenario.Running job = s.start("t");
-    enact(new Decree.CancelJob(job.job()));
-    assertThat(s.commit(job, new Change.Drop())).isInstanceOf(Publication.Fenced.class);
+    CatalogTestDriver.RunningJob job = s.start("t");
+    enact(new AccessCommand.CancelJob(job.job()));
+    assertThat(s.commit(job, new TableChange.Drop())).isInstanceOf(CommitReply.Fenced.class);
   }
 
-  private JobCommand.Enact enact(Decree decree) {
-    var command = new JobCommand.Enact(s.submission("decree", Optional.empty()), decree);
-    assertThat(((Admission.Recorded) catalog.call(command)).job().state()).isEqualTo(JobState.DONE);
+  private JobCommand.RunAccessCommand enact(AccessCommand accessCommand) {
+    var command =
+        new JobCommand.RunAccessCommand(s.submission("decree", Optional.empty()), accessCommand);
+    assertThat(((SubmitReply.Recorded) catalog.call(command)).job().state())
+        .isEqualTo(JobState.DONE);
     return command;
   }
 }

@@ -27,7 +27,8 @@ class CatalogTimeTest {
 
   @Test
   void aJumpOfTheWallClockIsDoubtedUntilItIsUndoneOrHasLastedForADay() {
-    LocalClock clock = new LocalClock(() -> Instant.ofEpochMilli(wall), () -> monotonic);
+    JumpDetectingClock clock =
+        new JumpDetectingClock(() -> Instant.ofEpochMilli(wall), () -> monotonic);
     wall += 25 * HOUR;
     assertThat(clock.read()).isEqualTo(new CatalogTime(125 * HOUR, 100 * HOUR, 125 * HOUR));
     wall -= 25 * HOUR;

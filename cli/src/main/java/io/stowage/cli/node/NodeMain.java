@@ -3,8 +3,8 @@ package io.stowage.cli.node;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.model.error.StowageException;
-import io.stowage.protocol.rpc.Secrets;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.version.SoftwareRelease;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.List;
@@ -26,16 +26,16 @@ public final class NodeMain {
 
   public static void main(String[] args) throws IOException, InterruptedException {
     LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
-    NodeSpec node = NodeSpec.fromArguments(List.of(args));
+    NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
     try {
-      Service service = start(node, Secrets.watch(node.secrets()));
-      node.http().ifPresent(address -> Health.serve(address, service));
+      NodeService service = start(node, ClusterSecrets.watch(node.secrets()));
+      node.http().ifPresent(address -> HealthCheckEndpoint.serve(address, service));
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
           .log(
               System.Logger.Level.INFO,
               "%s %s, %s, listens on %s"
-                  .formatted(node.role(), node.name(), Release.CURRENT, node.listen()));
+                  .formatted(node.role(), node.name(), SoftwareRelease.CURRENT, node.listen()));
       throw service.fatalError().join();
     } catch (StowageException e) {
       System.err.println("stowage node: " + e.getMessage());
@@ -43,12 +43,12 @@ public final class NodeMain {
     }
   }
 
-  private static Service start(NodeSpec node, Secrets secrets)
+  private static NodeService start(NodeLaunchSpec node, ClusterSecrets secrets)
       throws IOException, InterruptedException {
     return switch (node.role()) {
-      case CATALOG -> CatalogRole.start(node, secrets);
-      case COORDINATOR -> CoordinatorRole.start(node, secrets);
-      case WORKER -> WorkerRole.start(node, secrets);
+      case CATALOG -> CatalogNodeService.start(node, secrets);
+      case COORDINATOR -> CoordinatorNodeService.start(node, secrets);
+      case WORKER -> WorkerNodeService.start(node, secrets);
     };
   }
 }

@@ -21,7 +21,7 @@ final class BlockWriter {
   private static final ThreadLocal<BlockWriter> OF_THREAD =
       ThreadLocal.withInitial(BlockWriter::new);
 
-  private final long[] steps = new long[PackedLongs.FRAME];
+  private final long[] steps = new long[FrameOfReferenceCodec.FRAME];
   private long[] numbers = new long[0];
   private long[] quotients = new long[0];
   private boolean[] flags = new boolean[0];

@@ -1,11 +1,11 @@
 package io.stowage.columns.codec;
 
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Nulls;
+import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.WideVector;
 import io.stowage.model.type.DataType;
 import org.jspecify.annotations.Nullable;
 
@@ -21,29 +21,30 @@ final class ColumnCodec {
 
   static void write(Vector column, BlockWriter out) {
     int rows = column.size();
-    boolean[] nulls = Nulls.ifAny(column.nulls(), rows);
+    boolean[] nulls = NullMasks.ifAny(column.nulls(), rows);
     if (nulls == null) {
       out.writeNumber(NO_NULLS);
-    } else if (Nulls.areAll(nulls, rows)) {
+    } else if (NullMasks.areAll(nulls, rows)) {
       out.writeNumber(ONLY_NULLS);
       return;
     } else {
       out.writeNumber(SOME_NULLS);
-      Bitmaps.write(nulls, rows, out);
+      BitmapCodec.write(nulls, rows, out);
     }
     switch (column) {
       case LongVector longs -> {
         out.writeFlag(false);
         writeNumbers(longs.values(), nulls, rows, out);
       }
-      case WideVector wide -> {
+      case Int128Vector wide -> {
         out.writeFlag(true);
         writeNumbers(wide.high(), nulls, rows, out);
         writeNumbers(wide.low(), nulls, rows, out);
       }
       case DoubleVector doubles ->
           writeNumbers(bitsOf(doubles.values(), rows, out.numbers(rows)), nulls, rows, out);
-      case TextVector text -> TextCodec.write(nulls == null ? text : present(text, nulls), out);
+      case TextVector text ->
+          TextColumnCodec.write(nulls == null ? text : present(text, nulls), out);
     }
   }
 
@@ -56,16 +57,16 @@ final class ColumnCodec {
     boolean[] nulls = null;
     int count = rows;
     if (kind == SOME_NULLS) {
-      int bitmap = Bitmaps.skip(rows, in);
-      nulls = Bitmaps.toFlags(in.bytes(), bitmap, rows);
-      count -= Bitmaps.countSet(in.bytes(), bitmap, rows);
+      int bitmap = BitmapCodec.skip(rows, in);
+      nulls = BitmapCodec.toFlags(in.bytes(), bitmap, rows);
+      count -= BitmapCodec.countSet(in.bytes(), bitmap, rows);
     }
     return switch (type.kind()) {
       case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL ->
           readWhole(type, nulls, rows, count, in);
       case DOUBLE -> new DoubleVector(doublesOf(readNumbers(nulls, rows, count, in)), nulls, rows);
       case TEXT, BYTES -> {
-        TextVector present = TextCodec.read(count, in);
+        TextVector present = TextColumnCodec.read(count, in);
         yield nulls == null ? present : present.gatherOrNull(positionsOf(nulls), rows);
       }
     };
@@ -80,13 +81,13 @@ final class ColumnCodec {
       throw BlockReader.corrupt("it has 128-bit values for a " + type);
     }
     long[] high = readNumbers(nulls, rows, count, in);
-    return new WideVector(high, readNumbers(nulls, rows, count, in), nulls, rows).narrow();
+    return new Int128Vector(high, readNumbers(nulls, rows, count, in), nulls, rows).narrow();
   }
 
   private static void writeNumbers(
       long[] values, boolean @Nullable [] nulls, int rows, BlockWriter out) {
     if (nulls == null) {
-      NumberCodec.write(values, rows, out);
+      NumberColumnCodec.write(values, rows, out);
       return;
     }
     long[] present = out.numbers(rows);
@@ -95,7 +96,7 @@ final class ColumnCodec {
       present[count] = values[row];
       count += nulls[row] ? 0 : 1;
     }
-    NumberCodec.write(present, count, out);
+    NumberColumnCodec.write(present, count, out);
   }
 
   /**
@@ -105,7 +106,7 @@ final class ColumnCodec {
   private static long[] readNumbers(
       boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
     long[] values = new long[rows];
-    NumberCodec.read(values, count, in);
+    NumberColumnCodec.read(values, count, in);
     if (nulls != null) {
       for (int row = rows - 1, before = count; row >= before; row--) {
         before -= nulls[row] ? 0 : 1;

@@ -2,10 +2,10 @@ package io.stowage.columns.compare;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.WideVector;
 
 /**
  * Compares keys for equality as GROUP BY does, where NULL equals NULL. A join must drop its NULL
@@ -33,13 +33,14 @@ public final class KeyEquality {
       case LongVector a when right instanceof LongVector b -> a.values()[i] == b.values()[j];
       case TextVector a -> equalText(a, i, (TextVector) right, j);
       case DoubleVector a ->
-          ValueOrder.rank(a.values()[i]) == ValueOrder.rank(((DoubleVector) right).values()[j]);
-      case LongVector _, WideVector _ -> ValueOrder.between(left, right).compare(i, j) == 0;
+          ValueComparators.rank(a.values()[i])
+              == ValueComparators.rank(((DoubleVector) right).values()[j]);
+      case LongVector _, Int128Vector _ -> ValueComparators.between(left, right).compare(i, j) == 0;
     };
   }
 
   /** Whether two texts are equal, ignoring whether they are NULL. */
   public static boolean equalText(TextVector a, int i, TextVector b, int j) {
-    return ValueOrder.equal(a.bytes(), a.start(i), a.end(i), b.bytes(), b.start(j), b.end(j));
+    return ValueComparators.equal(a.bytes(), a.start(i), a.end(i), b.bytes(), b.start(j), b.end(j));
   }
 }

@@ -2,12 +2,12 @@ package io.stowage.columns.compare;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import java.util.Arrays;
 import java.util.List;
 
 /** A sort order for rows, given as one direction for each key column. */
-public record RowOrder(List<Direction> directions) {
+public record RowOrder(List<SortDirection> directions) {
   public RowOrder {
     directions = List.copyOf(directions);
   }
@@ -34,11 +34,11 @@ public record RowOrder(List<Direction> directions) {
   }
 
   /** Compares rows by one key. */
-  public static RowComparator between(Vector left, Vector right, Direction direction) {
+  public static RowComparator between(Vector left, Vector right, SortDirection direction) {
     RowComparator values =
         direction.descending()
-            ? ValueOrder.between(right, left).swapped()
-            : ValueOrder.between(left, right);
+            ? ValueComparators.between(right, left).swapped()
+            : ValueComparators.between(left, right);
     if (left.nulls() == null && right.nulls() == null) {
       return values;
     }

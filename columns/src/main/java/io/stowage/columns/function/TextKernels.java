@@ -1,10 +1,10 @@
 package io.stowage.columns.function;
 
-import io.stowage.columns.text.Rewriting;
-import io.stowage.columns.text.Slicing;
-import io.stowage.columns.text.Utf8;
+import io.stowage.columns.text.SubstringFunctions;
+import io.stowage.columns.text.TextTransformFunctions;
+import io.stowage.columns.text.Utf8Slice;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.TextBuilder;
+import io.stowage.columns.vector.TextVectorBuilder;
 
 /**
  * Builds kernels from functions of one row, and implements the text functions that need several
@@ -14,31 +14,31 @@ final class TextKernels {
   private TextKernels() {}
 
   /** Computes one row's integer or BOOLEAN result. */
-  interface Counter {
-    long count(Arguments in, int row);
+  interface RowToLong {
+    long apply(KernelArguments in, int row);
   }
 
   /** Computes one row's text. */
-  interface Giver {
-    Utf8 give(Arguments in, int row);
+  interface RowToText {
+    Utf8Slice apply(KernelArguments in, int row);
   }
 
   /** Appends one row's text to a builder, in any number of parts. */
-  interface Writer {
-    void write(Arguments in, int row, TextBuilder out);
+  interface RowTextWriter {
+    void write(KernelArguments in, int row, TextVectorBuilder out);
   }
 
-  static Kernel counting(Counter counter) {
-    return in -> LongVector.generate(in.rows(), row -> counter.count(in, row));
+  static ScalarKernel returningLong(RowToLong function) {
+    return in -> LongVector.generate(in.rows(), row -> function.apply(in, row));
   }
 
-  static Kernel giving(Giver giver) {
-    return writing((in, row, out) -> giver.give(in, row).writeTo(out));
+  static ScalarKernel returningText(RowToText rowToText) {
+    return writingText((in, row, out) -> rowToText.apply(in, row).writeTo(out));
   }
 
-  static Kernel writing(Writer writer) {
+  static ScalarKernel writingText(RowTextWriter writer) {
     return in -> {
-      TextBuilder out = in.newText();
+      TextVectorBuilder out = in.newText();
       for (int row = 0; row < in.rows(); row++) {
         writer.write(in, row, out);
         out.endRow();
@@ -47,29 +47,30 @@ final class TextKernels {
     };
   }
 
-  static void concat(Arguments in, int row, TextBuilder out) {
+  static void concat(KernelArguments in, int row, TextVectorBuilder out) {
     for (int argument = 0; argument < in.count(); argument++) {
       in.text(argument, row).writeTo(out);
     }
   }
 
-  static Utf8 substring(Arguments in, int row) {
+  static Utf8Slice substring(KernelArguments in, int row) {
     return in.count() == 2
-        ? Slicing.substring(in.text(0, row), in.longs(1)[row])
-        : Slicing.substring(in.text(0, row), in.longs(1)[row], in.longs(2)[row]);
+        ? SubstringFunctions.substring(in.text(0, row), in.longs(1)[row])
+        : SubstringFunctions.substring(in.text(0, row), in.longs(1)[row], in.longs(2)[row]);
   }
 
-  static Utf8 trimBoth(Arguments in, int row) {
-    return Slicing.trimEnd(Slicing.trimStart(in.text(0, row), in.text(1, row)), in.text(1, row));
+  static Utf8Slice trimBoth(KernelArguments in, int row) {
+    return SubstringFunctions.trimEnd(
+        SubstringFunctions.trimStart(in.text(0, row), in.text(1, row)), in.text(1, row));
   }
 
-  static void padStart(Arguments in, int row, TextBuilder out) {
-    Rewriting.padding(in.text(0, row), in.longs(1)[row], in.text(2, row), out);
+  static void padStart(KernelArguments in, int row, TextVectorBuilder out) {
+    TextTransformFunctions.padding(in.text(0, row), in.longs(1)[row], in.text(2, row), out);
     in.text(0, row).take(in.longs(1)[row]).writeTo(out);
   }
 
-  static void padEnd(Arguments in, int row, TextBuilder out) {
+  static void padEnd(KernelArguments in, int row, TextVectorBuilder out) {
     in.text(0, row).take(in.longs(1)[row]).writeTo(out);
-    Rewriting.padding(in.text(0, row), in.longs(1)[row], in.text(2, row), out);
+    TextTransformFunctions.padding(in.text(0, row), in.longs(1)[row], in.text(2, row), out);
   }
 }

@@ -2,10 +2,10 @@ package io.stowage.columns.hash;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.columns.vector.WideVector;
 import io.stowage.model.layout.KeyHash;
 import java.util.Arrays;
 
@@ -54,7 +54,7 @@ public final class RowHashes {
     return switch (key) {
       case LongVector longs -> longs.values();
       case DoubleVector doubles -> words(doubles.values(), key.size());
-      case WideVector wide -> words(wide.high(), wide.low(), key.size());
+      case Int128Vector wide -> words(wide.high(), wide.low(), key.size());
       case TextVector text -> textWords(text);
     };
   }

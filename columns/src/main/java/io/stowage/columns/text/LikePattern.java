@@ -23,14 +23,14 @@ public final class LikePattern {
    * The JVM's substring search cannot be cancelled, and may compare the whole literal at every
    * position, so the literal is kept short.
    */
-  private static final int LONGEST_CLUE = 32;
+  private static final int MAX_SEARCH_LITERAL_BYTES = 32;
 
   private final Segment[] segments;
 
   /**
    * The start of the longest literal between two {@code %}, one character for each byte; or empty.
    */
-  private final String clue;
+  private final String searchLiteral;
 
   /** The escape is one character, or empty for none. */
   public LikePattern(String pattern, String escape) {
@@ -39,7 +39,7 @@ public final class LikePattern {
     }
     int escapeCode = escape.isEmpty() ? -1 : escape.codePointAt(0);
     List<Segment> cut = new ArrayList<>();
-    List<Utf8> literals = new ArrayList<>();
+    List<Utf8Slice> literals = new ArrayList<>();
     StringBuilder literal = new StringBuilder();
     boolean escaped = false;
     int wildcards = 0;
@@ -57,7 +57,7 @@ public final class LikePattern {
             "a LIKE pattern may have %d wildcards at most; use a simpler one"
                 .formatted(MOST_WILDCARDS));
       } else {
-        literals.add(Utf8.of(literal.toString()));
+        literals.add(Utf8Slice.of(literal.toString()));
         literal.setLength(0);
         if (code == '%') {
           cut.add(new Segment(literals));
@@ -68,10 +68,10 @@ public final class LikePattern {
     if (escaped) {
       throw badEscape("LIKE pattern must not end with escape character");
     }
-    literals.add(Utf8.of(literal.toString()));
+    literals.add(Utf8Slice.of(literal.toString()));
     cut.add(new Segment(literals));
     segments = cut.toArray(Segment[]::new);
-    clue =
+    searchLiteral =
         cut.stream()
             .limit(cut.size() - 1L)
             .skip(1)
@@ -79,7 +79,9 @@ public final class LikePattern {
             .map(
                 part ->
                     bytewise(
-                        part.bytes, part.from, part.from + Math.min(part.octets(), LONGEST_CLUE)))
+                        part.bytes,
+                        part.from,
+                        part.from + Math.min(part.octets(), MAX_SEARCH_LITERAL_BYTES)))
             .max(Comparator.comparingInt(String::length))
             .orElse("");
   }
@@ -90,24 +92,26 @@ public final class LikePattern {
    * contain it are then matched in full.
    */
   public LongVector matchAll(TextVector text) {
-    if (clue.isEmpty() || text.codes() != null) {
-      return LongVector.generate(text.size(), row -> matches(Utf8.at(text, row)) ? 1 : 0);
+    if (searchLiteral.isEmpty() || text.codes() != null) {
+      return LongVector.generate(text.size(), row -> matches(Utf8Slice.at(text, row)) ? 1 : 0);
     }
     long[] matches = new long[text.size()];
     int[] offsets = text.entries().offsets();
     int base = offsets[0];
     String all = bytewise(text.bytes(), base, offsets[text.size()]);
     int row = 0;
-    for (int at = all.indexOf(clue); at >= 0; at = all.indexOf(clue, offsets[++row] - base)) {
+    for (int at = all.indexOf(searchLiteral);
+        at >= 0;
+        at = all.indexOf(searchLiteral, offsets[++row] - base)) {
       while (offsets[row + 1] - base <= at) {
         row++;
       }
-      matches[row] = matches(Utf8.at(text, row)) ? 1 : 0;
+      matches[row] = matches(Utf8Slice.at(text, row)) ? 1 : 0;
     }
     return LongVector.of(matches);
   }
 
-  public boolean matches(Utf8 text) {
+  public boolean matches(Utf8Slice text) {
     int at = segments[0].endOfMatchAt(text, text.from);
     int last = segments.length - 1;
     if (last == 0) {
@@ -132,16 +136,16 @@ public final class LikePattern {
    * {@code _}.
    */
   private static final class Segment {
-    private final Utf8[] literals;
+    private final Utf8Slice[] literals;
     private final int characters;
 
-    Segment(List<Utf8> literals) {
-      this.literals = literals.toArray(Utf8[]::new);
-      characters = literals.stream().mapToInt(Utf8::characters).sum() + literals.size() - 1;
+    Segment(List<Utf8Slice> literals) {
+      this.literals = literals.toArray(Utf8Slice[]::new);
+      characters = literals.stream().mapToInt(Utf8Slice::characters).sum() + literals.size() - 1;
     }
 
     /** Returns the end of a match that begins at {@code start}, or -1 if there is none. */
-    int endOfMatchAt(Utf8 text, int start) {
+    int endOfMatchAt(Utf8Slice text, int start) {
       if (characters == 0) {
         return start;
       }
@@ -149,10 +153,10 @@ public final class LikePattern {
     }
 
     /** Returns the end of the first match at or after {@code from}, or -1 if there is none. */
-    int endOfFirstMatch(Utf8 text, int from) {
+    int endOfFirstMatch(Utf8Slice text, int from) {
       int start = text.find(literals[0], from);
       while (start >= 0) {
-        Utf8.beforeReading(characters);
+        Utf8Slice.checkCancelledBeforeReading(characters);
         int end = endOfRest(text, start);
         if (end >= 0 || start == text.to) {
           return end;
@@ -162,7 +166,7 @@ public final class LikePattern {
       return -1;
     }
 
-    boolean matchesEnd(Utf8 text, int from) {
+    boolean matchesEnd(Utf8Slice text, int from) {
       int start = text.to;
       if (literals.length == 1) {
         start -= literals[0].octets();
@@ -177,7 +181,7 @@ public final class LikePattern {
     /**
      * Matches the rest of the segment, from a position where its first literal is known to match.
      */
-    private int endOfRest(Utf8 text, int start) {
+    private int endOfRest(Utf8Slice text, int start) {
       int at = start + literals[0].octets();
       for (int i = 1; i < literals.length; i++) {
         int next = text.after(at, 1);

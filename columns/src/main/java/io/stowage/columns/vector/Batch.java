@@ -1,7 +1,7 @@
 package io.stowage.columns.vector;
 
+import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Measure;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,7 +25,7 @@ public final class Batch {
 
   /**
    * The most bytes that a batch of several rows should take once its values are expanded: see
-   * {@link BatchSlices}.
+   * {@link BatchSplitter}.
    */
   public static final int TARGET_BYTES = 1 << 20;
 
@@ -214,12 +214,12 @@ public final class Batch {
   }
 
   /** The size of the rows in the fixed, uncompressed measure that shuffled bytes are counted in. */
-  public Measure measure(List<DataType> types) {
-    long bytes = (long) rows * Measure.ROW_BYTES;
+  public DataSize measure(List<DataType> types) {
+    long bytes = (long) rows * DataSize.ROW_BYTES;
     for (int c = 0; c < columns.length; c++) {
       bytes += columns[c].weight(types.get(c));
     }
-    return new Measure(rows, bytes);
+    return new DataSize(rows, bytes);
   }
 
   /** For tests and for small inputs only, because boxed values are slow. */

@@ -46,13 +46,13 @@ public final class DoubleVector extends Vector {
     for (int i = 0; i < count; i++) {
       gathered[i] = values[rows[i]];
     }
-    return new DoubleVector(gathered, Nulls.gather(nulls(), rows, count), count);
+    return new DoubleVector(gathered, NullMasks.gather(nulls(), rows, count), count);
   }
 
   @Override
   public DoubleVector slice(int from, int to) {
     return new DoubleVector(
-        Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+        Arrays.copyOfRange(values, from, to), NullMasks.slice(nulls(), from, to), to - from);
   }
 
   @Override
@@ -64,12 +64,12 @@ public final class DoubleVector extends Vector {
   public DoubleVector repeat(int row, int count) {
     double[] repeated = new double[count];
     Arrays.fill(repeated, values[row]);
-    return new DoubleVector(repeated, Nulls.repeat(isNull(row), count), count);
+    return new DoubleVector(repeated, NullMasks.repeat(isNull(row), count), count);
   }
 
   @Override
   public DoubleVector compact() {
-    return isLoose(values.length) ? slice(0, size()) : this;
+    return wastesSpace(values.length) ? slice(0, size()) : this;
   }
 
   @Override

@@ -76,16 +76,16 @@ final class LazyColumn {
   /** See {@link Batch#mayChange}. */
   void markChanges(boolean[] changes) {
     if (rows != null) {
-      Changes.mark(rows, changes);
+      ValueChangeMarker.mark(rows, changes);
       return;
     }
     switch (source) {
-      case LongVector longs -> Changes.mark(longs.values(), changes);
+      case LongVector longs -> ValueChangeMarker.mark(longs.values(), changes);
       case TextVector text when text.codes() != null ->
-          Changes.mark(Objects.requireNonNull(text.codes()), changes);
-      case TextVector _, DoubleVector _, WideVector _ -> Arrays.fill(changes, true);
+          ValueChangeMarker.mark(Objects.requireNonNull(text.codes()), changes);
+      case TextVector _, DoubleVector _, Int128Vector _ -> Arrays.fill(changes, true);
     }
-    Changes.mark(source.nulls(), changes);
+    ValueChangeMarker.mark(source.nulls(), changes);
   }
 
   /** Returns the column's measured size. Values of a fixed width are not gathered for that. */
@@ -93,14 +93,14 @@ final class LazyColumn {
     if (rows == null || padded || source instanceof TextVector) {
       return vector().weight(type);
     }
-    return (long) (rows.length - Nulls.count(source.nulls(), rows)) * type.width();
+    return (long) (rows.length - NullMasks.count(source.nulls(), rows)) * type.width();
   }
 
   /** What each row takes apart from its text: a value, or the offset of one. */
   int fixedBytesPerRow() {
     return switch (source) {
       case LongVector _, DoubleVector _ -> Long.BYTES;
-      case WideVector _ -> 2 * Long.BYTES;
+      case Int128Vector _ -> 2 * Long.BYTES;
       case TextVector _ -> Integer.BYTES;
     };
   }

@@ -14,7 +14,7 @@ public final class LongVector extends Vector {
    * The values array that all vectors of only NULLs share. A partial aggregate pads each row with
    * many NULLs.
    */
-  private static final long[] UNREAD = new long[Nulls.SHARED_ROWS];
+  private static final long[] UNREAD = new long[NullMasks.SHARED_ROWS];
 
   private final long[] values;
 
@@ -39,7 +39,8 @@ public final class LongVector extends Vector {
   }
 
   private static LongVector ofNulls(int size) {
-    return new LongVector(size <= UNREAD.length ? UNREAD : new long[size], Nulls.all(size), size);
+    return new LongVector(
+        size <= UNREAD.length ? UNREAD : new long[size], NullMasks.all(size), size);
   }
 
   public long[] values() {
@@ -56,7 +57,8 @@ public final class LongVector extends Vector {
     if (isAllNull()) {
       return ofNulls(count);
     }
-    return new LongVector(gather(values, rows, count), Nulls.gather(nulls(), rows, count), count);
+    return new LongVector(
+        gather(values, rows, count), NullMasks.gather(nulls(), rows, count), count);
   }
 
   @Override
@@ -65,7 +67,7 @@ public final class LongVector extends Vector {
       return ofNulls(to - from);
     }
     return new LongVector(
-        Arrays.copyOfRange(values, from, to), Nulls.slice(nulls(), from, to), to - from);
+        Arrays.copyOfRange(values, from, to), NullMasks.slice(nulls(), from, to), to - from);
   }
 
   @Override
@@ -80,7 +82,7 @@ public final class LongVector extends Vector {
 
   @Override
   public LongVector compact() {
-    return isLoose(values.length) ? slice(0, size()) : this;
+    return wastesSpace(values.length) ? slice(0, size()) : this;
   }
 
   @Override

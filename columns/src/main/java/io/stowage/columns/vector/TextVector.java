@@ -13,11 +13,11 @@ import org.jspecify.annotations.Nullable;
  * i}. So reading a dictionary page or gathering rows copies no bytes.
  */
 public final class TextVector extends Vector {
-  private final TextEntries entries;
+  private final TextEntryBuffer entries;
   private final int @Nullable [] codes;
 
   public TextVector(
-      TextEntries entries, int @Nullable [] codes, boolean @Nullable [] nulls, int size) {
+      TextEntryBuffer entries, int @Nullable [] codes, boolean @Nullable [] nulls, int size) {
     super(size, nulls);
     Objects.checkFromToIndex(0, size, codes == null ? entries.count() : codes.length);
     this.entries = entries;
@@ -26,10 +26,10 @@ public final class TextVector extends Vector {
 
   /** One entry for each row. */
   public static TextVector flat(byte[] bytes, int[] offsets, boolean @Nullable [] nulls, int size) {
-    return new TextVector(new TextEntries(bytes, offsets, size), null, nulls, size);
+    return new TextVector(new TextEntryBuffer(bytes, offsets, size), null, nulls, size);
   }
 
-  public TextEntries entries() {
+  public TextEntryBuffer entries() {
     return entries;
   }
 
@@ -113,12 +113,12 @@ public final class TextVector extends Vector {
         gathered[i] = codes[gathered[i]];
       }
     }
-    return new TextVector(entries, gathered, Nulls.gather(nulls(), rows, count), count);
+    return new TextVector(entries, gathered, NullMasks.gather(nulls(), rows, count), count);
   }
 
   @Override
   public TextVector slice(int from, int to) {
-    boolean[] nulls = Nulls.slice(nulls(), from, to);
+    boolean[] nulls = NullMasks.slice(nulls(), from, to);
     return codes == null
         ? flat(bytes(), Arrays.copyOfRange(entries.offsets(), from, to + 1), nulls, to - from)
         : new TextVector(entries, Arrays.copyOfRange(codes, from, to), nulls, to - from);
@@ -134,8 +134,8 @@ public final class TextVector extends Vector {
   @Override
   public TextVector repeat(int row, int count) {
     int[] offsets = {start(row), end(row)};
-    TextEntries one = new TextEntries(bytes(), offsets, 1);
-    return new TextVector(one, new int[count], Nulls.repeat(isNull(row), count), count);
+    TextEntryBuffer one = new TextEntryBuffer(bytes(), offsets, 1);
+    return new TextVector(one, new int[count], NullMasks.repeat(isNull(row), count), count);
   }
 
   /** Copies the rows' bytes out, unless the entries are hardly larger than that copy would be. */
@@ -145,12 +145,12 @@ public final class TextVector extends Vector {
     if (entries.retainedBytes() > flatBytes + flatBytes / 8 + 128) {
       return flatten();
     }
-    return codes != null && isLoose(codes.length) ? slice(0, size()) : this;
+    return codes != null && wastesSpace(codes.length) ? slice(0, size()) : this;
   }
 
   /** A copy with one entry for each row, and empty entries for NULLs. */
   public TextVector flatten() {
-    TextBuilder builder = new TextBuilder(size(), totalLength());
+    TextVectorBuilder builder = new TextVectorBuilder(size(), totalLength());
     builder.appendRange(this, 0, size());
     return builder.build();
   }
@@ -173,6 +173,6 @@ public final class TextVector extends Vector {
 
   @Override
   Vector blank(int count) {
-    return new TextVector(TextEntries.ONE_EMPTY, new int[count], null, count);
+    return new TextVector(TextEntryBuffer.ONE_EMPTY, new int[count], null, count);
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * nobody may write to those. An array may be longer than the vector. Its content at a NULL row is
  * arbitrary, but safe to read.
  */
-public abstract sealed class Vector permits LongVector, DoubleVector, WideVector, TextVector {
+public abstract sealed class Vector permits LongVector, DoubleVector, Int128Vector, TextVector {
   private final int size;
   private final boolean @Nullable [] nulls;
 
@@ -44,15 +44,15 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
     }
     int size = parts.stream().map(Vector::size).reduce(0, Math::addExact);
     return switch (parts.getFirst()) {
-      case LongVector _, WideVector _ ->
+      case LongVector _, Int128Vector _ ->
           copy(
               parts,
-              parts.stream().anyMatch(WideVector.class::isInstance)
-                  ? new WideBuilder(size)
-                  : new LongBuilder(size));
-      case DoubleVector _ -> copy(parts, new DoubleBuilder(size));
+              parts.stream().anyMatch(Int128Vector.class::isInstance)
+                  ? new Int128VectorBuilder(size)
+                  : new LongVectorBuilder(size));
+      case DoubleVector _ -> copy(parts, new DoubleVectorBuilder(size));
       case TextVector _ ->
-          TextConcatenation.of(parts.stream().map(TextVector.class::cast).toList(), size);
+          TextVectorConcatenator.of(parts.stream().map(TextVector.class::cast).toList(), size);
     };
   }
 
@@ -81,11 +81,11 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
    * even if this is false.
    */
   public final boolean isAllNull() {
-    return Nulls.areShared(nulls);
+    return NullMasks.areShared(nulls);
   }
 
   public final int nullCount() {
-    return Nulls.count(nulls, size);
+    return NullMasks.count(nulls, size);
   }
 
   /** Returns the same values with other NULL flags. */
@@ -103,7 +103,8 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
       padded[i] = rows[i] < 0;
     }
     Vector gathered = size == 0 ? blank(count) : gather(present, count);
-    return gathered.withNulls(Nulls.either(gathered.nulls, Nulls.ifAny(padded, count), count));
+    return gathered.withNulls(
+        NullMasks.either(gathered.nulls, NullMasks.ifAny(padded, count), count));
   }
 
   /** The rows from {@code from} up to {@code to}. */
@@ -142,7 +143,7 @@ public abstract sealed class Vector permits LongVector, DoubleVector, WideVector
   }
 
   /** Whether an array of this length wastes enough to be worth copying. */
-  final boolean isLoose(int capacity) {
+  final boolean wastesSpace(int capacity) {
     return capacity > size + size / 8;
   }
 }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Collects rows into a vector, growing as needed. Sources must be of the builder's type. */
 public abstract sealed class VectorBuilder
-    permits LongBuilder, DoubleBuilder, WideBuilder, TextBuilder {
+    permits LongVectorBuilder, DoubleVectorBuilder, Int128VectorBuilder, TextVectorBuilder {
   static final int MAX_ARRAY_LENGTH = Integer.MAX_VALUE - 16;
 
   int size;
@@ -23,11 +23,13 @@ public abstract sealed class VectorBuilder
   /** A builder with room for {@code capacity} rows to begin with. */
   public static VectorBuilder of(DataType type, int capacity) {
     return switch (type.kind()) {
-      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> new LongBuilder(capacity);
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> new LongVectorBuilder(capacity);
       case DECIMAL ->
-          type.width() == Long.BYTES ? new LongBuilder(capacity) : new WideBuilder(capacity);
-      case DOUBLE -> new DoubleBuilder(capacity);
-      case TEXT, BYTES -> new TextBuilder(capacity);
+          type.width() == Long.BYTES
+              ? new LongVectorBuilder(capacity)
+              : new Int128VectorBuilder(capacity);
+      case DOUBLE -> new DoubleVectorBuilder(capacity);
+      case TEXT, BYTES -> new TextVectorBuilder(capacity);
     };
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.stowage.columns.hash.RowHashes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Samples;
+import io.stowage.columns.vector.RandomVectors;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
@@ -29,7 +29,7 @@ import org.junit.jupiter.api.Test;
 class BlockCodecTest {
   @Property(tries = 400)
   void decodesWhatItEncoded(@ForAll long seed, @ForAll boolean sorted) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(4);
     List<List<Value>> rows =
         new ArrayList<>(samples.rows(types, samples.pick(List.of(0, 1, 2, 33, 100, 600))));
@@ -50,7 +50,7 @@ class BlockCodecTest {
 
   @Property(tries = 400)
   void anyDamageIsAnError(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(3);
     BlockCodec codec = new BlockCodec(types);
     byte[] block = codec.encode(samples.batch(types, samples.rows(types, 50)));
@@ -62,7 +62,7 @@ class BlockCodecTest {
 
   @Property(tries = 2000)
   void aForgedBlockIsRefusedOrSafeToRead(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(2);
     BlockCodec codec = new BlockCodec(types);
     byte[] block = codec.encode(samples.batch(types, samples.rows(types, 40)));

@@ -3,11 +3,11 @@ package io.stowage.columns.compare;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.Samples;
-import io.stowage.model.layout.Point;
+import io.stowage.columns.vector.RandomVectors;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -22,15 +22,15 @@ import net.jqwik.api.Property;
 class RowOrderTest {
   @Property(tries = 500)
   void comparesAcrossBatchesAsTheModelDoes(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(3);
-    List<Direction> directions = samples.directions(types.size());
+    List<SortDirection> directions = samples.directions(types.size());
     List<List<Value>> a = samples.rows(types, 12);
     List<List<Value>> b = Stream.concat(a.stream(), samples.rows(types, 6).stream()).toList();
     Batch left = samples.batch(types, a);
     Batch right = samples.batch(types, b);
     RowComparator comparator = new RowOrder(directions).between(left, right);
-    KeyPrefixes prefixes = new KeyPrefixes(types.getFirst(), directions.getFirst());
+    SortKeyPrefixes prefixes = new SortKeyPrefixes(types.getFirst(), directions.getFirst());
     long[] leftPrefixes = prefixes.of(left.column(0));
     long[] rightPrefixes = prefixes.of(right.column(0));
 
@@ -39,7 +39,7 @@ class RowOrderTest {
         int expected = Integer.signum(reference(types, directions).compare(a.get(i), b.get(j)));
         assertThat(Integer.signum(comparator.compare(i, j))).isEqualTo(expected);
         assertThat(KeyEquality.equal(left, i, right, j)).isEqualTo(expected == 0);
-        if (leftPrefixes[i] != rightPrefixes[j] || prefixes.decides(leftPrefixes[i])) {
+        if (leftPrefixes[i] != rightPrefixes[j] || prefixes.isConclusive(leftPrefixes[i])) {
           int byFirst = directions.getFirst().compare(a.get(i).getFirst(), b.get(j).getFirst());
           assertThat(Long.compare(leftPrefixes[i], rightPrefixes[j]))
               .isEqualTo(Integer.signum(byFirst));
@@ -50,9 +50,9 @@ class RowOrderTest {
 
   @Property(tries = 600)
   void findsRunsAndDisorder(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(3);
-    List<Direction> directions = samples.directions(types.size());
+    List<SortDirection> directions = samples.directions(types.size());
     Comparator<List<Value>> order = reference(types, directions);
     List<List<Value>> rows = new ArrayList<>(samples.rows(types, 2 + samples.below(20)));
     rows.sort(order);
@@ -62,7 +62,7 @@ class RowOrderTest {
     }
 
     int[] starts = new int[rows.size()];
-    int count = KeyRuns.starts(samples.batch(types, rows), starts);
+    int count = EqualKeyRuns.starts(samples.batch(types, rows), starts);
     assertThat(Arrays.copyOf(starts, count))
         .isEqualTo(
             IntStream.range(0, rows.size())
@@ -70,7 +70,7 @@ class RowOrderTest {
                 .toArray());
 
     int cut = samples.below(2) == 0 ? swapped : samples.below(rows.size());
-    OrderCheck check = new OrderCheck(directions);
+    SortOrderVerifier check = new SortOrderVerifier(directions);
     boolean accepted =
         check.accepts(samples.batch(types, rows.subList(0, cut)))
             && check.accepts(samples.batch(types, rows.subList(cut, rows.size())));
@@ -78,7 +78,7 @@ class RowOrderTest {
   }
 
   private static Comparator<List<Value>> reference(
-      List<DataType> types, List<Direction> directions) {
-    return Comparator.comparing(Point::new, new Routing.Range(types, directions)::compare);
+      List<DataType> types, List<SortDirection> directions) {
+    return Comparator.comparing(RoutingPoint::new, new Routing.Range(types, directions)::compare);
   }
 }

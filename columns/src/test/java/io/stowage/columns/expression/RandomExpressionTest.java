@@ -4,13 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.columns.vector.Samples;
-import io.stowage.columns.vector.WideVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.RandomVectors;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
@@ -33,16 +33,16 @@ class RandomExpressionTest {
 
   @Property(tries = 500)
   void datesThatLieCloseTogetherGiveWhatEachWouldAlone(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<Column> date = List.of(new Column(0, "d", DataType.DATE));
     List<DataType> types = List.of(DataType.DATE);
     Expr text =
-        Call.of(
+        FunctionCall.of(
             ScalarFunction.COALESCE,
             DataType.TEXT,
-            Call.of(ScalarFunction.CAST, DataType.TEXT, date.getFirst()),
+            FunctionCall.of(ScalarFunction.CAST, DataType.TEXT, date.getFirst()),
             new Literal(new Value.Text("never"), DataType.TEXT));
-    Projection projection = Projection.compile(List.of(text), date);
+    CompiledProjection projection = CompiledProjection.compile(List.of(text), date);
     for (int round = 0; round < 6; round++) {
       int first = samples.below(6) - 3;
       int days = 1 + samples.below(40);
@@ -71,18 +71,18 @@ class RandomExpressionTest {
 
   @Property(tries = 4000)
   void computesAndFailsAsTheReferenceDoes(@ForAll long seed, @ForAll boolean predicate) {
-    Samples samples = new Samples(seed);
-    RandomExpressions expressions = new RandomExpressions(samples);
+    RandomVectors samples = new RandomVectors(seed);
+    RandomExpressionGenerator expressions = new RandomExpressionGenerator(samples);
     List<DataType> types = expressions.columns.stream().map(Column::type).toList();
     Expr expr = expressions.of(predicate ? DataType.BOOLEAN : expressions.anyType(), 4);
-    Projection projection = Projection.compile(List.of(expr), expressions.columns);
+    CompiledProjection projection = CompiledProjection.compile(List.of(expr), expressions.columns);
 
     for (int round = 0; round < 2; round++) {
       List<List<Value>> valid = new ArrayList<>();
       List<Value> expected = new ArrayList<>();
       for (List<Value> row : samples.rows(types, 24)) {
         try {
-          expected.add(new Reference(row).evaluate(expr));
+          expected.add(new ReferenceExpressionEvaluator(row).evaluate(expr));
           valid.add(row);
         } catch (StowageException _) {
           assertThatThrownBy(() -> projection.apply(Batch.ofRows(types, List.of(row))), "%s", expr)
@@ -97,11 +97,11 @@ class RandomExpressionTest {
           .as("%s", expr)
           .isEqualTo(expected);
       if (expr.type().width() <= Long.BYTES) {
-        assertThat(result.column(0)).isNotInstanceOf(WideVector.class);
+        assertThat(result.column(0)).isNotInstanceOf(Int128Vector.class);
       }
       if (predicate) {
         int[] rows = new int[valid.size()];
-        int count = RowFilter.compile(expr, expressions.columns).select(batch, rows);
+        int count = CompiledFilter.compile(expr, expressions.columns).select(batch, rows);
         assertThat(Arrays.copyOf(rows, count))
             .as("%s", expr)
             .isEqualTo(
@@ -118,12 +118,12 @@ class RandomExpressionTest {
    */
   private static Stream<SqlState> errors(Expr expr, List<Value> row) {
     try {
-      var _ = new Reference(row).evaluate(expr);
+      var _ = new ReferenceExpressionEvaluator(row).evaluate(expr);
       return Stream.empty();
     } catch (StowageException error) {
       return Stream.concat(
           Stream.of(error.state()),
-          ((Call) expr).arguments().stream().flatMap(argument -> errors(argument, row)));
+          ((FunctionCall) expr).arguments().stream().flatMap(argument -> errors(argument, row)));
     }
   }
 }

@@ -2,7 +2,7 @@ package io.stowage.columns.text;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.columns.vector.Samples;
+import io.stowage.columns.vector.RandomVectors;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -18,7 +18,7 @@ import net.jqwik.api.Property;
 class LikePatternTest {
   @Property(tries = 2000)
   void matchesAsTheEquivalentRegularExpression(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<String> tokens =
         Stream.generate(
                 () ->

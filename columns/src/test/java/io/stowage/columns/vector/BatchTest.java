@@ -2,8 +2,8 @@ package io.stowage.columns.vector;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Measure;
 import io.stowage.model.type.Value;
 import java.math.BigInteger;
 import java.util.ArrayList;
@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class BatchTest {
   @Property(tries = 300)
   void selectionsComposeWhetherOrNotTheyWereRead(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(4);
     List<List<Value>> rows = samples.rows(types, samples.below(20));
     Batch batch = samples.batch(types, rows);
@@ -47,7 +47,7 @@ class BatchTest {
 
   @Property(tries = 300)
   void buildersAndConcatenationKeepEveryRow(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(4);
     BatchBuilder builder = new BatchBuilder(types, samples.below(3));
     List<List<Value>> expected = new ArrayList<>();
@@ -71,13 +71,13 @@ class BatchTest {
     assertThat(built.toRows(types)).isEqualTo(expected);
     assertThat(builder.rows()).isZero();
     assertThat(Batch.concat(slices).toRows(types)).isEqualTo(expected);
-    assertThat(slices.stream().map(slice -> slice.measure(types)).reduce(Measure::plus))
+    assertThat(slices.stream().map(slice -> slice.measure(types)).reduce(DataSize::plus))
         .contains(built.measure(types));
   }
 
   @Property(tries = 300)
   void onlyARowThatEqualsTheOneBeforeIsSaidNotToChange(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(2);
     Batch batch = samples.batch(types, samples.rows(types, 40));
     boolean[] changes = batch.mayChange(40);
@@ -113,8 +113,8 @@ class BatchTest {
             List.of(
                 List.of(new Value.Whole(1), new Value.Text("né")),
                 List.of(Value.NULL, Value.NULL)));
-    assertThat(batch.measure(types)).isEqualTo(new Measure(2, 2 + 4 + 4 + 3));
-    assertThat(Batch.of(7).measure(List.of())).isEqualTo(new Measure(7, 7));
+    assertThat(batch.measure(types)).isEqualTo(new DataSize(2, 2 + 4 + 4 + 3));
+    assertThat(Batch.of(7).measure(List.of())).isEqualTo(new DataSize(7, 7));
   }
 
   @Test
@@ -127,11 +127,11 @@ class BatchTest {
 
   @Test
   void wideDecimalsStayNarrowWhileTheyFit() {
-    WideBuilder builder = new WideBuilder(0);
+    Int128VectorBuilder builder = new Int128VectorBuilder(0);
     builder.append(BigInteger.valueOf(Long.MIN_VALUE));
     assertThat(builder.build()).isInstanceOf(LongVector.class);
     builder.append(BigInteger.ONE.shiftLeft(63));
-    assertThat(builder.build()).isInstanceOf(WideVector.class);
+    assertThat(builder.build()).isInstanceOf(Int128Vector.class);
     assertThat(builder.build().slice(0, 1).compact()).isInstanceOf(LongVector.class);
   }
 }

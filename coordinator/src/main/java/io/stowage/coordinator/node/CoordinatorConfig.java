@@ -1,7 +1,7 @@
 package io.stowage.coordinator.node;
 
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -17,12 +17,12 @@ import java.util.List;
  */
 public record CoordinatorConfig(
     String name,
-    Address listen,
-    Address advertise,
-    List<Address> seeds,
+    NodeAddress listen,
+    NodeAddress advertise,
+    List<NodeAddress> seeds,
     String machine,
     Path data,
-    Secrets secrets,
+    ClusterSecrets secrets,
     int maxQueued,
     Duration copyDeadline) {
   public CoordinatorConfig {

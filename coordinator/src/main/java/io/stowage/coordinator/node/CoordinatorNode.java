@@ -2,24 +2,24 @@ package io.stowage.coordinator.node;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
-import io.stowage.coordinator.job.JobOptions;
-import io.stowage.coordinator.job.Jobs;
-import io.stowage.coordinator.membership.CorroboratedCatalog;
-import io.stowage.coordinator.membership.Membership;
-import io.stowage.coordinator.order.Terms;
-import io.stowage.coordinator.repair.Pace;
-import io.stowage.coordinator.repair.Upkeep;
-import io.stowage.coordinator.session.Session;
-import io.stowage.model.access.Account;
-import io.stowage.model.access.Principal;
+import io.stowage.coordinator.lifecycle.JobService;
+import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.membership.ClusterMembership;
+import io.stowage.coordinator.membership.WorkerConfirmedCatalog;
+import io.stowage.coordinator.repair.RepairSettings;
+import io.stowage.coordinator.repair.ReplicaMaintenance;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.model.access.LoginAccount;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.Engine;
-import io.stowage.protocol.link.Routine;
-import io.stowage.protocol.origin.OriginFile;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.link.PeriodicTask;
+import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,32 +32,33 @@ import java.util.concurrent.Future;
 public final class CoordinatorNode implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(250);
 
-  private final Transport transport;
+  private final RpcTransport transport;
   private final Catalog catalog;
-  private final Logins logins;
-  private final Membership membership;
+  private final LoginAccountLookup logins;
+  private final ClusterMembership membership;
   private final NativeEngine engine;
-  private final Address address;
-  private final CompletableFuture<Running> running = new CompletableFuture<>();
+  private final NodeAddress address;
+  private final CompletableFuture<RunningServices> running = new CompletableFuture<>();
 
   /** The services that can start only once the catalog has answered. */
-  private record Running(Jobs jobs, Routine tending, Upkeep upkeep) {
+  private record RunningServices(
+      JobService jobs, PeriodicTask ticker, ReplicaMaintenance replicaMaintenance) {
     void close() {
       jobs.close();
-      tending.close();
-      upkeep.close();
+      ticker.close();
+      replicaMaintenance.close();
     }
   }
 
   private CoordinatorNode(CoordinatorConfig config) {
-    OriginFile joined = OriginFile.in(config.data(), config.secrets().clusterId());
-    transport = new Transport(config.secrets());
+    CatalogOriginFile joined = CatalogOriginFile.in(config.data(), config.secrets().clusterId());
+    transport = new RpcTransport(config.secrets());
     catalog =
-        new RemoteCatalog(
-            transport, config.seeds(), RemoteCatalog.DEFAULT_PATIENCE, joined::origin);
-    logins = new Logins(catalog);
+        new RemoteCatalog(transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, joined::origin);
+    logins = new LoginAccountLookup(catalog);
     membership =
-        new Membership(catalog, transport, config.name(), config.machine(), joined::remember);
+        new ClusterMembership(
+            catalog, transport, config.name(), config.machine(), joined::remember);
     try {
       address = transport.serve(config.listen(), membership.service());
     } catch (StowageException e) {
@@ -73,14 +74,15 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   /** Likewise, with engines besides the native one, by the names that {@code SET engine} takes. */
-  public static CoordinatorNode start(CoordinatorConfig config, Map<String, Engine> otherEngines) {
+  public static CoordinatorNode start(
+      CoordinatorConfig config, Map<String, ExecutionEngine> otherEngines) {
     CoordinatorNode node = new CoordinatorNode(config);
     Thread.ofVirtual().name("joining").start(() -> node.join(config, otherEngines));
     return node;
   }
 
   /** Where it listens for other nodes. */
-  public Address address() {
+  public NodeAddress address() {
     return address;
   }
 
@@ -93,13 +95,13 @@ public final class CoordinatorNode implements AutoCloseable {
    * A session for one connection. Until it {@link #isUp()}, this throws 57P03 and not a refusal,
    * which would tell a client that is resending a job that the job published nothing.
    */
-  public Session session(Principal user) {
+  public ClientSession session(UserIdentity user) {
     requireUp();
-    return new Session(user, running.resultNow().jobs());
+    return new ClientSession(user, running.resultNow().jobs());
   }
 
   /** What a created user's password is checked against. Throws 57P03 if that cannot be known. */
-  public Optional<Account> accountOf(String user) {
+  public Optional<LoginAccount> accountOf(String user) {
     requireUp();
     return logins.accountOf(user);
   }
@@ -116,37 +118,39 @@ public final class CoordinatorNode implements AutoCloseable {
     return catalog;
   }
 
-  private void join(CoordinatorConfig config, Map<String, Engine> otherEngines) {
-    var warm = CompletableFuture.runAsync(WarmUp::run, Thread::startVirtualThread);
+  private void join(CoordinatorConfig config, Map<String, ExecutionEngine> otherEngines) {
+    var warm = CompletableFuture.runAsync(PlannerWarmUp::run, Thread::startVirtualThread);
     try {
       membership.start(
           config.advertise().port() == 0
-              ? new Address(config.advertise().host(), address.port())
+              ? new NodeAddress(config.advertise().host(), address.port())
               : config.advertise());
     } catch (CompletionException _) {
       // It was closed first.
       return;
     }
-    Map<String, Engine> engines = new HashMap<>(otherEngines);
-    engines.put(Terms.NATIVE, engine);
-    Jobs jobs =
-        new Jobs(
-            new CorroboratedCatalog(catalog, membership.view()),
+    Map<String, ExecutionEngine> engines = new HashMap<>(otherEngines);
+    engines.put(JobSettings.NATIVE, engine);
+    JobService jobs =
+        new JobService(
+            new WorkerConfirmedCatalog(catalog, membership.view()),
             membership.view(),
             engines,
-            new JobOptions(
-                config.maxQueued(), config.data().resolve("spools"), JobOptions.DEFAULT_PATIENCE));
-    Running started =
-        new Running(
+            new JobServiceOptions(
+                config.maxQueued(),
+                config.data().resolve("spools"),
+                JobServiceOptions.DEFAULT_PATIENCE));
+    RunningServices started =
+        new RunningServices(
             jobs,
-            new Routine(
+            new PeriodicTask(
                 "taking over jobs",
                 () -> {
-                  jobs.tend();
+                  jobs.tick();
                   return TICK;
                 }),
-            new Upkeep(catalog, membership, Pace.of(config.copyDeadline())));
-    started.tending().start();
+            new ReplicaMaintenance(catalog, membership, RepairSettings.of(config.copyDeadline())));
+    started.ticker().start();
     warm.join();
     if (!running.complete(started)) {
       started.close();

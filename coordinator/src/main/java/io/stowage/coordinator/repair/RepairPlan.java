@@ -1,6 +1,6 @@
 package io.stowage.coordinator.repair;
 
-import io.stowage.catalog.reply.Repairs;
+import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -26,12 +26,12 @@ record RepairPlan(
   record Route(WorkerId from, WorkerId to) {}
 
   /** How much each worker may still send and receive in this round. The last file may exceed it. */
-  static final class Budget {
+  static final class BandwidthBudget {
     private final long bytesPerWorker;
     private final Map<WorkerId, Long> sent = new HashMap<>();
     private final Map<WorkerId, Long> taken = new HashMap<>();
 
-    Budget(long bytesPerWorker) {
+    BandwidthBudget(long bytesPerWorker) {
       this.bytesPerWorker = bytesPerWorker;
     }
 
@@ -64,11 +64,12 @@ record RepairPlan(
    *
    * @param round breaks ties between holders, so that one that keeps failing is not always chosen
    */
-  static RepairPlan of(List<Repairs.Repair> repairs, Budget budget, int round) {
+  static RepairPlan of(
+      List<ReplicaRepairList.FileRepair> repairs, BandwidthBudget budget, int round) {
     Map<Route, List<DataFile>> transfers = new LinkedHashMap<>();
     Map<WorkerId, List<FileId>> surplus = new TreeMap<>();
-    Budget added = new Budget(Long.MAX_VALUE);
-    for (Repairs.Repair repair : repairs) {
+    BandwidthBudget added = new BandwidthBudget(Long.MAX_VALUE);
+    for (ReplicaRepairList.FileRepair repair : repairs) {
       DataFile file = repair.file();
       List<WorkerId> holders = new ArrayList<>(file.holders());
       Collections.rotate(holders, round);

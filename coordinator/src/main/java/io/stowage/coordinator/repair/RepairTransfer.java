@@ -1,17 +1,17 @@
 package io.stowage.coordinator.repair;
 
-import io.stowage.catalog.placement.Topology;
-import io.stowage.catalog.request.Copies;
-import io.stowage.coordinator.membership.LoadMonitor;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.protocol.engine.Fault;
-import io.stowage.protocol.link.Pending;
-import io.stowage.protocol.link.Priority;
-import io.stowage.protocol.link.WorkerLink;
-import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.link.PendingFutures;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerApiProvider;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,10 +25,10 @@ final class RepairTransfer {
 
   private final RepairPlan.Route route;
   private final List<DataFile> files;
-  private final Priority priority;
-  private final Topology topology;
+  private final TransferPriority priority;
+  private final ClusterTopology topology;
   private final long asOf;
-  private final Pending calls = new Pending();
+  private final PendingFutures calls = new PendingFutures();
   private final List<FileId> made = new CopyOnWriteArrayList<>();
   private final List<FileId> damaged = new CopyOnWriteArrayList<>();
   private final CompletableFuture<Void> ended;
@@ -38,9 +38,9 @@ final class RepairTransfer {
   RepairTransfer(
       RepairPlan.Route route,
       List<DataFile> files,
-      Priority priority,
-      Workers workers,
-      Topology topology,
+      TransferPriority priority,
+      WorkerApiProvider workers,
+      ClusterTopology topology,
       long asOf,
       Duration now) {
     this.route = route;
@@ -53,7 +53,7 @@ final class RepairTransfer {
   }
 
   /** One damaged file does not hold up the others. */
-  private CompletableFuture<Void> copy(WorkerLink source, List<DataFile> wanted) {
+  private CompletableFuture<Void> copy(WorkerApi source, List<DataFile> wanted) {
     return calls
         .add(source.copy(wanted, route.to(), priority))
         .thenCompose(
@@ -61,13 +61,13 @@ final class RepairTransfer {
               if (fault.isEmpty()) {
                 made.addAll(wanted.stream().map(DataFile::id).toList());
               }
-              return fault.filter(Fault.BadCopy.class::isInstance).isPresent()
+              return fault.filter(TaskFault.BadReplica.class::isInstance).isPresent()
                   ? copySoundFiles(source, wanted)
                   : CompletableFuture.completedFuture(null);
             });
   }
 
-  private CompletableFuture<Void> copySoundFiles(WorkerLink source, List<DataFile> wanted) {
+  private CompletableFuture<Void> copySoundFiles(WorkerApi source, List<DataFile> wanted) {
     return calls
         .add(source.verify(wanted))
         .thenCompose(
@@ -89,7 +89,7 @@ final class RepairTransfer {
     return files;
   }
 
-  Priority priority() {
+  TransferPriority priority() {
     return priority;
   }
 
@@ -102,8 +102,8 @@ final class RepairTransfer {
   }
 
   /** Gives the transfer up if it has taken too long, unless a busy link explains that. */
-  void cancelIfStuck(LoadMonitor load, Duration now) {
-    Duration patience = LEAST_WAIT.plus(Pace.timeFor(bytes(), SLOWEST_BYTES_PER_SECOND));
+  void cancelIfStuck(WorkerLoadMonitor load, Duration now) {
+    Duration patience = LEAST_WAIT.plus(RepairSettings.timeFor(bytes(), SLOWEST_BYTES_PER_SECOND));
     if (load.link(route.from()).isBusy() || load.link(route.to()).isBusy()) {
       patienceFrom = now;
     } else if (now.minus(patienceFrom).compareTo(patience) > 0) {
@@ -116,12 +116,12 @@ final class RepairTransfer {
   }
 
   /** The copies that the target has gained. */
-  Stream<Copies> made() {
-    return FuzzResults.of(route.to(), made, topology, asOf);
+  Stream<ReplicaReport> made() {
+    return ReplicaChangeReport.of(route.to(), made, topology, asOf);
   }
 
   /** The copies that the source has found damaged. */
-  Stream<Copies> damaged() {
-    return FuzzResults.of(route.from(), damaged, topology, asOf);
+  Stream<ReplicaReport> damaged() {
+    return ReplicaChangeReport.of(route.from(), damaged, topology, asOf);
   }
 }

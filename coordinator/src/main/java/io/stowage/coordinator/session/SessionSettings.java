@@ -1,15 +1,15 @@
 package io.stowage.coordinator.session;
 
-import io.stowage.coordinator.order.Terms;
-import io.stowage.coordinator.reply.RowStream;
-import io.stowage.model.access.Principal;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.optimizer.Planner;
-import io.stowage.sql.statement.Statement;
+import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -33,57 +33,59 @@ final class SessionSettings {
           "a session may have %d settings of %d characters; RESET some, or shorten this one"
               .formatted(MOST_SETTINGS, MOST_CHARS));
     }
-    Setting setting = Setting.named(name);
+    SettingDefinition setting = SettingDefinition.named(name);
     values.put(setting.name(), setting.accept(value));
   }
 
   /** Resets one setting, or all of them if no name is given. */
   void reset(Optional<String> name) {
-    name.ifPresentOrElse(one -> values.remove(Setting.named(one).name()), values::clear);
+    name.ifPresentOrElse(one -> values.remove(SettingDefinition.named(one).name()), values::clear);
   }
 
-  static List<Field> fields(Statement.ShowSetting show) {
+  static List<Field> fields(SqlStatement.ShowSetting show) {
     return show.name()
-        .map(name -> Stream.of(Setting.named(name).name()))
+        .map(name -> Stream.of(SettingDefinition.named(name).name()))
         .orElseGet(() -> Stream.of("name", "setting"))
         .map(name -> new Field(name, DataType.TEXT))
         .toList();
   }
 
-  RowStream show(Statement.ShowSetting show) {
+  ResultRowStream show(SqlStatement.ShowSetting show) {
     Stream<Stream<String>> rows =
         show.name()
-            .map(name -> Stream.of(Stream.of(get(Setting.named(name)))))
+            .map(name -> Stream.of(Stream.of(get(SettingDefinition.named(name)))))
             .orElseGet(
-                () -> Setting.ALL.stream().map(setting -> Stream.of(setting.name(), get(setting))));
-    return RowStream.of(
+                () ->
+                    SettingDefinition.ALL.stream()
+                        .map(setting -> Stream.of(setting.name(), get(setting))));
+    return ResultRowStream.of(
         fields(show), rows.map(row -> row.<Value>map(Value.Text::new).toList()).toList());
   }
 
   Map<String, String> reported() {
-    return Setting.ALL.stream()
-        .filter(Setting::reported)
-        .collect(Collectors.toMap(Setting::name, this::get));
+    return SettingDefinition.ALL.stream()
+        .filter(SettingDefinition::reported)
+        .collect(Collectors.toMap(SettingDefinition::name, this::get));
   }
 
   Optional<Duration> timeout() {
-    return Optional.of(Duration.ofMillis(Long.parseLong(get(Setting.TIMEOUT))))
+    return Optional.of(Duration.ofMillis(Long.parseLong(get(SettingDefinition.TIMEOUT))))
         .filter(Duration::isPositive);
   }
 
   /** The settings for the next statement. A job consumes the job key. */
-  Terms take(Principal user, boolean isJob) {
+  JobSettings take(UserIdentity user, boolean isJob) {
     Optional<String> key =
-        Optional.ofNullable(isJob ? values.remove(Setting.JOB_KEY.name()) : null);
-    return new Terms(
+        Optional.ofNullable(isJob ? values.remove(SettingDefinition.JOB_KEY.name()) : null);
+    return new JobSettings(
         user,
         key.filter(text -> !text.isEmpty()),
-        Planner.valueOf(get(Setting.PLANNER).toUpperCase(Locale.ROOT)),
-        get(Setting.BROADCAST).equals("on"),
-        get(Setting.ENGINE));
+        PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
+        get(SettingDefinition.BROADCAST).equals("on"),
+        get(SettingDefinition.ENGINE));
   }
 
-  private String get(Setting setting) {
+  private String get(SettingDefinition setting) {
     return values.getOrDefault(setting.name(), setting.initial());
   }
 }

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
-import io.stowage.coordinator.job.Client;
-import io.stowage.coordinator.job.TestCluster;
-import io.stowage.model.access.Principal;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Secrets;
+import io.stowage.coordinator.lifecycle.InMemoryTestCluster;
+import io.stowage.coordinator.lifecycle.SessionTestClient;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.node.WorkerConfig;
 import io.stowage.worker.node.WorkerNode;
 import java.io.IOException;
@@ -22,34 +22,35 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** The real catalog, workers and coordinators, over sockets. */
 class CoordinatorNodeTest {
-  private static final Address ANY = Address.loopback(0);
+  private static final NodeAddress ANY = NodeAddress.loopback(0);
 
-  private final Secrets secrets = Secrets.generate();
+  private final ClusterSecrets secrets = ClusterSecrets.generate();
 
   @TempDir Path folder;
 
   @Test
   void aCoordinatorWaitsForTheCatalogAndItsSuccessorKnowsItsKeys() throws IOException {
-    Address seed = freeAddress();
+    NodeAddress seed = freeAddress();
     String job =
         "SET job_key = 'k'; CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 100) g(i)";
     try (CoordinatorNode first = coordinator("c0", seed)) {
-      assertThatThrownBy(() -> first.session(Principal.ADMIN))
+      assertThatThrownBy(() -> first.session(UserIdentity.ADMIN))
           .hasMessageContaining("try again shortly");
       try (var _ = catalog(seed);
           WorkerNode w0 = worker("w0", first.address(), seed);
           WorkerNode w1 = worker("w1", first.address(), seed)) {
-        TestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
-        assertThat(new Client(first.session(Principal.ADMIN)).run(job)).isEqualTo("SELECT 100");
+        InMemoryTestCluster.eventually(() -> first.isUp() && w0.isUp() && w1.isUp());
+        assertThat(new SessionTestClient(first.session(UserIdentity.ADMIN)).run(job))
+            .isEqualTo("SELECT 100");
         try (CoordinatorNode second = coordinator("c1", seed)) {
-          TestCluster.eventually(second::isUp);
-          Client client = new Client(second.session(Principal.ADMIN));
+          InMemoryTestCluster.eventually(second::isUp);
+          SessionTestClient client = new SessionTestClient(second.session(UserIdentity.ADMIN));
           assertThat(client.run(job)).isEqualTo("SELECT 100");
           assertThat(client.run("SELECT sum(k), max(j.coordinator) FROM t, system.jobs j"))
               .isEqualTo("5050|c0");
         }
         assertThat(
-                new Client(first.session(Principal.ADMIN))
+                new SessionTestClient(first.session(UserIdentity.ADMIN))
                     .run("SELECT name, machine, state FROM system.nodes WHERE role = 'catalog'"))
             .isEqualTo("m0|box|up");
       }
@@ -58,27 +59,27 @@ class CoordinatorNodeTest {
 
   @Test
   void aWorkerThatKnowsOnlyADeadCoordinatorLearnsOfANewOneFromTheCatalog() throws IOException {
-    Address seed = freeAddress();
+    NodeAddress seed = freeAddress();
     try (var _ = catalog(seed)) {
-      Address old;
+      NodeAddress old;
       try (CoordinatorNode dead = coordinator("c0", seed)) {
-        TestCluster.eventually(dead::isUp);
+        InMemoryTestCluster.eventually(dead::isUp);
         old = dead.address();
       }
       try (WorkerNode worker = worker("w0", old, seed);
           CoordinatorNode moved = coordinator("c0", seed)) {
-        TestCluster.eventually(() -> moved.isUp() && worker.isUp());
+        InMemoryTestCluster.eventually(() -> moved.isUp() && worker.isUp());
       }
     }
   }
 
-  private CatalogServer catalog(Address seed) {
+  private CatalogServer catalog(NodeAddress seed) {
     return CatalogServer.start(
         new CatalogConfig(
             "m0", "box", seed, seed, List.of(seed), folder.resolve("catalog"), secrets, true));
   }
 
-  private CoordinatorNode coordinator(String name, Address seed) {
+  private CoordinatorNode coordinator(String name, NodeAddress seed) {
     return CoordinatorNode.start(
         new CoordinatorConfig(
             name,
@@ -92,7 +93,7 @@ class CoordinatorNodeTest {
             Duration.ofHours(1)));
   }
 
-  private WorkerNode worker(String name, Address coordinator, Address seed) {
+  private WorkerNode worker(String name, NodeAddress coordinator, NodeAddress seed) {
     return WorkerNode.start(
         new WorkerConfig(
             name,
@@ -108,9 +109,9 @@ class CoordinatorNodeTest {
             secrets));
   }
 
-  private static Address freeAddress() throws IOException {
+  private static NodeAddress freeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0)) {
-      return Address.loopback(socket.getLocalPort());
+      return NodeAddress.loopback(socket.getLocalPort());
     }
   }
 }

@@ -2,8 +2,8 @@ package io.stowage.coordinator.repair;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.reply.Repairs;
-import io.stowage.model.layout.Interval;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -16,17 +16,19 @@ class RepairPlanTest {
   private static final WorkerId B = new WorkerId("b");
   private static final WorkerId C = new WorkerId("c");
 
-  private static List<Repairs.Repair> repairs(int count, long size) {
+  private static List<ReplicaRepairList.FileRepair> repairs(int count, long size) {
     return IntStream.range(0, count)
         .mapToObj(
-            i -> new DataFile(new FileId(1, i, 0), Interval.ALL, 0, 1, size, 0, List.of(A, B)))
-        .map(file -> new Repairs.Repair("t", file, 2, List.of(C), List.of()))
+            i ->
+                new DataFile(
+                    new FileId(1, i, 0), RoutingInterval.ALL, 0, 1, size, 0, List.of(A, B)))
+        .map(file -> new ReplicaRepairList.FileRepair("t", file, 2, List.of(C), List.of()))
         .toList();
   }
 
   @Test
   void takesTheFirstRepairsUpToTheBudgetFromAllHolders() {
-    RepairPlan plan = RepairPlan.of(repairs(10, 25), new RepairPlan.Budget(100), 0);
+    RepairPlan plan = RepairPlan.of(repairs(10, 25), new RepairPlan.BandwidthBudget(100), 0);
     assertThat(plan.transfers().values()).allSatisfy(files -> assertThat(files).hasSize(2));
     assertThat(
             plan.transfers().values().stream().flatMap(List::stream).map(file -> file.id().task()))
@@ -36,9 +38,9 @@ class RepairPlanTest {
 
   @Test
   void aFileLargerThanTheBudgetMovesAndFromAnotherHolderNextTime() {
-    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.Budget(100), 0).transfers())
+    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), 0).transfers())
         .containsOnlyKeys(new RepairPlan.Route(A, C));
-    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.Budget(100), 1).transfers())
+    assertThat(RepairPlan.of(repairs(1, 900), new RepairPlan.BandwidthBudget(100), 1).transfers())
         .containsOnlyKeys(new RepairPlan.Route(B, C));
   }
 }

@@ -1,10 +1,10 @@
 package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Coalesce;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
-import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.HashAggregate;
@@ -15,17 +15,19 @@ import org.jspecify.annotations.Nullable;
  * Aggregates all of its input in a hash table, and spills to disk if the groups do not fit in
  * memory.
  */
-public final class HashAggregateOperator extends Pipe {
+public final class HashAggregateOperator extends SingleInputOperator {
   private final List<Column> columns;
-  private final Aggregation aggregation;
-  private final Buckets buckets;
+  private final SpillingHashAggregation aggregation;
+  private final AggregateInputPartitioner partitioner;
   private boolean loaded;
 
-  public HashAggregateOperator(TaskContext context, HashAggregate plan, Operator input) {
-    super(Accumulators.bounded(plan.aggregate(), new Coalesce(input)));
+  public HashAggregateOperator(TaskContext context, HashAggregate plan, BatchOperator input) {
+    super(AggregateAccumulatorSet.bounded(plan.aggregate(), new CoalesceBatchesOperator(input)));
     columns = plan.columns(List.of(input.columns()));
-    aggregation = new Aggregation(context, plan.aggregate(), input.columns());
-    buckets = new Buckets(context, plan.aggregate().telling(), input.columns(), aggregation::add);
+    aggregation = new SpillingHashAggregation(context, plan.aggregate(), input.columns());
+    partitioner =
+        new AggregateInputPartitioner(
+            context, plan.aggregate().distinguishingKeys(), input.columns(), aggregation::add);
   }
 
   @Override
@@ -37,14 +39,14 @@ public final class HashAggregateOperator extends Pipe {
   public @Nullable Batch next() {
     if (!loaded) {
       for (Batch batch = input.next(); batch != null; batch = input.next()) {
-        buckets.add(batch);
+        partitioner.add(batch);
       }
       input.close();
-      buckets.finish();
+      partitioner.finish();
       loaded = true;
     }
     Batch results = aggregation.next();
-    while (results == null && buckets.passNext()) {
+    while (results == null && partitioner.passNext()) {
       results = aggregation.next();
     }
     if (results == null) {
@@ -55,6 +57,6 @@ public final class HashAggregateOperator extends Pipe {
 
   @Override
   public void close() {
-    Resource.closeAll(List.of(aggregation, buckets, input));
+    CloseableResource.closeAll(List.of(aggregation, partitioner, input));
   }
 }

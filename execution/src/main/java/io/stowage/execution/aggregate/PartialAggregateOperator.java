@@ -2,11 +2,11 @@ package io.stowage.execution.aggregate;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
-import io.stowage.execution.hash.GroupTable;
-import io.stowage.execution.memory.Reservation;
-import io.stowage.execution.operator.Columns;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.hash.GroupIdHashTable;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
@@ -23,14 +23,15 @@ import org.jspecify.annotations.Nullable;
  * Pre-aggregates rows before an exchange, and guarantees that its output is never larger than its
  * input.
  *
- * <p>The input is consumed as a series of {@link Trial}s. For each trial the operator returns
- * either the aggregate states or the original rows, whichever are smaller. A trial ends when memory
- * is refused, so nothing is ever spilled. After a trial that did not reduce the data, rows are
- * passed through unaggregated for a while, and the pause doubles with each further such trial.
+ * <p>The input is consumed as a series of {@link PartialAggregationTrial}s. For each trial the
+ * operator returns either the aggregate states or the original rows, whichever are smaller. A trial
+ * ends when memory is refused, so nothing is ever spilled. After a trial that did not reduce the
+ * data, rows are passed through unaggregated for a while, and the pause doubles with each further
+ * such trial.
  */
-public final class PartialAggregateOperator extends Pipe {
+public final class PartialAggregateOperator extends SingleInputOperator {
   /** A trial is abandoned if almost all keys are still distinct after this many rows. */
-  private static final int FIRST_VERDICT_ROWS = 1 << 16;
+  private static final int ROWS_BEFORE_FIRST_CHECK = 1 << 16;
 
   private static final double HOPELESS_GROUPS_PER_ROW = 0.9;
   private static final int MOST_HELD_ROWS = 1 << 20;
@@ -40,14 +41,14 @@ public final class PartialAggregateOperator extends Pipe {
   private final Aggregate aggregate;
   private final List<Column> columns;
   private final int[] inputs;
-  private final Reservation memory;
+  private final MemoryReservation memory;
   private Iterator<Batch> output = Collections.emptyIterator();
   private @Nullable Batch refused;
   private long rowsToPass;
   private int pauseInTrials = FIRST_PAUSE_IN_TRIALS;
 
-  public PartialAggregateOperator(TaskContext context, PartialAggregate plan, Operator input) {
-    super(Accumulators.bounded(plan.aggregate(), input));
+  public PartialAggregateOperator(TaskContext context, PartialAggregate plan, BatchOperator input) {
+    super(AggregateAccumulatorSet.bounded(plan.aggregate(), input));
     aggregate = plan.aggregate();
     columns = plan.columns(List.of(input.columns()));
     inputs = input.positionsOf(aggregate.inputs());
@@ -71,7 +72,7 @@ public final class PartialAggregateOperator extends Pipe {
         rowsToPass -= first.rows();
         return passedThrough(first);
       }
-      output = settle(runTrial(first));
+      output = outputOf(runTrial(first));
     }
     return output.next();
   }
@@ -86,34 +87,35 @@ public final class PartialAggregateOperator extends Pipe {
     return batch == null ? null : batch.project(inputs);
   }
 
-  private Trial runTrial(Batch first) {
-    Trial trial = new Trial(aggregate);
+  private PartialAggregationTrial runTrial(Batch first) {
+    PartialAggregationTrial trial = new PartialAggregationTrial(aggregate);
     for (Batch batch = first; batch != null; batch = read()) {
       if (!trial.offer(batch)) {
         refused = batch;
         break;
       }
       long bytes = trial.bytes();
-      if (bytes > GroupTable.LARGEST_BYTES || !memory.tryResize(bytes) || isHopeless(trial)) {
+      if (bytes > GroupIdHashTable.LARGEST_BYTES || !memory.tryResize(bytes) || isHopeless(trial)) {
         break;
       }
     }
     return trial;
   }
 
-  private static boolean isHopeless(Trial trial) {
+  private static boolean isHopeless(PartialAggregationTrial trial) {
     boolean distinct = trial.groups().size() > HOPELESS_GROUPS_PER_ROW * trial.rows();
-    return !trial.isCommitted() && trial.rows() >= (distinct ? FIRST_VERDICT_ROWS : MOST_HELD_ROWS);
+    return !trial.isCommitted()
+        && trial.rows() >= (distinct ? ROWS_BEFORE_FIRST_CHECK : MOST_HELD_ROWS);
   }
 
-  private Iterator<Batch> settle(Trial trial) {
-    if (!trial.pays()) {
+  private Iterator<Batch> outputOf(PartialAggregationTrial trial) {
+    if (!trial.statesAreSmaller()) {
       rowsToPass = pauseInTrials * trial.rows();
       pauseInTrials = Math.min(2 * pauseInTrials, LONGEST_PAUSE_IN_TRIALS);
-      return trial.held().stream().map(this::passedThrough).iterator();
+      return trial.bufferedRows().stream().map(this::passedThrough).iterator();
     }
     pauseInTrials = FIRST_PAUSE_IN_TRIALS;
-    Groups groups = trial.groups();
+    InMemoryAggregationTable groups = trial.groups();
     return IntStream.iterate(0, from -> from < groups.size(), groups::endOfBatch)
         .mapToObj(from -> stateRows(groups, from, groups.endOfBatch(from)))
         .iterator();
@@ -123,11 +125,13 @@ public final class PartialAggregateOperator extends Pipe {
     return rows.beside(nulls(inputs.length, columns.size(), rows.rows()));
   }
 
-  private Batch stateRows(Groups groups, int from, int to) {
+  private Batch stateRows(InMemoryAggregationTable groups, int from, int to) {
     int rows = to - from;
     List<Column> keys = aggregate.keys();
     Batch distinctKeys =
-        groups.keys(from, to).project(Columns.positions(keys.stream().distinct().toList(), keys));
+        groups
+            .keys(from, to)
+            .project(ColumnPositions.positions(keys.stream().distinct().toList(), keys));
     return distinctKeys
         .beside(nulls(distinctKeys.width(), inputs.length, rows))
         .beside(Batch.of(rows, Vector.constant(DataType.BOOLEAN, Value.TRUE, rows)))
@@ -135,7 +139,7 @@ public final class PartialAggregateOperator extends Pipe {
   }
 
   private Batch nulls(int fromColumn, int toColumn, int rows) {
-    return Batch.allNull(Columns.types(columns.subList(fromColumn, toColumn)), rows);
+    return Batch.allNull(ColumnPositions.types(columns.subList(fromColumn, toColumn)), rows);
   }
 
   private void release() {

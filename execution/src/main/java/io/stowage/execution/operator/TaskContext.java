@@ -1,10 +1,10 @@
 package io.stowage.execution.operator;
 
 import io.stowage.execution.memory.MemoryPool;
-import io.stowage.execution.memory.Reservation;
-import io.stowage.model.limit.TempSpace;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.limit.WorkLimits;
-import io.stowage.model.stage.Counters;
+import io.stowage.model.stage.TaskCounters;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -17,19 +17,23 @@ import java.util.Set;
  * thread uses it. Closing it releases whatever the operators have not released themselves, so an
  * error at any point leaks nothing.
  */
-public final class TaskContext implements Resource {
+public final class TaskContext implements CloseableResource {
   private final MemoryPool pool;
   private final Path spillFolder;
-  private final TempSpace.Account tempAccount;
-  private final Cancellation cancellation;
-  private final List<Reservation> reservations = new ArrayList<>();
-  private final Set<Resource> resources = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final TempSpaceTracker.UserAllowance tempAccount;
+  private final CancellationToken cancellation;
+  private final List<MemoryReservation> reservations = new ArrayList<>();
+  private final Set<CloseableResource> resources =
+      Collections.newSetFromMap(new IdentityHashMap<>());
   private long scannedRows;
   private long sortedRows;
   private long spilledBytes;
 
   public TaskContext(
-      MemoryPool pool, Path spillFolder, TempSpace.Account tempAccount, Cancellation cancellation) {
+      MemoryPool pool,
+      Path spillFolder,
+      TempSpaceTracker.UserAllowance tempAccount,
+      CancellationToken cancellation) {
     this.tempAccount = tempAccount;
     this.pool = pool;
     this.spillFolder = spillFolder;
@@ -38,12 +42,12 @@ public final class TaskContext implements Resource {
 
   /** A context that nobody cancels. */
   public TaskContext(MemoryPool pool, Path spillFolder) {
-    this(pool, spillFolder, TempSpace.Account.UNLIMITED, new Cancellation());
+    this(pool, spillFolder, TempSpaceTracker.UserAllowance.UNLIMITED, new CancellationToken());
   }
 
   /** A new, empty reservation. It is remembered until the task ends: reuse it across groups. */
-  public Reservation reserve() {
-    Reservation reservation = new Reservation(pool);
+  public MemoryReservation reserve() {
+    MemoryReservation reservation = new MemoryReservation(pool);
     reservations.add(reservation);
     return reservation;
   }
@@ -56,17 +60,17 @@ public final class TaskContext implements Resource {
     return spillFolder;
   }
 
-  public TempSpace.Account tempAccount() {
+  public TempSpaceTracker.UserAllowance tempAccount() {
     return tempAccount;
   }
 
   /** Closes a resource when the task ends, unless it has been {@linkplain #disown disowned}. */
-  public <R extends Resource> R own(R resource) {
+  public <R extends CloseableResource> R own(R resource) {
     resources.add(resource);
     return resource;
   }
 
-  public void disown(Resource resource) {
+  public void disown(CloseableResource resource) {
     resources.remove(resource);
   }
 
@@ -95,17 +99,17 @@ public final class TaskContext implements Resource {
   /**
    * The work done so far. Deliveries and copies of output files are counted by whoever makes them.
    */
-  public Counters counters() {
-    return new Counters(scannedRows, sortedRows, spilledBytes, 0, 0, 0, 0);
+  public TaskCounters counters() {
+    return new TaskCounters(scannedRows, sortedRows, spilledBytes, 0, 0, 0, 0);
   }
 
   @Override
   public void close() {
     try {
-      Resource.closeAll(List.copyOf(resources));
+      CloseableResource.closeAll(List.copyOf(resources));
     } finally {
       resources.clear();
-      reservations.forEach(Reservation::close);
+      reservations.forEach(MemoryReservation::close);
     }
   }
 }

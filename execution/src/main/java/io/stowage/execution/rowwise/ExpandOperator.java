@@ -1,11 +1,11 @@
 package io.stowage.execution.rowwise;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Columns;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.plan.Expand;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -14,14 +14,14 @@ import org.jspecify.annotations.Nullable;
  * Returns each input batch once for each variant of the plan, as GROUPING SETS need. The copies
  * share the batch's vectors.
  */
-public final class ExpandOperator extends Pipe {
-  private final List<List<Operand>> variants;
+public final class ExpandOperator extends SingleInputOperator {
+  private final List<List<ColumnOrLiteral>> variants;
   private final List<Column> columns;
   private final int[] kept;
   private @Nullable Batch batch;
   private int variant;
 
-  public ExpandOperator(Expand plan, Operator input) {
+  public ExpandOperator(Expand plan, BatchOperator input) {
     super(input);
     this.variants = plan.variants();
     this.columns = plan.columns(List.of(input.columns()));
@@ -41,7 +41,7 @@ public final class ExpandOperator extends Pipe {
     if (batch == null) {
       return null;
     }
-    Batch varied = Columns.vectors(variants.get(variant), input.columns(), batch);
+    Batch varied = ColumnPositions.vectors(variants.get(variant), input.columns(), batch);
     variant = (variant + 1) % variants.size();
     return batch.project(kept).beside(varied);
   }

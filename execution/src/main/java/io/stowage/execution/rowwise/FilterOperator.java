@@ -1,23 +1,23 @@
 package io.stowage.execution.rowwise;
 
-import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.plan.Filter;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the rows for which a condition is true. Columns are gathered only when they are read. */
-public final class FilterOperator extends Pipe {
+public final class FilterOperator extends SingleInputOperator {
   private final UnaryOperator<Batch> filter;
 
-  public FilterOperator(Filter plan, Operator input) {
-    this(RowFilter.compile(plan.condition(), input.columns())::apply, input);
+  public FilterOperator(Filter plan, BatchOperator input) {
+    this(CompiledFilter.compile(plan.condition(), input.columns())::apply, input);
   }
 
   /** Keeps the rows that a function selects of each batch. */
-  public FilterOperator(UnaryOperator<Batch> filter, Operator input) {
+  public FilterOperator(UnaryOperator<Batch> filter, BatchOperator input) {
     super(input);
     this.filter = filter;
   }

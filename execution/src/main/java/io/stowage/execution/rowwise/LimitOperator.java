@@ -1,16 +1,16 @@
 package io.stowage.execution.rowwise;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Skips some rows, returns some, and then closes its input without reading the rest. */
-public final class LimitOperator extends Pipe {
+public final class LimitOperator extends SingleInputOperator {
   private long toSkip;
   private long toReturn;
 
-  public LimitOperator(long offset, long count, Operator input) {
+  public LimitOperator(long offset, long count, BatchOperator input) {
     super(input);
     this.toSkip = offset;
     this.toReturn = count;

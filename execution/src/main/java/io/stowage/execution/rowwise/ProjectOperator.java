@@ -1,9 +1,9 @@
 package io.stowage.execution.rowwise;
 
-import io.stowage.columns.expression.Projection;
+import io.stowage.columns.expression.CompiledProjection;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Project;
@@ -11,36 +11,37 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Computes each batch's new columns from its old ones. */
-public final class ProjectOperator extends Pipe {
+public final class ProjectOperator extends SingleInputOperator {
   private final List<Column> columns;
-  private final Step projection;
+  private final BatchProjection projection;
   private Batch batch = Batch.of(0);
   private int position;
 
   /** Computes the new columns for at least one of a batch's rows, from a given one on. */
-  private interface Step {
+  private interface BatchProjection {
     Batch apply(Batch batch, int from);
   }
 
-  private ProjectOperator(List<Column> columns, Step projection, Operator input) {
+  private ProjectOperator(List<Column> columns, BatchProjection projection, BatchOperator input) {
     super(input);
     this.columns = columns;
     this.projection = projection;
   }
 
-  public static Operator of(Project plan, Operator input) {
+  public static BatchOperator of(Project plan, BatchOperator input) {
     List<Expr> values = plan.assignments().stream().map(Project.Assignment::value).toList();
     List<Column> columns = plan.columns(List.of(input.columns()));
-    return new ProjectOperator(columns, Projection.compile(values, input.columns())::apply, input);
+    return new ProjectOperator(
+        columns, CompiledProjection.compile(values, input.columns())::apply, input);
   }
 
   /** The input's columns at {@code positions}, under the names {@code columns}. */
-  public static Operator picking(List<Column> columns, int[] positions, Operator input) {
+  public static BatchOperator picking(List<Column> columns, int[] positions, BatchOperator input) {
     return new ProjectOperator(columns, (batch, _) -> batch.project(positions), input);
   }
 
   /** Some of the input's columns, perhaps repeated. */
-  public static Operator keeping(List<Column> columns, Operator input) {
+  public static BatchOperator keeping(List<Column> columns, BatchOperator input) {
     return picking(columns, input.positionsOf(columns), input);
   }
 

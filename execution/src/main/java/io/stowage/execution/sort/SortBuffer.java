@@ -44,13 +44,13 @@ final class SortBuffer {
    */
   long peakBytes() {
     long widest = Arrays.stream(columnBytes).max().orElse(0);
-    return rowBytes() + Math.max(widest, (long) RowSorter.BYTES_PER_ROW * rows);
+    return rowBytes() + Math.max(widest, (long) RadixRowSorter.BYTES_PER_ROW * rows);
   }
 
   /** Sorts the rows, and leaves the buffer empty. */
-  Permuted sort(Ordering ordering) {
+  SortedRowIterator sort(BatchSortOrder ordering) {
     if (rows == 0) {
-      return Permuted.NONE;
+      return SortedRowIterator.NONE;
     }
     List<Vector> whole = new ArrayList<>();
     for (List<Vector> parts : columns) {

@@ -1,10 +1,10 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Coalesce;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
-import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Sort;
@@ -12,22 +12,22 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Sorts all of its input, on disk if it must. */
-public final class SortOperator extends Pipe {
+public final class SortOperator extends SingleInputOperator {
   private final TaskContext context;
-  private final ExternalSort sort;
+  private final ExternalSorter sort;
   private boolean loaded;
 
-  private SortOperator(TaskContext context, List<SortKey> order, Operator input) {
+  private SortOperator(TaskContext context, List<SortKey> order, BatchOperator input) {
     super(input);
     this.context = context;
-    this.sort = new ExternalSort(context, columns(), new Ordering(order, columns()));
+    this.sort = new ExternalSorter(context, columns(), new BatchSortOrder(order, columns()));
   }
 
   /** The operator for a sort: one that streams, if the input is sorted in part. */
-  public static Operator of(TaskContext context, Sort plan, Operator input) {
+  public static BatchOperator of(TaskContext context, Sort plan, BatchOperator input) {
     return plan.presorted() == 0
-        ? new SortOperator(context, plan.order(), new Coalesce(input))
-        : new SegmentedSort(context, plan, new Coalesce(input));
+        ? new SortOperator(context, plan.order(), new CoalesceBatchesOperator(input))
+        : new IncrementalSortOperator(context, plan, new CoalesceBatchesOperator(input));
   }
 
   @Override
@@ -45,6 +45,6 @@ public final class SortOperator extends Pipe {
 
   @Override
   public void close() {
-    Resource.closeAll(List.of(sort, input));
+    CloseableResource.closeAll(List.of(sort, input));
   }
 }

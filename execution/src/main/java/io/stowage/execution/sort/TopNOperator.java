@@ -1,9 +1,9 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
-import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.plan.TopN;
 import java.util.ArrayList;
@@ -16,20 +16,20 @@ import org.jspecify.annotations.Nullable;
  * candidates. If the candidates outgrow memory, this turns into an external sort of which only the
  * start is read.
  */
-public final class TopNOperator extends Pipe {
+public final class TopNOperator extends SingleInputOperator {
   private final long count;
-  private final Ordering ordering;
-  private final ExternalSort candidates;
+  private final BatchSortOrder ordering;
+  private final ExternalSorter candidates;
   private long collected;
   private @Nullable Batch threshold;
   private boolean loaded;
   private long returned;
 
-  public TopNOperator(TaskContext context, TopN plan, Operator input) {
+  public TopNOperator(TaskContext context, TopN plan, BatchOperator input) {
     super(input);
     this.count = plan.count();
-    this.ordering = new Ordering(plan.order(), columns());
-    this.candidates = new ExternalSort(context, columns(), ordering);
+    this.ordering = new BatchSortOrder(plan.order(), columns());
+    this.candidates = new ExternalSorter(context, columns(), ordering);
   }
 
   @Override
@@ -48,7 +48,7 @@ public final class TopNOperator extends Pipe {
 
   @Override
   public void close() {
-    Resource.closeAll(List.of(candidates, input));
+    CloseableResource.closeAll(List.of(candidates, input));
   }
 
   private void collect(Batch batch) {

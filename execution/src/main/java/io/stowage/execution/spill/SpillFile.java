@@ -2,9 +2,9 @@ package io.stowage.execution.spill;
 
 import io.stowage.columns.codec.BlockCodec;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Columns;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Resource;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * number of times, also between appends and, once it is complete, by several threads. The file is
  * made by the first append, and is gone when this is closed, its task ends or the process dies.
  */
-public final class SpillFile implements Resource {
+public final class SpillFile implements CloseableResource {
   private final TaskContext context;
   private final List<Column> columns;
   private final BlockCodec codec;
@@ -39,7 +39,7 @@ public final class SpillFile implements Resource {
   public SpillFile(TaskContext context, List<Column> columns) {
     this.context = context;
     this.columns = columns;
-    this.codec = new BlockCodec(Columns.types(columns));
+    this.codec = new BlockCodec(ColumnPositions.types(columns));
   }
 
   public void append(Batch batch) {
@@ -102,13 +102,13 @@ public final class SpillFile implements Resource {
   }
 
   /** The batches so far, from the first. Closing the reader leaves the file as it is. */
-  public Operator read() {
-    return new Replay(columns, batches, this::batch, () -> {});
+  public BatchOperator read() {
+    return new BufferedBatchReader(columns, batches, this::batch, () -> {});
   }
 
   /** As {@link #read}, for the last time: the file is closed with the reader, or at its end. */
-  public Operator drain() {
-    return new Replay(columns, batches, this::batch, this);
+  public BatchOperator drain() {
+    return new BufferedBatchReader(columns, batches, this::batch, this);
   }
 
   @Override

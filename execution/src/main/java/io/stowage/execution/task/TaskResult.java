@@ -1,6 +1,6 @@
 package io.stowage.execution.task;
 
-import io.stowage.model.stage.Counters;
+import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.DataFile;
 import io.stowage.storage.write.WrittenFile;
@@ -23,7 +23,7 @@ public record TaskResult(TaskReport report, List<WrittenFile> written) {
     return new TaskReport(
         report.task(),
         report.nodes(),
-        report.counters().plus(new Counters(0, 0, 0, 0, 0, 0, replicaBytes)),
+        report.counters().plus(new TaskCounters(0, 0, 0, 0, 0, 0, replicaBytes)),
         report.fingerprint(),
         report.sample(),
         held,

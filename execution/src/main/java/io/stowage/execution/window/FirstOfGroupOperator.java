@@ -3,27 +3,27 @@ package io.stowage.execution.window;
 import io.stowage.columns.compare.RowComparator;
 import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.Coalesce;
-import io.stowage.execution.operator.KeyChanges;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.KeyChangeDetector;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.TopNPerGroup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Picks the row that comes first in an order from each run of equal keys, in one pass. */
-public final class FirstOfGroupOperator extends Pipe {
-  private final KeyChanges groups;
+public final class FirstOfGroupOperator extends SingleInputOperator {
+  private final KeyChangeDetector groups;
   private final int[] sortKeys;
   private final RowOrder order;
 
   /** The best row so far of the group that the last batch ended in. */
   private @Nullable Batch leader;
 
-  public FirstOfGroupOperator(TopNPerGroup plan, Operator input) {
-    super(new Coalesce(input));
-    groups = new KeyChanges(input.positionsOf(plan.keys()));
+  public FirstOfGroupOperator(TopNPerGroup plan, BatchOperator input) {
+    super(new CoalesceBatchesOperator(input));
+    groups = new KeyChangeDetector(input.positionsOf(plan.keys()));
     sortKeys = input.positionsOf(plan.order().stream().map(SortKey::column).toList());
     order = new RowOrder(plan.order().stream().map(SortKey::direction).toList());
   }

@@ -1,13 +1,13 @@
 package io.stowage.execution.window;
 
-import io.stowage.columns.compare.KeyPrefixes;
+import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.hash.GroupTable;
-import io.stowage.execution.memory.Reservation;
-import io.stowage.execution.operator.Columns;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
+import io.stowage.execution.hash.GroupIdHashTable;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * passes all remaining rows through once its groups outgrow memory, or turn out too small for many
  * rows to be dropped.
  */
-public final class TopNPerGroupOperator extends Pipe {
+public final class TopNPerGroupOperator extends SingleInputOperator {
   /**
    * Larger limits are not pruned, because inserting a prefix shifts all the greater ones of its
    * group.
@@ -35,7 +35,7 @@ public final class TopNPerGroupOperator extends Pipe {
   private static final int LARGEST_LIMIT = 1 << 10;
 
   private static final int ROWS_ON_TRIAL = 1 << 19;
-  private static final int ROWS_BETWEEN_SIFTS = 1 << 15;
+  private static final int ROWS_BETWEEN_PRUNINGS = 1 << 15;
 
   /** Candidates have two more columns than the input. */
   private static final int GROUP_FROM_END = 2;
@@ -45,17 +45,17 @@ public final class TopNPerGroupOperator extends Pipe {
   private final TopNPerGroup plan;
   private final int[] keys;
   private final int[] passedOn;
-  private final Reservation groupMemory;
-  private final Reservation candidateMemory;
+  private final MemoryReservation groupMemory;
+  private final MemoryReservation candidateMemory;
   private final Deque<Batch> released = new ArrayDeque<>();
   private final List<Batch> candidates = new ArrayList<>();
-  private @Nullable Standings standings;
+  private @Nullable GroupState groupState;
   private long rowsSeen;
   private long rowsHeld;
 
-  private record Standings(GroupTable groups, GroupLeaders leaders) {}
+  private record GroupState(GroupIdHashTable groups, PerGroupTopNThresholds leaders) {}
 
-  public TopNPerGroupOperator(TaskContext context, TopNPerGroup plan, Operator input) {
+  public TopNPerGroupOperator(TaskContext context, TopNPerGroup plan, BatchOperator input) {
     super(input);
     this.plan = plan;
     this.keys = input.positionsOf(plan.keys());
@@ -64,21 +64,21 @@ public final class TopNPerGroupOperator extends Pipe {
     this.candidateMemory = context.reserve();
     if (plan.limit().limit() <= LARGEST_LIMIT) {
       boolean distinct = plan.limit().kind() == WindowCall.Ranking.Kind.DENSE_RANK;
-      this.standings =
-          new Standings(
-              new GroupTable(Columns.types(plan.keys())),
-              new GroupLeaders((int) Math.max(plan.limit().limit(), 1), distinct));
+      this.groupState =
+          new GroupState(
+              new GroupIdHashTable(ColumnPositions.types(plan.keys())),
+              new PerGroupTopNThresholds((int) Math.max(plan.limit().limit(), 1), distinct));
     }
   }
 
   @Override
   public @Nullable Batch next() {
-    while (released.isEmpty() && standings != null) {
+    while (released.isEmpty() && groupState != null) {
       Batch batch = input.next();
-      if (batch == null || !absorb(batch, standings)) {
-        sift(standings.leaders());
+      if (batch == null || !absorb(batch, groupState)) {
+        pruneCandidates(groupState.leaders());
         release();
-        standings = null;
+        groupState = null;
         groupMemory.close();
       }
     }
@@ -91,7 +91,7 @@ public final class TopNPerGroupOperator extends Pipe {
 
   @Override
   public void close() {
-    standings = null;
+    groupState = null;
     candidates.clear();
     released.clear();
     groupMemory.close();
@@ -100,11 +100,11 @@ public final class TopNPerGroupOperator extends Pipe {
   }
 
   /** Processes a batch, and returns whether pruning is still worthwhile. */
-  private boolean absorb(Batch batch, Standings now) {
-    GroupLeaders leaders = now.leaders();
+  private boolean absorb(Batch batch, GroupState now) {
+    PerGroupTopNThresholds leaders = now.leaders();
     int[] groups = now.groups().insert(batch.project(keys));
     long bytes = now.groups().bytesWith(Batch.TARGET_ROWS) + leaders.bytesFor(now.groups().size());
-    if (bytes > GroupTable.LARGEST_BYTES || !groupMemory.tryResize(bytes)) {
+    if (bytes > GroupIdHashTable.LARGEST_BYTES || !groupMemory.tryResize(bytes)) {
       released.add(batch);
       return false;
     }
@@ -118,9 +118,9 @@ public final class TopNPerGroupOperator extends Pipe {
     rowsSeen += batch.rows();
     Batch extra = Batch.of(batch.rows(), LongVector.of(groupColumn), LongVector.of(prefixes));
     boolean fits = hold(batch.beside(extra), leaders);
-    if (!fits || rowsHeld > 2 * leaders.taken() + ROWS_BETWEEN_SIFTS) {
+    if (!fits || rowsHeld > 2 * leaders.taken() + ROWS_BETWEEN_PRUNINGS) {
       long before = rowsHeld;
-      sift(leaders);
+      pruneCandidates(leaders);
       if (rowsHeld > before * 3 / 4) {
         release();
       }
@@ -136,12 +136,12 @@ public final class TopNPerGroupOperator extends Pipe {
           : new long[batch.rows()];
     }
     SortKey first = plan.order().getFirst();
-    return new KeyPrefixes(first.column().type(), first.direction())
-        .of(Columns.vector(first.column(), columns(), batch));
+    return new SortKeyPrefixes(first.column().type(), first.direction())
+        .of(ColumnPositions.vector(first.column(), columns(), batch));
   }
 
   /** Keeps the rows that may be within the limit, and says whether memory was granted for them. */
-  private boolean hold(Batch batch, GroupLeaders leaders) {
+  private boolean hold(Batch batch, PerGroupTopNThresholds leaders) {
     long[] groups = ((LongVector) batch.column(batch.width() - GROUP_FROM_END)).values();
     long[] prefixes = ((LongVector) batch.column(batch.width() - PREFIX_FROM_END)).values();
     int[] rows = new int[batch.rows()];
@@ -163,7 +163,7 @@ public final class TopNPerGroupOperator extends Pipe {
   }
 
   /** Drops the candidates that later rows have beaten. */
-  private void sift(GroupLeaders leaders) {
+  private void pruneCandidates(PerGroupTopNThresholds leaders) {
     Deque<Batch> earlier = new ArrayDeque<>(candidates);
     candidates.clear();
     candidateMemory.close();

@@ -14,7 +14,7 @@ interface WindowFunction {
   }
 
   /** Reads as far ahead as the page's values need. Text is not copied until it is asked for. */
-  Values evaluate(Current page);
+  Values evaluate(CurrentWindowPage page);
 
   /** The memory that it holds beside pages. */
   default long bytes() {

@@ -3,18 +3,18 @@ package io.stowage.execution.window;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.execution.memory.Reservation;
-import io.stowage.execution.operator.BoundedBatches;
-import io.stowage.execution.operator.Coalesce;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
-import io.stowage.execution.operator.Resource;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BatchSizeLimiter;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.SingleInputOperator;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.Operand;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.limit.WorkLimits;
@@ -35,19 +35,19 @@ import org.jspecify.annotations.Nullable;
  * <p>A page of narrow rows may receive wide values from other pages, as with LEAD. So a page is
  * returned in slices, whose length depends on the longest text seen so far.
  */
-public final class WindowOperator extends Pipe {
+public final class WindowOperator extends SingleInputOperator {
   /** States of so many of the largest rows are kept even if memory is refused. */
   private static final int MOST_ROWS_IN_STATES = 4;
 
   private final TaskContext context;
   private final List<Column> columns;
   private final int[] passedOn;
-  private final Pages pages;
-  private final Groups partitions;
-  private final Groups peers;
+  private final WindowRowBuffer pages;
+  private final WindowGroupBoundaries partitions;
+  private final WindowGroupBoundaries peers;
   private final List<WindowFunction> functions;
-  private final Reservation memory;
-  private final List<Operand> texts;
+  private final MemoryReservation memory;
+  private final List<ColumnOrLiteral> texts;
   private final long literalBytes;
   private long answered;
 
@@ -57,13 +57,13 @@ public final class WindowOperator extends Pipe {
   private List<WindowFunction.Values> values = List.of();
   private int returned;
 
-  public WindowOperator(TaskContext context, Window plan, Operator input) {
+  public WindowOperator(TaskContext context, Window plan, BatchOperator input) {
     super(input);
     this.context = context;
     this.memory = context.reserve();
     this.columns = plan.columns(List.of(input.columns()));
     this.passedOn = IntStream.range(0, input.columns().size()).toArray();
-    this.texts = plan.calls().stream().<Operand>flatMap(WindowOperator::textsOf).toList();
+    this.texts = plan.calls().stream().<ColumnOrLiteral>flatMap(WindowOperator::textsOf).toList();
     this.literalBytes =
         texts.stream()
             .mapToLong(
@@ -72,14 +72,19 @@ public final class WindowOperator extends Pipe {
                         ? value.length()
                         : 0)
             .sum();
-    Operator bounded =
-        new BoundedBatches(
-            new Coalesce(input), new int[0], (long) Long.BYTES * plan.calls().size());
+    BatchOperator bounded =
+        new BatchSizeLimiter(
+            new CoalesceBatchesOperator(input),
+            new int[0],
+            (long) Long.BYTES * plan.calls().size());
     this.pages =
-        new Pages(
-            context, plan, bounded, texts.stream().flatMap(Operand::columns).distinct().toList());
-    this.partitions = new Groups(pages, Pages.Mark.PARTITION);
-    this.peers = new Groups(pages, Pages.Mark.PEERS);
+        new WindowRowBuffer(
+            context,
+            plan,
+            bounded,
+            texts.stream().flatMap(ColumnOrLiteral::columns).distinct().toList());
+    this.partitions = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PARTITION);
+    this.peers = new WindowGroupBoundaries(pages, WindowRowBuffer.BoundaryFlag.PEERS);
     this.functions = plan.calls().stream().map(call -> function(call, plan.order())).toList();
   }
 
@@ -91,7 +96,7 @@ public final class WindowOperator extends Pipe {
   @Override
   public @Nullable Batch next() {
     context.checkCancelled();
-    if (returned == page.rows() && !turnPage()) {
+    if (returned == page.rows() && !nextPage()) {
       pages.close();
       memory.close();
       return null;
@@ -109,15 +114,15 @@ public final class WindowOperator extends Pipe {
   }
 
   /** Moves on to the next page, if there is one. */
-  private boolean turnPage() {
-    Pages.Page next = pages.at(answered);
+  private boolean nextPage() {
+    WindowRowBuffer.Page next = pages.at(answered);
     if (next == null) {
       return false;
     }
     Batch batch = pages.load(next);
     partitions.advance(next, batch);
     peers.advance(next, batch);
-    Current current = new Current(next.start(), batch, partitions, peers);
+    CurrentWindowPage current = new CurrentWindowPage(next.start(), batch, partitions, peers);
     values = functions.stream().map(each -> each.evaluate(current)).toList();
     page = batch.project(passedOn);
     returned = 0;
@@ -156,37 +161,38 @@ public final class WindowOperator extends Pipe {
   }
 
   /** The operands whose text a call copies into its results. */
-  private static Stream<? extends Operand> textsOf(WindowCall call) {
+  private static Stream<? extends ColumnOrLiteral> textsOf(WindowCall call) {
     if (!call.output().type().equals(DataType.TEXT)) {
       return Stream.empty();
     }
     return switch (call) {
-      case WindowCall.Ranking _, WindowCall.Tile _ -> Stream.empty();
-      case WindowCall.Shift shift -> Stream.of(shift.argument(), shift.fallback());
-      case WindowCall.Nth nth -> Stream.of(nth.argument());
-      case WindowCall.Framed framed -> framed.aggregate().argument().stream();
+      case WindowCall.Ranking _, WindowCall.Ntile _ -> Stream.empty();
+      case WindowCall.LeadOrLag shift -> Stream.of(shift.argument(), shift.fallback());
+      case WindowCall.NthValue nth -> Stream.of(nth.argument());
+      case WindowCall.FramedAggregate framed -> framed.aggregate().argument().stream();
     };
   }
 
   @Override
   public void close() {
     memory.close();
-    Resource.closeAll(List.of(pages, input));
+    CloseableResource.closeAll(List.of(pages, input));
   }
 
   private WindowFunction function(WindowCall call, List<SortKey> order) {
     List<Column> inputs = input.columns();
     return switch (call) {
-      case WindowCall.Ranking ranking -> new Ranks(ranking.kind());
-      case WindowCall.Tile tile ->
-          current -> WindowFunction.Values.of(Ranks.tiles(current, tile.tiles()));
-      case WindowCall.Shift shift -> new ShiftedValue(shift, pages, inputs);
-      case WindowCall.Nth nth ->
-          new NthValue(nth, new Frames(nth.frame(), order, pages, inputs), pages, inputs);
-      case WindowCall.Framed framed ->
-          new FramedAggregate(
-              new Frames(framed.frame(), order, pages, inputs),
-              new SlidingState(framed, pages, inputs, this::reserveStates));
+      case WindowCall.Ranking ranking -> new RankingFunction(ranking.kind());
+      case WindowCall.Ntile tile ->
+          current -> WindowFunction.Values.of(RankingFunction.tiles(current, tile.tiles()));
+      case WindowCall.LeadOrLag shift -> new LeadLagFunction(shift, pages, inputs);
+      case WindowCall.NthValue nth ->
+          new NthValueFunction(
+              nth, new WindowFrameBounds(nth.frame(), order, pages, inputs), pages, inputs);
+      case WindowCall.FramedAggregate framed ->
+          new WindowAggregateFunction(
+              new WindowFrameBounds(framed.frame(), order, pages, inputs),
+              new SlidingFrameAggregator(framed, pages, inputs, this::reserveStates));
     };
   }
 }

@@ -5,13 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.DoubleVector;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Samples;
-import io.stowage.execution.operator.Coalesce;
-import io.stowage.execution.operator.Columns;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.operator.Pipe;
-import io.stowage.execution.sample.Scratch;
-import io.stowage.execution.sample.Streams;
+import io.stowage.columns.vector.RandomVectors;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.execution.sample.TestOperatorStreams;
+import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.execution.sort.SortOperator;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class AggregateOperatorsTest {
-  private static final List<Long> MEMORIES = List.of(4096L, 200_000L, Streams.PLENTY);
+  private static final List<Long> MEMORIES = List.of(4096L, 200_000L, TestOperatorStreams.PLENTY);
   private static final Column SEGMENT = new Column(0, "segment", DataType.BIGINT);
   private static final Column KEY = new Column(1, "key", DataType.BIGINT);
   private static final Column VALUE = new Column(2, "value", DataType.BIGINT);
@@ -56,35 +56,39 @@ class AggregateOperatorsTest {
 
   @Property(tries = 300)
   void hashAggregateAgreesWithTheDefinitions(@ForAll long seed) {
-    Samples samples = new Samples(seed);
-    RandomAggregate drawn = RandomAggregate.draw(samples);
-    RandomAggregate job = seed % 2 == 0 ? drawn : drawn.withDependentKey();
-    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
-      Operator input = Streams.source(samples, job.columns(), job.rows());
+    RandomVectors samples = new RandomVectors(seed);
+    RandomAggregateCase drawn = RandomAggregateCase.draw(samples);
+    RandomAggregateCase job = seed % 2 == 0 ? drawn : drawn.withDependentKey();
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+      BatchOperator input = TestOperatorStreams.source(samples, job.columns(), job.rows());
       List<List<Value>> rows =
-          Streams.rows(
+          TestOperatorStreams.rows(
               new HashAggregateOperator(
                   scratch.context(), new HashAggregate(job.aggregate()), input));
-      assertThat(Streams.multiset(rows)).isEqualTo(Streams.multiset(job.expected()));
+      assertThat(TestOperatorStreams.multiset(rows))
+          .isEqualTo(TestOperatorStreams.multiset(job.expected()));
     }
   }
 
   @Property(tries = 400)
   void streamAggregateAgreesAndKeepsTheOrderOfSegments(@ForAll long seed) {
-    Samples samples = new Samples(seed);
-    RandomAggregate drawn = RandomAggregate.draw(samples);
+    RandomVectors samples = new RandomVectors(seed);
+    RandomAggregateCase drawn = RandomAggregateCase.draw(samples);
     int segmentKeys = Math.min(samples.below(4), drawn.aggregate().keys().size());
-    RandomAggregate job = drawn.groupedBy(segmentKeys);
-    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
+    RandomAggregateCase job = drawn.groupedBy(segmentKeys);
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
       StreamAggregate plan =
           new StreamAggregate(job.aggregate(), job.columns().subList(0, segmentKeys));
       List<List<Value>> rows =
           withKeysAsGrouped(
               job,
               new StreamAggregateOperator(
-                  scratch.context(), plan, Streams.source(samples, job.columns(), job.rows())));
+                  scratch.context(),
+                  plan,
+                  TestOperatorStreams.source(samples, job.columns(), job.rows())));
       List<List<Value>> expected = job.expected();
-      assertThat(Streams.multiset(rows)).isEqualTo(Streams.multiset(expected));
+      assertThat(TestOperatorStreams.multiset(rows))
+          .isEqualTo(TestOperatorStreams.multiset(expected));
       assertThat(rows.stream().map(row -> row.subList(0, segmentKeys)).toList())
           .isEqualTo(expected.stream().map(row -> row.subList(0, segmentKeys)).toList());
     }
@@ -92,43 +96,44 @@ class AggregateOperatorsTest {
 
   @Property(tries = 400)
   void statesAndPassedRowsFinishAsTheRowsWouldHave(@ForAll long seed) {
-    Samples samples = new Samples(seed);
-    RandomAggregate job = RandomAggregate.draw(samples);
-    Aggregate aggregate = RandomAggregate.withStates(job.aggregate());
+    RandomVectors samples = new RandomVectors(seed);
+    RandomAggregateCase job = RandomAggregateCase.draw(samples);
+    Aggregate aggregate = RandomAggregateCase.withStates(job.aggregate());
     PartialAggregate partial = new PartialAggregate(aggregate);
     List<Column> shipped = partial.columns(List.of());
     List<Batch> batches = new ArrayList<>();
     int cut = samples.below(job.rows().size() / 10 + 1);
     for (List<List<Value>> part :
         List.of(job.rows().subList(0, cut), job.rows().subList(cut, job.rows().size()))) {
-      try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
-        batches.addAll(shrink(scratch, partial, Streams.source(samples, job.columns(), part)));
+      try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+        batches.addAll(
+            shrink(scratch, partial, TestOperatorStreams.source(samples, job.columns(), part)));
       }
     }
-    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
-      Operator mixed = new Coalesce(Operator.of(shipped, batches));
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+      BatchOperator mixed = new CoalesceBatchesOperator(BatchOperator.of(shipped, batches));
       List<SortKey> order = aggregate.keys().stream().map(SortKey::ascending).toList();
-      Operator finish =
+      BatchOperator finish =
           order.isEmpty() || samples.below(2) == 0
               ? new HashAggregateOperator(scratch.context(), new HashAggregate(aggregate), mixed)
               : new StreamAggregateOperator(
                   scratch.context(),
                   new StreamAggregate(aggregate, aggregate.keys()),
                   SortOperator.of(scratch.context(), new Sort(order, 0), mixed));
-      assertThat(Streams.multiset(withKeysAsGrouped(job, finish)))
-          .isEqualTo(Streams.multiset(job.expected()));
+      assertThat(TestOperatorStreams.multiset(withKeysAsGrouped(job, finish)))
+          .isEqualTo(TestOperatorStreams.multiset(job.expected()));
     }
   }
 
   @Test
   void aPartialAggregateNeverGrowsItsInputWhenKeysTurnDistinctAndShrinksAgainWhenTheyRepeat() {
     int rows = 2_000_000;
-    try (Scratch scratch = new Scratch(Streams.PLENTY)) {
-      Operator input =
-          Streams.series(
+    try (TestTaskContext scratch = new TestTaskContext(TestOperatorStreams.PLENTY)) {
+      BatchOperator input =
+          TestOperatorStreams.series(
               COLUMNS, rows, _ -> 0, i -> i >= 20_000 && i < 200_000 ? i : i % 10, _ -> 1);
       List<Batch> output =
-          shrink(scratch, new PartialAggregate(RandomAggregate.withStates(SUM_BY_KEYS)), input);
+          shrink(scratch, new PartialAggregate(RandomAggregateCase.withStates(SUM_BY_KEYS)), input);
       assertThat(output.stream().mapToInt(Batch::rows).sum()).isBetween(180_000, rows / 2);
       assertThat(scratch.context().counters().spilledBytes()).isZero();
     }
@@ -138,11 +143,11 @@ class AggregateOperatorsTest {
   void groupsOfTenTimesTheMemorySpillAlsoWithinOneSegment() {
     int groups = 500_000;
     for (List<Column> segment : List.of(List.<Column>of(), List.of(SEGMENT))) {
-      try (Scratch scratch = new Scratch(24L * groups / 10)) {
-        Operator input =
-            Streams.series(COLUMNS, 2 * groups, _ -> 7, i -> i % groups * 1001, i -> i);
+      try (TestTaskContext scratch = new TestTaskContext(24L * groups / 10)) {
+        BatchOperator input =
+            TestOperatorStreams.series(COLUMNS, 2 * groups, _ -> 7, i -> i % groups * 1001, i -> i);
         BitSet seen = new BitSet();
-        Streams.drain(
+        TestOperatorStreams.drain(
             new StreamAggregateOperator(
                 scratch.context(), new StreamAggregate(SUM_BY_KEYS, segment), input),
             batch -> {
@@ -162,14 +167,15 @@ class AggregateOperatorsTest {
 
   @Test
   void manyGroupsAreRightWhetherBucketsHoldThemOrSpillOrGiveUp() {
-    int groups = 4 * Buckets.FEWEST_ROWS;
+    int groups = 4 * AggregateInputPartitioner.FEWEST_ROWS;
     for (int repeats : List.of(1, 2, 8)) {
-      for (long memory : List.of(4L << 20, Streams.PLENTY)) {
-        try (Scratch scratch = new Scratch(memory)) {
-          Operator input =
-              Streams.series(COLUMNS, repeats * groups, _ -> 7, i -> i % groups * 1001, _ -> 3);
+      for (long memory : List.of(4L << 20, TestOperatorStreams.PLENTY)) {
+        try (TestTaskContext scratch = new TestTaskContext(memory)) {
+          BatchOperator input =
+              TestOperatorStreams.series(
+                  COLUMNS, repeats * groups, _ -> 7, i -> i % groups * 1001, _ -> 3);
           List<List<Value>> rows =
-              Streams.rows(
+              TestOperatorStreams.rows(
                   new HashAggregateOperator(
                       scratch.context(), new HashAggregate(SUM_BY_KEYS), input));
           assertThat(rows).hasSize(groups);
@@ -183,26 +189,28 @@ class AggregateOperatorsTest {
 
   @Property(tries = 200)
   void rowsThatAJoinRepeatedAreAllCounted(@ForAll long seed) {
-    Samples samples = new Samples(seed);
-    RandomAggregate drawn = RandomAggregate.draw(samples);
+    RandomVectors samples = new RandomVectors(seed);
+    RandomAggregateCase drawn = RandomAggregateCase.draw(samples);
     int[] chosen =
         IntStream.range(0, drawn.rows().size())
             .flatMap(row -> IntStream.generate(() -> row).limit(samples.below(12)))
             .toArray();
     Batch repeated =
-        Batch.ofRows(Columns.types(drawn.columns()), drawn.rows()).select(chosen, chosen.length);
-    RandomAggregate job =
-        new RandomAggregate(
+        Batch.ofRows(ColumnPositions.types(drawn.columns()), drawn.rows())
+            .select(chosen, chosen.length);
+    RandomAggregateCase job =
+        new RandomAggregateCase(
             drawn.aggregate(),
             drawn.columns(),
             Arrays.stream(chosen).mapToObj(drawn.rows()::get).toList());
-    try (Scratch scratch = new Scratch(samples.pick(MEMORIES))) {
-      Operator sums =
+    try (TestTaskContext scratch = new TestTaskContext(samples.pick(MEMORIES))) {
+      BatchOperator sums =
           new HashAggregateOperator(
               scratch.context(),
               new HashAggregate(job.aggregate()),
-              Operator.of(job.columns(), List.of(repeated)));
-      assertThat(Streams.multiset(Streams.rows(sums))).isEqualTo(Streams.multiset(job.expected()));
+              BatchOperator.of(job.columns(), List.of(repeated)));
+      assertThat(TestOperatorStreams.multiset(TestOperatorStreams.rows(sums)))
+          .isEqualTo(TestOperatorStreams.multiset(job.expected()));
     }
   }
 
@@ -217,7 +225,8 @@ class AggregateOperatorsTest {
             Optional.of(real),
             Optional.empty());
     PartialAggregate plan =
-        new PartialAggregate(RandomAggregate.withStates(Aggregate.of(List.of(KEY), List.of(sum))));
+        new PartialAggregate(
+            RandomAggregateCase.withStates(Aggregate.of(List.of(KEY), List.of(sum))));
     for (int easyBatches : List.of(3, 4, 5, 60)) {
       List<Batch> batches = new ArrayList<>();
       for (int b = 0; b < easyBatches + 40; b++) {
@@ -229,19 +238,21 @@ class AggregateOperatorsTest {
         Arrays.setAll(values, row -> easy ? 1 : farApart[row % farApart.length]);
         batches.add(Batch.of(keys.length, LongVector.of(keys), DoubleVector.of(values)));
       }
-      try (Scratch scratch = new Scratch(Streams.PLENTY)) {
-        assertThat(shrink(scratch, plan, Operator.of(List.of(KEY, real), batches))).isNotEmpty();
+      try (TestTaskContext scratch = new TestTaskContext(TestOperatorStreams.PLENTY)) {
+        assertThat(shrink(scratch, plan, BatchOperator.of(List.of(KEY, real), batches)))
+            .isNotEmpty();
       }
     }
   }
 
   @Test
   void smallSegmentsKeepTheirPlaceAfterOneThatSpilled() {
-    try (Scratch scratch = new Scratch(4096)) {
-      Operator input = Streams.series(COLUMNS, 20_000, i -> i < 10_000 ? 0 : i / 3, i -> i, _ -> 1);
+    try (TestTaskContext scratch = new TestTaskContext(4096)) {
+      BatchOperator input =
+          TestOperatorStreams.series(COLUMNS, 20_000, i -> i < 10_000 ? 0 : i / 3, i -> i, _ -> 1);
       StreamAggregate plan = new StreamAggregate(SUM_BY_KEYS, List.of(SEGMENT));
       List<List<Value>> rows =
-          Streams.rows(new StreamAggregateOperator(scratch.context(), plan, input));
+          TestOperatorStreams.rows(new StreamAggregateOperator(scratch.context(), plan, input));
       assertThat(rows.stream().map(List::getFirst).toList())
           .hasSize(20_000)
           .isSortedAccordingTo(Value::compare);
@@ -250,24 +261,28 @@ class AggregateOperatorsTest {
   }
 
   /** Runs a partial aggregate, and checks after each batch that it has not gained weight. */
-  private static List<Batch> shrink(Scratch scratch, PartialAggregate plan, Operator input) {
+  private static List<Batch> shrink(
+      TestTaskContext scratch, PartialAggregate plan, BatchOperator input) {
     AtomicLong saved = new AtomicLong();
     int[] read = input.positionsOf(plan.aggregate().inputs());
-    Operator weighed =
-        new Pipe(input) {
+    BatchOperator weighed =
+        new SingleInputOperator(input) {
           @Override
           public @Nullable Batch next() {
             Batch batch = input.next();
             if (batch != null) {
               saved.addAndGet(
-                  batch.project(read).measure(Columns.types(plan.aggregate().inputs())).bytes());
+                  batch
+                      .project(read)
+                      .measure(ColumnPositions.types(plan.aggregate().inputs()))
+                      .bytes());
             }
             return batch;
           }
         };
-    Operator partial = new PartialAggregateOperator(scratch.context(), plan, weighed);
+    BatchOperator partial = new PartialAggregateOperator(scratch.context(), plan, weighed);
     List<Batch> output = new ArrayList<>();
-    Streams.drain(
+    TestOperatorStreams.drain(
         partial,
         batch -> {
           assertThat(saved.addAndGet(-batch.measure(partial.types()).bytes())).isNotNegative();
@@ -277,12 +292,15 @@ class AggregateOperatorsTest {
   }
 
   /** A group of -0.0 and 0.0 may be named by either. */
-  private static List<List<Value>> withKeysAsGrouped(RandomAggregate job, Operator operator) {
+  private static List<List<Value>> withKeysAsGrouped(
+      RandomAggregateCase job, BatchOperator operator) {
     int keys = job.aggregate().keys().size();
-    return Streams.rows(operator).stream()
+    return TestOperatorStreams.rows(operator).stream()
         .map(
             row ->
-                Stream.concat(Streams.key(row.subList(0, keys)).stream(), row.stream().skip(keys))
+                Stream.concat(
+                        TestOperatorStreams.key(row.subList(0, keys)).stream(),
+                        row.stream().skip(keys))
                     .toList())
         .toList();
   }

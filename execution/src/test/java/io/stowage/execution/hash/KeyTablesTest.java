@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.columns.vector.Samples;
-import io.stowage.execution.sample.Streams;
+import io.stowage.columns.vector.RandomVectors;
+import io.stowage.execution.sample.TestOperatorStreams;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.Arrays;
@@ -21,9 +21,9 @@ import org.junit.jupiter.api.Test;
 class KeyTablesTest {
   @Property(tries = 400)
   void groupsAreNumberedByFirstAppearanceWhileRangesChange(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(4);
-    GroupTable table = new GroupTable(types);
+    GroupIdHashTable table = new GroupIdHashTable(types);
     Map<List<Value>, Integer> expected = new LinkedHashMap<>();
     List<List<Value>> first = samples.rows(types, 1 + samples.below(200));
     for (int batch = 0; batch < 8; batch++) {
@@ -36,12 +36,12 @@ class KeyTablesTest {
 
   @Property(tries = 600)
   void anIndexFindsItsKeysAndNoOthers(@ForAll long seed) {
-    Samples samples = new Samples(seed);
+    RandomVectors samples = new RandomVectors(seed);
     List<DataType> types = samples.types(3);
     List<List<Value>> rows = samples.rows(types, 1 + samples.below(700));
     Map<List<Value>, Integer> expected = new HashMap<>();
     int[] ids = new int[rows.size()];
-    KeyIndex.Lookup lookup = new KeyIndex(types, samples.batch(types, rows), ids).lookup();
+    JoinKeyIndex.Lookup lookup = new JoinKeyIndex(types, samples.batch(types, rows), ids).lookup();
     assertThat(ids).isEqualTo(number(rows, expected));
     for (List<List<Value>> probe : List.of(samples.rows(types, 300), rows)) {
       int[] found = new int[probe.size()];
@@ -49,7 +49,9 @@ class KeyTablesTest {
       assertThat(found)
           .isEqualTo(
               probe.stream()
-                  .mapToInt(row -> expected.getOrDefault(Streams.key(row), KeyIndex.ABSENT))
+                  .mapToInt(
+                      row ->
+                          expected.getOrDefault(TestOperatorStreams.key(row), JoinKeyIndex.ABSENT))
                   .toArray());
     }
   }
@@ -57,7 +59,7 @@ class KeyTablesTest {
   @Test
   void keysMayRunOffInEitherDirectionAtAnyDensity() {
     for (long step : new long[] {1, -1, 7, -1000, Long.MAX_VALUE / 100_000}) {
-      GroupTable table = new GroupTable(List.of(DataType.BIGINT));
+      GroupIdHashTable table = new GroupIdHashTable(List.of(DataType.BIGINT));
       for (int from = 0; from < 200_000; from += 1000) {
         long[] keys = LongStream.range(from, from + 1000).map(i -> i * step).toArray();
         assertThat(table.insert(Batch.of(1000, LongVector.of(keys)))[999]).isEqualTo(from + 999);
@@ -68,7 +70,7 @@ class KeyTablesTest {
 
   private static int[] number(List<List<Value>> rows, Map<List<Value>, Integer> ids) {
     return rows.stream()
-        .mapToInt(row -> ids.computeIfAbsent(Streams.key(row), _ -> ids.size()))
+        .mapToInt(row -> ids.computeIfAbsent(TestOperatorStreams.key(row), _ -> ids.size()))
         .toArray();
   }
 }

@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.sample.Scratch;
-import io.stowage.execution.sample.Streams;
-import io.stowage.model.expr.Call;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.sample.TestOperatorStreams;
+import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
-import io.stowage.model.plan.Side;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -42,13 +42,14 @@ class LargeJoinTest {
 
   @Test
   void aBuildSideOfTenTimesTheMemoryKeepsTheProbesOrder() {
-    try (Scratch scratch = new Scratch(MEMORY)) {
-      Operator left = Streams.series(LEFT, ROWS, i -> (ROWS - 1 - i) * 1001, i -> i);
-      Operator right = Streams.series(RIGHT, ROWS, i -> i * 1001, i -> i);
+    try (TestTaskContext scratch = new TestTaskContext(MEMORY)) {
+      BatchOperator left =
+          TestOperatorStreams.series(LEFT, ROWS, i -> (ROWS - 1 - i) * 1001, i -> i);
+      BatchOperator right = TestOperatorStreams.series(RIGHT, ROWS, i -> i * 1001, i -> i);
       List<long[]> result =
           read(
               new HashJoinOperator(
-                  scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+                  scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, true));
       assertThat(Arrays.mismatch(result.get(0), LongStream.range(0, ROWS).toArray())).isNegative();
       assertThat(
               Arrays.mismatch(
@@ -62,16 +63,19 @@ class LargeJoinTest {
   @Test
   void oneKeyOfTenTimesTheMemoryJoinsByHashAndByMerge() {
     for (boolean merge : List.of(false, true)) {
-      try (Scratch scratch = new Scratch(MEMORY)) {
-        Operator left = Streams.series(LEFT, 6, i -> i / 2, i -> i);
-        Operator right = Streams.series(RIGHT, ROWS, _ -> 1, i -> i);
+      try (TestTaskContext scratch = new TestTaskContext(MEMORY)) {
+        BatchOperator left = TestOperatorStreams.series(LEFT, 6, i -> i / 2, i -> i);
+        BatchOperator right = TestOperatorStreams.series(RIGHT, ROWS, _ -> 1, i -> i);
         List<long[]> result =
             read(
                 merge
                     ? new MergeJoinOperator(
-                        scratch.context(), new MergeJoin(JOIN, List.of(Direction.ASC)), left, right)
+                        scratch.context(),
+                        new MergeJoin(JOIN, List.of(SortDirection.ASC)),
+                        left,
+                        right)
                     : new HashJoinOperator(
-                        scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, true));
+                        scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, true));
         assertThat(
                 Arrays.mismatch(
                     result.get(0), LongStream.range(0, 2 * ROWS).map(i -> 2 + i / ROWS).toArray()))
@@ -90,36 +94,36 @@ class LargeJoinTest {
 
   @Test
   void aSemiJoinFindsAMatchThatComesManyBatchesIntoOneRowsCandidates() {
-    Expr residual = Call.predicate(ScalarFunction.LESS, LEFT.get(1), RIGHT.get(1));
+    Expr residual = FunctionCall.predicate(ScalarFunction.LESS, LEFT.get(1), RIGHT.get(1));
     Join semi = new Join(JoinKind.SEMI, JOIN.keys(), residual, List.of(LEFT.get(1)));
-    try (Scratch scratch = new Scratch(Streams.PLENTY)) {
-      Operator left = Streams.series(LEFT, 4, _ -> 1, i -> i * 9_000);
-      Operator right = Streams.series(RIGHT, 20_000, _ -> 1, i -> i);
+    try (TestTaskContext scratch = new TestTaskContext(TestOperatorStreams.PLENTY)) {
+      BatchOperator left = TestOperatorStreams.series(LEFT, 4, _ -> 1, i -> i * 9_000);
+      BatchOperator right = TestOperatorStreams.series(RIGHT, 20_000, _ -> 1, i -> i);
       List<long[]> result =
           read(
               new HashJoinOperator(
-                  scratch.context(), new HashJoin(semi, Side.RIGHT), left, right, true));
+                  scratch.context(), new HashJoin(semi, JoinSide.RIGHT), left, right, true));
       assertThat(result.getFirst()).containsExactly(0, 9_000, 18_000);
     }
   }
 
   @Test
   void anEmptyBuildSideLeavesTheProbeUnread() {
-    try (Scratch scratch = new Scratch(MEMORY)) {
-      Operator left = Streams.series(LEFT, 1, i -> i, i -> i);
-      Operator right = Operator.of(RIGHT, List.of());
+    try (TestTaskContext scratch = new TestTaskContext(MEMORY)) {
+      BatchOperator left = TestOperatorStreams.series(LEFT, 1, i -> i, i -> i);
+      BatchOperator right = BatchOperator.of(RIGHT, List.of());
       assertThat(
-              Streams.rows(
+              TestOperatorStreams.rows(
                   new HashJoinOperator(
-                      scratch.context(), new HashJoin(JOIN, Side.RIGHT), left, right, false)))
+                      scratch.context(), new HashJoin(JOIN, JoinSide.RIGHT), left, right, false)))
           .isEmpty();
       assertThat(left.next()).isNotNull();
     }
   }
 
-  private static List<long[]> read(Operator join) {
+  private static List<long[]> read(BatchOperator join) {
     List<Batch> batches = new ArrayList<>();
-    Streams.drain(join, batches::add);
+    TestOperatorStreams.drain(join, batches::add);
     return Batch.concat(batches).columns().stream()
         .map(column -> Arrays.copyOf(((LongVector) column).values(), column.size()))
         .toList();

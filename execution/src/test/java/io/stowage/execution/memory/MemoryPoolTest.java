@@ -10,8 +10,8 @@ class MemoryPoolTest {
 
   @Test
   void eachReservationLeavesSomethingForTheNext() {
-    Reservation first = new Reservation(pool);
-    Reservation second = new Reservation(pool);
+    MemoryReservation first = new MemoryReservation(pool);
+    MemoryReservation second = new MemoryReservation(pool);
     assertThat(first.tryGrow(600_001)).isFalse();
     assertThat(first.tryGrow(600_000)).isTrue();
     assertThat(second.tryGrow(200_001)).isFalse();
@@ -24,8 +24,8 @@ class MemoryPoolTest {
 
   @Test
   void aFullPoolStillGrantsTheMinimum() {
-    new Reservation(pool).resize(2 * pool.capacity());
-    Reservation late = new Reservation(pool);
+    new MemoryReservation(pool).resize(2 * pool.capacity());
+    MemoryReservation late = new MemoryReservation(pool);
     assertThat(late.tryGrow(pool.minimum())).isTrue();
     assertThat(late.tryGrow(1)).isFalse();
     assertThat(late.bytes()).isEqualTo(pool.minimum());
@@ -38,7 +38,7 @@ class MemoryPoolTest {
         .parallel()
         .forEach(
             _ -> {
-              try (Reservation memory = new Reservation(pool)) {
+              try (MemoryReservation memory = new MemoryReservation(pool)) {
                 for (int i = 0; i < 100_000; i++) {
                   if (!memory.tryGrow(1_000)) {
                     memory.resize(0);

@@ -5,17 +5,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.sample.Sample;
-import io.stowage.execution.sample.Scratch;
-import io.stowage.execution.sample.Streams;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.sample.TestOperatorStreams;
+import io.stowage.execution.sample.TestRowSet;
+import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,13 +32,13 @@ import org.junit.jupiter.api.Test;
 class SortTest {
   @Property(tries = 200)
   void sortsAsAComparatorDoesWhateverIsPresorted(@ForAll Random random) {
-    Sample sample = Sample.random(random, 4, rows(random));
+    TestRowSet sample = TestRowSet.random(random, 4, rows(random));
     List<SortKey> order = order(random, sample);
     int presorted = random.nextBoolean() ? 0 : random.nextInt(order.size() + 1);
-    Operator input = sample.sorted(order.subList(0, presorted)).operator(random);
-    try (Scratch scratch = Scratch.any(random)) {
-      Sample sorted =
-          Sample.drain(SortOperator.of(scratch.context(), new Sort(order, presorted), input));
+    BatchOperator input = sample.sorted(order.subList(0, presorted)).operator(random);
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
+      TestRowSet sorted =
+          TestRowSet.drain(SortOperator.of(scratch.context(), new Sort(order, presorted), input));
       assertThat(sorted.rows()).isSortedAccordingTo(sample.comparator(order));
       assertThat(sorted.counts()).isEqualTo(sample.counts());
       assertThat(scratch.context().counters().sortedRows()).isEqualTo(sample.rows().size());
@@ -47,19 +47,19 @@ class SortTest {
 
   @Property(tries = 100)
   void mergesAnyNumberOfRuns(@ForAll Random random) {
-    Sample sample = Sample.random(random, 4, rows(random));
+    TestRowSet sample = TestRowSet.random(random, 4, rows(random));
     List<SortKey> order = order(random, sample);
     List<List<Value>> rows = (random.nextBoolean() ? sample : sample.sorted(order)).rows();
-    int count = Sample.pick(random, List.of(1, 2, 7, 150));
-    List<Operator> runs = new ArrayList<>();
+    int count = TestRowSet.pick(random, List.of(1, 2, 7, 150));
+    List<BatchOperator> runs = new ArrayList<>();
     for (int run = 0; run < count; run++) {
-      Sample part =
+      TestRowSet part =
           sample.with(rows.subList(rows.size() * run / count, rows.size() * (run + 1) / count));
       runs.add(part.sorted(order).operator(random));
     }
     Collections.shuffle(runs, random);
-    try (Scratch scratch = Scratch.any(random)) {
-      Sample merged = Sample.drain(new MergeOperator(scratch.context(), order, runs));
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
+      TestRowSet merged = TestRowSet.drain(new SortedMergeOperator(scratch.context(), order, runs));
       assertThat(merged.rows()).isSortedAccordingTo(sample.comparator(order));
       assertThat(merged.counts()).isEqualTo(sample.counts());
     }
@@ -69,21 +69,21 @@ class SortTest {
   void mergesRunsThatTurnWideWithoutHoldingABatchOfEach() {
     int count = 40;
     List<Column> columns =
-        List.of(Sample.column(0, DataType.BIGINT), Sample.column(1, DataType.TEXT));
+        List.of(TestRowSet.column(0, DataType.BIGINT), TestRowSet.column(1, DataType.TEXT));
     Vector narrow = Vector.constant(DataType.TEXT, new Value.Text(""), 1);
     Vector wide = Vector.constant(DataType.TEXT, new Value.Text("x".repeat(500_000)), 1);
-    List<Operator> runs = new ArrayList<>();
+    List<BatchOperator> runs = new ArrayList<>();
     for (long run = 0; run < count; run++) {
       List<Batch> batches = new ArrayList<>();
       for (int row = 0; row < 5; row++) {
         batches.add(Batch.of(1, LongVector.of((long) row * count + run), row < 3 ? narrow : wide));
       }
-      runs.add(Operator.of(columns, batches));
+      runs.add(BatchOperator.of(columns, batches));
     }
-    try (Scratch scratch = new Scratch(20 << 20)) {
+    try (TestTaskContext scratch = new TestTaskContext(20 << 20)) {
       List<Long> keys = new ArrayList<>();
-      Streams.drain(
-          new MergeOperator(
+      TestOperatorStreams.drain(
+          new SortedMergeOperator(
               scratch.context(), List.of(SortKey.ascending(columns.getFirst())), runs),
           batch ->
               Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.rows())
@@ -95,14 +95,14 @@ class SortTest {
 
   @Test
   void passesOnTheVeryBatchesOfRunsThatDoNotOverlap() {
-    List<Column> columns = List.of(Sample.column(0, DataType.BIGINT));
+    List<Column> columns = List.of(TestRowSet.column(0, DataType.BIGINT));
     Batch low = Batch.of(1000, LongVector.of(LongStream.range(0, 1000).toArray()));
     Batch high = Batch.of(1000, LongVector.of(LongStream.range(999, 1999).toArray()));
-    List<Operator> runs =
-        List.of(Operator.of(columns, List.of(high)), Operator.of(columns, List.of(low)));
-    try (Scratch scratch = new Scratch(1 << 20);
-        Operator merge =
-            new MergeOperator(
+    List<BatchOperator> runs =
+        List.of(BatchOperator.of(columns, List.of(high)), BatchOperator.of(columns, List.of(low)));
+    try (TestTaskContext scratch = new TestTaskContext(1 << 20);
+        BatchOperator merge =
+            new SortedMergeOperator(
                 scratch.context(), List.of(SortKey.ascending(columns.getFirst())), runs)) {
       assertThat(merge.next()).isSameAs(low);
       assertThat(merge.next()).isSameAs(high);
@@ -111,12 +111,12 @@ class SortTest {
 
   @Property(tries = 150)
   void topNReturnsRowsThatTieWithTheFirstOfASort(@ForAll Random random) {
-    Sample sample = Sample.random(random, 4, rows(random));
+    TestRowSet sample = TestRowSet.random(random, 4, rows(random));
     List<SortKey> order = order(random, sample);
-    long count = Sample.pick(random, List.of(0L, 1L, 10L, 700L, Limit.ALL));
-    try (Scratch scratch = Scratch.any(random)) {
-      Sample top =
-          Sample.drain(
+    long count = TestRowSet.pick(random, List.of(0L, 1L, 10L, 700L, Limit.ALL));
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
+      TestRowSet top =
+          TestRowSet.drain(
               new TopNOperator(scratch.context(), new TopN(order, count), sample.operator(random)));
       List<List<Value>> expected = sample.sorted(order).rows().stream().limit(count).toList();
       assertThat(top.rows()).usingElementComparator(sample.comparator(order)).isEqualTo(expected);
@@ -134,8 +134,9 @@ class SortTest {
         IntStream.range(0, 3000)
             .<Value>mapToObj(i -> new Value.Text("a".repeat(7 * (3000 - i))))
             .toList();
-    RowSorter sorter =
-        new RowSorter(Batch.of(3000, Vector.of(DataType.TEXT, texts)), List.of(Direction.ASC));
+    RadixRowSorter sorter =
+        new RadixRowSorter(
+            Batch.of(3000, Vector.of(DataType.TEXT, texts)), List.of(SortDirection.ASC));
     sorter.sort(0, 3000);
     assertThat(sorter.rows()).isEqualTo(IntStream.range(0, 3000).map(i -> 2999 - i).toArray());
   }
@@ -154,7 +155,7 @@ class SortTest {
     int rows = 1 << 21;
     long memory = 2L * Long.BYTES * rows / 40;
     List<Column> columns =
-        List.of(Sample.column(0, DataType.BIGINT), Sample.column(1, DataType.BIGINT));
+        List.of(TestRowSet.column(0, DataType.BIGINT), TestRowSet.column(1, DataType.BIGINT));
     List<Batch> batches = new ArrayList<>();
     for (long first = 0; first < rows; first += 1024) {
       long[] shuffled =
@@ -162,8 +163,9 @@ class SortTest {
       batches.add(Batch.of(1024, LongVector.of(new long[1024]), LongVector.of(shuffled)));
     }
     Sort plan = new Sort(columns.stream().map(SortKey::ascending).toList(), presorted);
-    try (Scratch scratch = new Scratch(memory);
-        Operator sort = SortOperator.of(scratch.context(), plan, Operator.of(columns, batches))) {
+    try (TestTaskContext scratch = new TestTaskContext(memory);
+        BatchOperator sort =
+            SortOperator.of(scratch.context(), plan, BatchOperator.of(columns, batches))) {
       long next = 0;
       for (Batch batch = sort.next(); batch != null; next += batch.rows(), batch = sort.next()) {
         long[] values = Arrays.copyOf(((LongVector) batch.column(1)).values(), batch.rows());
@@ -176,10 +178,10 @@ class SortTest {
   }
 
   private static int rows(Random random) {
-    return random.nextInt(Sample.pick(random, List.of(5, 300, 9000)));
+    return random.nextInt(TestRowSet.pick(random, List.of(5, 300, 9000)));
   }
 
-  private static List<SortKey> order(Random random, Sample sample) {
-    return Sample.anyOrder(random, sample.columns().subList(0, 1 + random.nextInt(3)));
+  private static List<SortKey> order(Random random, TestRowSet sample) {
+    return TestRowSet.anyOrder(random, sample.columns().subList(0, 1 + random.nextInt(3)));
   }
 }

@@ -4,24 +4,24 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.execution.operator.Operator;
-import io.stowage.execution.rowwise.GeneratedRows;
-import io.stowage.execution.sample.Sample;
-import io.stowage.execution.sample.Scratch;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.rowwise.RowGeneratorOperator;
+import io.stowage.execution.sample.TestRowSet;
+import io.stowage.execution.sample.TestTaskContext;
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Frame;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
 import io.stowage.model.expr.WindowCall.Ranking.Kind;
-import io.stowage.model.plan.Series;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
-import io.stowage.model.stage.Source;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -44,22 +44,23 @@ class WindowTest {
 
   @Property(tries = 300)
   void agreesWithTheDefinitions(@ForAll Random random) {
-    Sample sample = sample(random);
+    TestRowSet sample = sample(random);
     List<Column> keys = sample.columns().subList(0, random.nextInt(2));
     List<SortKey> order =
-        Sample.anyOrder(
-            random, sample.columns().subList(1, Sample.pick(random, List.of(1, 2, 2, 2, 3))));
-    RandomCalls draw = new RandomCalls(random, sample.columns(), order);
+        TestRowSet.anyOrder(
+            random, sample.columns().subList(1, TestRowSet.pick(random, List.of(1, 2, 2, 2, 3))));
+    RandomWindowCalls draw = new RandomWindowCalls(random, sample.columns(), order);
     List<WindowCall> calls =
         IntStream.range(10, 11 + random.nextInt(3)).mapToObj(draw::next).toList();
-    List<SortKey> grouping = Sample.anyOrder(random, keys);
-    Sample input = sample.sorted(order).sorted(grouping);
+    List<SortKey> grouping = TestRowSet.anyOrder(random, keys);
+    TestRowSet input = sample.sorted(order).sorted(grouping);
 
     List<List<Value>> output;
-    try (Scratch scratch = Scratch.any(random)) {
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
       Window plan = new Window(keys, order, calls, Optional.empty());
       output =
-          Sample.drain(new WindowOperator(scratch.context(), plan, input.operator(random))).rows();
+          TestRowSet.drain(new WindowOperator(scratch.context(), plan, input.operator(random)))
+              .rows();
     }
 
     assertThat(output.stream().map(row -> row.subList(0, 4)).toList()).isEqualTo(input.rows());
@@ -69,7 +70,8 @@ class WindowTest {
       List<Value> own = input.rows().get(row);
       int start = (int) input.rows().stream().filter(r -> byKeys.compare(r, own) < 0).count();
       int end = (int) input.rows().stream().filter(r -> byKeys.compare(r, own) <= 0).count();
-      PlainWindow plain = new PlainWindow(input.with(input.rows().subList(start, end)), order);
+      ReferenceWindowEvaluator plain =
+          new ReferenceWindowEvaluator(input.with(input.rows().subList(start, end)), order);
       for (int c = 0; c < calls.size(); c++) {
         assertThat(output.get(row).get(4 + c))
             .as("%s in row %d", calls.get(c), row)
@@ -81,18 +83,19 @@ class WindowTest {
 
   @Property(tries = 100)
   void topNPerGroupKeepsEveryRowWithinTheLimit(@ForAll Random random) {
-    Sample sample = sample(random);
+    TestRowSet sample = sample(random);
     List<Column> keys = sample.columns().subList(0, random.nextInt(2));
     List<SortKey> order =
-        Sample.anyOrder(random, sample.columns().subList(1, 1 + random.nextInt(3)));
+        TestRowSet.anyOrder(random, sample.columns().subList(1, 1 + random.nextInt(3)));
     Window.RankLimit limit =
         new Window.RankLimit(
-            Sample.pick(random, List.of(Kind.ROW_NUMBER, Kind.RANK, Kind.DENSE_RANK)),
-            Sample.pick(random, List.of(1, 3, 50, 2000)));
-    try (Scratch scratch = Scratch.any(random)) {
+            TestRowSet.pick(random, List.of(Kind.ROW_NUMBER, Kind.RANK, Kind.DENSE_RANK)),
+            TestRowSet.pick(random, List.of(1, 3, 50, 2000)));
+    try (TestTaskContext scratch = TestTaskContext.any(random)) {
       TopNPerGroup plan = new TopNPerGroup(keys, order, limit);
-      Sample kept =
-          Sample.drain(new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
+      TestRowSet kept =
+          TestRowSet.drain(
+              new TopNPerGroupOperator(scratch.context(), plan, sample.operator(random)));
       List<SortKey> both =
           Stream.concat(keys.stream().map(SortKey::ascending), order.stream()).toList();
       assertThat(withinLimit(kept.sorted(both), plan, scratch))
@@ -108,18 +111,18 @@ class WindowTest {
 
   @Property(tries = 100)
   void firstOfGroupPicksWhatASortWouldPutFirst(@ForAll Random random) {
-    Sample sample = sample(random);
+    TestRowSet sample = sample(random);
     List<Column> keys = sample.columns().subList(0, random.nextInt(2));
-    List<SortKey> groups = Sample.anyOrder(random, keys);
+    List<SortKey> groups = TestRowSet.anyOrder(random, keys);
     List<SortKey> order =
-        Sample.anyOrder(random, sample.columns().subList(1, 2 + random.nextInt(2)));
+        TestRowSet.anyOrder(random, sample.columns().subList(1, 2 + random.nextInt(2)));
     List<SortKey> both = Stream.concat(groups.stream(), order.stream()).toList();
     TopNPerGroup plan = new TopNPerGroup(keys, order, new Window.RankLimit(Kind.ROW_NUMBER, 1));
     TreeSet<List<Value>> firsts = new TreeSet<>(sample.comparator(groups));
     sample.sorted(both).rows().forEach(firsts::add);
 
     assertThat(
-            Sample.drain(new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
+            TestRowSet.drain(new FirstOfGroupOperator(plan, sample.sorted(groups).operator(random)))
                 .rows())
         .usingElementComparator(sample.comparator(both))
         .isEqualTo(List.copyOf(firsts));
@@ -127,15 +130,17 @@ class WindowTest {
 
   @Test
   void topNPerGroupDropsRowsEvenIfTheBestComeLast() {
-    Column number = Sample.column(0, DataType.BIGINT);
-    Operator rising = GeneratedRows.of(new Series(number, 0, 1, 200_000), new Source.Stretch(0, 1));
+    Column number = TestRowSet.column(0, DataType.BIGINT);
+    BatchOperator rising =
+        RowGeneratorOperator.of(
+            new GenerateSeries(number, 0, 1, 200_000), new TaskInput.Portion(0, 1));
     TopNPerGroup plan =
         new TopNPerGroup(
             List.of(),
-            List.of(new SortKey(number, Direction.DESC)),
+            List.of(new SortKey(number, SortDirection.DESC)),
             new Window.RankLimit(Kind.RANK, 2));
-    try (Scratch scratch = new Scratch(1 << 20)) {
-      assertThat(Sample.drain(new TopNPerGroupOperator(scratch.context(), plan, rising)).rows())
+    try (TestTaskContext scratch = new TestTaskContext(1 << 20)) {
+      assertThat(TestRowSet.drain(new TopNPerGroupOperator(scratch.context(), plan, rising)).rows())
           .containsExactly(List.of(new Value.Whole(199_998)), List.of(new Value.Whole(199_999)));
     }
   }
@@ -145,17 +150,19 @@ class WindowTest {
     int rows = 1 << 21;
     int back = 700_001;
     long memory = (long) Long.BYTES * rows / 10;
-    Column number = Sample.column(0, DataType.BIGINT);
-    Frame trailing =
-        new Frame(Frame.Unit.RANGE, Optional.of(Literal.bigint(-back)), Frame.CURRENT_ROW);
-    Frame rest = new Frame(Frame.Unit.ROWS, Frame.CURRENT_ROW, Optional.empty());
+    Column number = TestRowSet.column(0, DataType.BIGINT);
+    WindowFrame trailing =
+        new WindowFrame(
+            WindowFrame.Unit.RANGE, Optional.of(Literal.bigint(-back)), WindowFrame.CURRENT_ROW);
+    WindowFrame rest =
+        new WindowFrame(WindowFrame.Unit.ROWS, WindowFrame.CURRENT_ROW, Optional.empty());
     List<WindowCall> calls =
         List.of(
             framed(1, AggregateFunction.MIN, number, trailing),
             framed(2, AggregateFunction.COUNT, number, trailing),
             framed(3, AggregateFunction.COUNT, number, rest));
-    try (Scratch scratch = new Scratch(memory);
-        Operator window = overSeries(number, rows, calls, scratch)) {
+    try (TestTaskContext scratch = new TestTaskContext(memory);
+        BatchOperator window = overSeries(number, rows, calls, scratch)) {
       long first = 0;
       for (Batch batch = window.next();
           batch != null;
@@ -172,15 +179,16 @@ class WindowTest {
 
   @Test
   void rankingsRunningTotalsAndNearNeighboursNeverSpill() {
-    Column number = Sample.column(0, DataType.BIGINT);
+    Column number = TestRowSet.column(0, DataType.BIGINT);
     List<WindowCall> calls =
         List.of(
-            new WindowCall.Ranking(Sample.column(1, DataType.BIGINT), Kind.RANK),
-            framed(2, AggregateFunction.COUNT, number, Frame.UP_TO_PEERS),
-            new WindowCall.Shift(Sample.column(3, DataType.BIGINT), number, -5, number),
-            new WindowCall.Nth(Sample.column(4, DataType.BIGINT), number, 1, Frame.UP_TO_PEERS));
-    try (Scratch scratch = new Scratch(1 << 10);
-        Operator window = overSeries(number, 100_000, calls, scratch)) {
+            new WindowCall.Ranking(TestRowSet.column(1, DataType.BIGINT), Kind.RANK),
+            framed(2, AggregateFunction.COUNT, number, WindowFrame.UP_TO_PEERS),
+            new WindowCall.LeadOrLag(TestRowSet.column(3, DataType.BIGINT), number, -5, number),
+            new WindowCall.NthValue(
+                TestRowSet.column(4, DataType.BIGINT), number, 1, WindowFrame.UP_TO_PEERS));
+    try (TestTaskContext scratch = new TestTaskContext(1 << 10);
+        BatchOperator window = overSeries(number, 100_000, calls, scratch)) {
       long first = 0;
       for (Batch batch = window.next();
           batch != null;
@@ -195,19 +203,20 @@ class WindowTest {
     }
   }
 
-  private static Sample sample(Random random) {
+  private static TestRowSet sample(Random random) {
     List<DataType> types = new ArrayList<>();
-    Stream.generate(() -> Sample.pick(random, Sample.TYPES)).limit(3).forEach(types::add);
+    Stream.generate(() -> TestRowSet.pick(random, TestRowSet.TYPES)).limit(3).forEach(types::add);
     types.add(DataType.BOOLEAN);
-    return Sample.random(
-        random, types, random.nextInt(Sample.pick(random, List.of(20, 200, 7000))));
+    return TestRowSet.random(
+        random, types, random.nextInt(TestRowSet.pick(random, List.of(20, 200, 7000))));
   }
 
-  private static List<List<Value>> withinLimit(Sample sorted, TopNPerGroup plan, Scratch scratch) {
+  private static List<List<Value>> withinLimit(
+      TestRowSet sorted, TopNPerGroup plan, TestTaskContext scratch) {
     WindowCall rank =
-        new WindowCall.Ranking(Sample.column(9, DataType.BIGINT), plan.limit().kind());
+        new WindowCall.Ranking(TestRowSet.column(9, DataType.BIGINT), plan.limit().kind());
     Window window = new Window(plan.keys(), plan.order(), List.of(rank), Optional.empty());
-    return Sample.drain(
+    return TestRowSet.drain(
             new WindowOperator(scratch.context(), window, sorted.operator(new Random(0))))
         .rows()
         .stream()
@@ -216,18 +225,19 @@ class WindowTest {
   }
 
   private static WindowCall framed(
-      int id, AggregateFunction function, Column argument, Frame frame) {
-    Column output = Sample.column(id, DataType.BIGINT);
-    return new WindowCall.Framed(
+      int id, AggregateFunction function, Column argument, WindowFrame frame) {
+    Column output = TestRowSet.column(id, DataType.BIGINT);
+    return new WindowCall.FramedAggregate(
         new AggregateCall(output, function, Optional.of(argument), Optional.empty()), frame);
   }
 
-  private static Operator overSeries(
-      Column number, int rows, List<WindowCall> calls, Scratch scratch) {
+  private static BatchOperator overSeries(
+      Column number, int rows, List<WindowCall> calls, TestTaskContext scratch) {
     return new WindowOperator(
         scratch.context(),
         new Window(List.of(), List.of(SortKey.ascending(number)), calls, Optional.empty()),
-        GeneratedRows.of(new Series(number, 0, 1, rows), new Source.Stretch(0, 1)));
+        RowGeneratorOperator.of(
+            new GenerateSeries(number, 0, 1, rows), new TaskInput.Portion(0, 1)));
   }
 
   private static void assertColumn(

@@ -22,8 +22,8 @@ import tlschannel.TlsChannel;
 /** The two directions of a client's socket, which begin in the clear and may change to TLS. */
 public final class ClientSocket implements Closeable {
   private final Socket socket;
-  private MessageReader in;
-  private Outbox out;
+  private FrontendMessageReader in;
+  private BackendMessageWriter out;
   private @Nullable SSLEngine engine;
 
   /** The socket must belong to a channel. */
@@ -31,15 +31,15 @@ public final class ClientSocket implements Closeable {
     this.socket = socket;
     socket.setTcpNoDelay(true);
     socket.setKeepAlive(true);
-    in = new MessageReader(socket.getInputStream());
-    out = new Outbox(socket.getOutputStream());
+    in = new FrontendMessageReader(socket.getInputStream());
+    out = new BackendMessageWriter(socket.getOutputStream());
   }
 
-  public MessageReader in() {
+  public FrontendMessageReader in() {
     return in;
   }
 
-  public Outbox out() {
+  public BackendMessageWriter out() {
     return out;
   }
 
@@ -60,8 +60,8 @@ public final class ClientSocket implements Closeable {
             .withEngineFactory(_ -> created)
             .build();
     channel.handshake();
-    in = new MessageReader(Channels.newInputStream(channel));
-    out = new Outbox(Channels.newOutputStream(new FailWhenClosed(channel)));
+    in = new FrontendMessageReader(Channels.newInputStream(channel));
+    out = new BackendMessageWriter(Channels.newOutputStream(new FailWhenClosed(channel)));
   }
 
   /**

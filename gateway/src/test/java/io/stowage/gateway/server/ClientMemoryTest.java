@@ -1,10 +1,10 @@
 package io.stowage.gateway.server;
 
-import static io.stowage.gateway.server.RawClient.message;
+import static io.stowage.gateway.server.RawProtocolClient.message;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.gateway.wire.ClientMemory;
+import io.stowage.gateway.wire.ClientMemoryPool;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -20,9 +20,10 @@ final class ClientMemoryTest {
   private static final String REFUSED = "E:53000 Z:I";
 
   @AutoClose
-  private final Stagehand server = new Stagehand(new Limits(10, 10, Duration.ofMinutes(1), 8 * MB));
+  private final GatewayWithFakeBackend server =
+      new GatewayWithFakeBackend(new ConnectionLimits(10, 10, Duration.ofMinutes(1), 8 * MB));
 
-  @AutoClose private final RawClient client = RawClient.loggedIn(server.port());
+  @AutoClose private final RawProtocolClient client = RawProtocolClient.loggedIn(server.port());
 
   ClientMemoryTest() throws IOException {}
 
@@ -40,7 +41,7 @@ final class ClientMemoryTest {
   @Test
   void theSessionsOfAUserShareItsHalfAndShortStatementsStillRun() throws Exception {
     byte[] large = message('P', "large", padded(MB), NONE);
-    try (RawClient other = RawClient.loggedIn(server.port())) {
+    try (RawProtocolClient other = RawProtocolClient.loggedIn(server.port())) {
       assertThat(ask(other, large, message('S'))).isEqualTo("1 Z:I");
       assertThat(ask(client, large, message('S'))).isEqualTo(REFUSED);
       assertThat(ask(client, message('Q', padded(100)))).isEqualTo("T D C Z:I");
@@ -74,10 +75,10 @@ final class ClientMemoryTest {
 
   @Test
   void aUserGetsAtMostHalfOfWhatIsFree() {
-    ClientMemory memory = new ClientMemory(64 * MB);
+    ClientMemoryPool memory = new ClientMemoryPool(64 * MB);
     int share = 32;
     for (String user : new String[] {"ann", "bob", "cy"}) {
-      ClientMemory.SessionMemory session = memory.open(user);
+      ClientMemoryPool.SessionMemory session = memory.open(user);
       assertThat(session.tryReserve((share + 1L) * MB)).isFalse();
       assertThat(session.tryReserve((long) share * MB)).isTrue();
       share /= 2;
@@ -88,7 +89,7 @@ final class ClientMemoryTest {
     return "SELECT n FROM shifting -- " + "x".repeat(bytes);
   }
 
-  private static String ask(RawClient client, byte[]... messages) throws IOException {
+  private static String ask(RawProtocolClient client, byte[]... messages) throws IOException {
     client.send(messages);
     return client.answers();
   }

@@ -1,14 +1,14 @@
 package io.stowage.gateway.server;
 
-import static io.stowage.gateway.server.RawClient.opening;
+import static io.stowage.gateway.server.RawProtocolClient.opening;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.gateway.login.ClientTls;
-import io.stowage.protocol.rpc.ClusterUrl;
-import io.stowage.protocol.security.Authority;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.protocol.rpc.ClusterConnectionUrl;
 import io.stowage.protocol.security.CertifiedKey;
-import io.stowage.protocol.security.Keyring;
+import io.stowage.protocol.security.ClusterCertificateAuthority;
+import io.stowage.protocol.security.TlsKeyring;
 import java.io.IOException;
 import java.io.StringReader;
 import java.net.InetAddress;
@@ -39,8 +39,8 @@ final class ClientTlsTest {
   private static final List<String> HOSTS = List.of("127.0.0.1");
 
   @TempDir Path folder;
-  private volatile Keyring keyring = Keyring.generate(true);
-  @AutoClose private final Stagehand server = serve(Optional.empty(), false);
+  private volatile TlsKeyring keyring = TlsKeyring.generate(true);
+  @AutoClose private final GatewayWithFakeBackend server = serve(Optional.empty(), false);
 
   @Test
   void aDriverWithItsDefaultsQueriesCopiesAndCancels() throws Exception {
@@ -70,7 +70,7 @@ final class ClientTlsTest {
   void clearTextIsRefusedUnlessTheOperatorAllowsIt() throws SQLException {
     assertThatThrownBy(() -> server.connect("sslmode=disable"))
         .hasMessageContaining("only encrypted connections");
-    try (Stagehand lenient = serve(Optional.empty(), true)) {
+    try (GatewayWithFakeBackend lenient = serve(Optional.empty(), true)) {
       lenient.connect("sslmode=disable").close();
       lenient.connect("sslmode=require").close();
     }
@@ -102,10 +102,10 @@ final class ClientTlsTest {
   @Test
   void anOperatorsCertificateIsUsedAndReadAgainWhenItChanges() throws Exception {
     Path file = folder.resolve("server.pem");
-    Authority first = Authority.generate();
-    Authority second = Authority.generate();
+    ClusterCertificateAuthority first = ClusterCertificateAuthority.generate();
+    ClusterCertificateAuthority second = ClusterCertificateAuthority.generate();
     writePem(file, first.issueForServer(HOSTS), 1);
-    try (Stagehand own = serve(Optional.of(file), false)) {
+    try (GatewayWithFakeBackend own = serve(Optional.of(file), false)) {
       own.connect(verifying(List.of(first)) + "&channelBinding=require").close();
       Files.writeString(file, "half written");
       own.connect(verifying(List.of(first))).close();
@@ -118,10 +118,10 @@ final class ClientTlsTest {
 
   @Test
   void garbageInPlaceOfAHandshakeEndsOnlyItsConnection() throws Exception {
-    try (RawClient stranger = new RawClient(server.port())) {
+    try (RawProtocolClient stranger = new RawProtocolClient(server.port())) {
       stranger.send(opening(80877103));
       assertThat(stranger.readByte()).isEqualTo('S');
-      stranger.send(opening(RawClient.VERSION_3, "user", "admin", ""));
+      stranger.send(opening(RawProtocolClient.VERSION_3, "user", "admin", ""));
       assertThat(stranger.finish()).doesNotContain("R");
     }
     server.connect("").close();
@@ -130,8 +130,8 @@ final class ClientTlsTest {
   @Test
   void ourClientsDoNotGiveTheirPasswordToAListenerThatAsksForIt() throws IOException {
     try (ServerSocket impostor = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      ClusterUrl url =
-          new ClusterUrl(
+      ClusterConnectionUrl url =
+          new ClusterConnectionUrl(
               URI.create("postgresql://admin:hunter2@127.0.0.1:" + impostor.getLocalPort()));
       var _ =
           CompletableFuture.runAsync(
@@ -143,7 +143,7 @@ final class ClientTlsTest {
         victim.getInputStream().readNBytes(8);
         victim.getOutputStream().write('N');
         int first = victim.getInputStream().read();
-        victim.getOutputStream().write(RawClient.message('R', 3));
+        victim.getOutputStream().write(RawProtocolClient.message('R', 3));
         assertThat(
                 first + new String(victim.getInputStream().readAllBytes(), StandardCharsets.UTF_8))
             .contains("admin")
@@ -154,25 +154,27 @@ final class ClientTlsTest {
 
   @Test
   void ourClientsInsistOnABoundLoginBeyondLoopbackUnlessTheirUrlSaysOtherwise() {
-    Properties remote = new ClusterUrl(URI.create("postgresql://192.0.2.1")).jdbcProperties();
+    Properties remote =
+        new ClusterConnectionUrl(URI.create("postgresql://192.0.2.1")).jdbcProperties();
     assertThat(remote)
         .containsEntry("sslmode", "require")
         .containsEntry("channelBinding", "require");
     assertThat(
-            new ClusterUrl(
+            new ClusterConnectionUrl(
                     URI.create("postgresql://192.0.2.1/x?sslmode=verify-full&sslrootcert=a%20b"))
                 .jdbcProperties())
         .containsEntry("sslmode", "verify-full")
         .containsEntry("sslrootcert", "a b");
   }
 
-  private Stagehand serve(Optional<Path> certificate, boolean optional) {
-    return new Stagehand(
-        Limits.DEFAULT,
-        new ClientTls(() -> keyring, new ClientTls.Options(HOSTS, certificate, optional), true));
+  private GatewayWithFakeBackend serve(Optional<Path> certificate, boolean optional) {
+    return new GatewayWithFakeBackend(
+        ConnectionLimits.DEFAULT,
+        new ClientTlsPolicy(
+            () -> keyring, new ClientTlsPolicy.Options(HOSTS, certificate, optional), true));
   }
 
-  private String verifying(List<Authority> authorities) throws IOException {
+  private String verifying(List<ClusterCertificateAuthority> authorities) throws IOException {
     Path roots = Files.createTempFile(folder, "roots", ".pem");
     Files.write(roots, authorities.stream().map(it -> it.root().certificateAsPem()).toList());
     return "sslmode=verify-full&sslrootcert=" + roots;

@@ -6,7 +6,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** A value computed from one row. */
-public sealed interface Expr permits Operand, Call {
+public sealed interface Expr permits ColumnOrLiteral, FunctionCall {
   DataType type();
 
   /** The columns that this expression reads, with repeats. */
@@ -14,7 +14,7 @@ public sealed interface Expr permits Operand, Call {
     return switch (this) {
       case Column column -> Stream.of(column);
       case Literal _ -> Stream.empty();
-      case Call call -> call.arguments().stream().flatMap(Expr::columns);
+      case FunctionCall call -> call.arguments().stream().flatMap(Expr::columns);
     };
   }
 
@@ -23,14 +23,15 @@ public sealed interface Expr permits Operand, Call {
     return switch (this) {
       case Column column -> replacement.apply(column);
       case Literal literal -> literal;
-      case Call(ScalarFunction function, List<Expr> arguments, DataType type) ->
-          new Call(function, arguments.stream().map(a -> a.substitute(replacement)).toList(), type);
+      case FunctionCall(ScalarFunction function, List<Expr> arguments, DataType type) ->
+          new FunctionCall(
+              function, arguments.stream().map(a -> a.substitute(replacement)).toList(), type);
     };
   }
 
   /** The conditions that must all hold for this one to hold; none for TRUE. */
   default List<Expr> conjuncts() {
-    if (this instanceof Call call && call.function() == ScalarFunction.AND) {
+    if (this instanceof FunctionCall call && call.function() == ScalarFunction.AND) {
       return call.arguments().stream().flatMap(a -> a.conjuncts().stream()).toList();
     }
     return equals(Literal.TRUE) ? List.of() : List.of(this);
@@ -40,7 +41,7 @@ public sealed interface Expr permits Operand, Call {
     return switch (conjuncts.size()) {
       case 0 -> Literal.TRUE;
       case 1 -> conjuncts.getFirst();
-      default -> new Call(ScalarFunction.AND, conjuncts, DataType.BOOLEAN);
+      default -> new FunctionCall(ScalarFunction.AND, conjuncts, DataType.BOOLEAN);
     };
   }
 }

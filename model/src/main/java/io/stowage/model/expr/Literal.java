@@ -4,7 +4,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 
 /** A constant. */
-public record Literal(Value value, DataType type) implements Operand {
+public record Literal(Value value, DataType type) implements ColumnOrLiteral {
   public static final Literal TRUE = new Literal(Value.TRUE, DataType.BOOLEAN);
   public static final Literal FALSE = new Literal(Value.FALSE, DataType.BOOLEAN);
 

@@ -19,17 +19,18 @@ public sealed interface WindowCall {
   }
 
   /** NTILE. */
-  record Tile(Column output, long tiles) implements WindowCall {}
+  record Ntile(Column output, long tiles) implements WindowCall {}
 
   /** LEAD, or with a negative offset LAG. */
-  record Shift(Column output, Column argument, long offset, Operand fallback)
+  record LeadOrLag(Column output, Column argument, long offset, ColumnOrLiteral fallback)
       implements WindowCall {}
 
   /** FIRST_VALUE or NTH_VALUE for a position from 1 up; LAST_VALUE for -1. */
-  record Nth(Column output, Column argument, long position, Frame frame) implements WindowCall {}
+  record NthValue(Column output, Column argument, long position, WindowFrame frame)
+      implements WindowCall {}
 
   /** An aggregate over a frame. */
-  record Framed(AggregateCall aggregate, Frame frame) implements WindowCall {
+  record FramedAggregate(AggregateCall aggregate, WindowFrame frame) implements WindowCall {
     @Override
     public Column output() {
       return aggregate.output();
@@ -38,10 +39,11 @@ public sealed interface WindowCall {
 
   default Stream<Column> inputs() {
     return switch (this) {
-      case Ranking _, Tile _ -> Stream.empty();
-      case Shift shift -> Stream.concat(Stream.of(shift.argument()), shift.fallback().columns());
-      case Nth nth -> Stream.of(nth.argument());
-      case Framed framed -> framed.aggregate().inputs();
+      case Ranking _, Ntile _ -> Stream.empty();
+      case LeadOrLag shift ->
+          Stream.concat(Stream.of(shift.argument()), shift.fallback().columns());
+      case NthValue nth -> Stream.of(nth.argument());
+      case FramedAggregate framed -> framed.aggregate().inputs();
     };
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * The ascending bounds of a hash scheme, stored as plain numbers. Evenly spaced bounds are computed
  * from their count and not stored, so a table with a million partitions takes no extra memory.
  */
-final class HashBounds extends AbstractList<Point> implements RandomAccess {
+final class HashBounds extends AbstractList<RoutingPoint> implements RandomAccess {
   private final int partitions;
 
   /** Absent if the bounds are even. */
@@ -34,10 +34,10 @@ final class HashBounds extends AbstractList<Point> implements RandomAccess {
     return new HashBounds(partitions, null);
   }
 
-  static HashBounds of(List<Point> points) {
+  static HashBounds of(List<RoutingPoint> points) {
     return points instanceof HashBounds bounds
         ? bounds
-        : of(points.stream().mapToLong(Point::hash).toArray());
+        : of(points.stream().mapToLong(RoutingPoint::hash).toArray());
   }
 
   static HashBounds of(long[] hashes) {
@@ -75,8 +75,8 @@ final class HashBounds extends AbstractList<Point> implements RandomAccess {
   }
 
   @Override
-  public Point get(int index) {
-    return Point.ofHash(hash(Objects.checkIndex(index, size())));
+  public RoutingPoint get(int index) {
+    return RoutingPoint.ofHash(hash(Objects.checkIndex(index, size())));
   }
 
   @Override

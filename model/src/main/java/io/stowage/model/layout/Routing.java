@@ -1,21 +1,21 @@
 package io.stowage.model.layout;
 
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * A function from a row's keys to a {@link Point}, together with the order of those points. Two
- * schemes can be aligned without moving rows only if their routings are equal.
+ * A function from a row's keys to a {@link RoutingPoint}, together with the order of those points.
+ * Two schemes can be aligned without moving rows only if their routings are equal.
  */
 public sealed interface Routing {
   /** The types of the keys, each normalized by {@link DataType#keyType()}. */
   List<DataType> keyTypes();
 
-  Point pointOf(List<Value> keys);
+  RoutingPoint pointOf(List<Value> keys);
 
-  int compare(Point a, Point b);
+  int compare(RoutingPoint a, RoutingPoint b);
 
   static Hash hash(List<DataType> types) {
     return new Hash(KeyHash.VERSION, types);
@@ -28,30 +28,30 @@ public sealed interface Routing {
     }
 
     @Override
-    public Point pointOf(List<Value> keys) {
-      return Point.ofHash(KeyHash.of(keys));
+    public RoutingPoint pointOf(List<Value> keys) {
+      return RoutingPoint.ofHash(KeyHash.of(keys));
     }
 
     @Override
-    public int compare(Point a, Point b) {
+    public int compare(RoutingPoint a, RoutingPoint b) {
       return Long.compare(a.hash(), b.hash());
     }
   }
 
   /** Routes rows by the key values themselves, compared in the given directions. */
-  record Range(List<DataType> keyTypes, List<Direction> directions) implements Routing {
+  record Range(List<DataType> keyTypes, List<SortDirection> directions) implements Routing {
     public Range {
       keyTypes = keyTypes.stream().map(DataType::keyType).toList();
       directions = List.copyOf(directions);
     }
 
     @Override
-    public Point pointOf(List<Value> keys) {
-      return new Point(keys);
+    public RoutingPoint pointOf(List<Value> keys) {
+      return new RoutingPoint(keys);
     }
 
     @Override
-    public int compare(Point a, Point b) {
+    public int compare(RoutingPoint a, RoutingPoint b) {
       int shared = Math.min(a.values().size(), b.values().size());
       for (int i = 0; i < shared; i++) {
         int order = directions.get(i).compare(a.values().get(i), b.values().get(i));

@@ -23,11 +23,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Scheme {
   private final Routing routing;
-  private final List<Point> bounds;
+  private final List<RoutingPoint> bounds;
   private final int partitions;
   private final int hashCode;
 
-  private Scheme(Routing routing, List<Point> bounds, int partitions) {
+  private Scheme(Routing routing, List<RoutingPoint> bounds, int partitions) {
     this.routing = routing;
     this.bounds = routing instanceof Routing.Hash ? HashBounds.of(bounds) : List.copyOf(bounds);
     this.partitions = partitions;
@@ -37,7 +37,7 @@ public final class Scheme {
   }
 
   /** A scheme with these bounds, which must ascend strictly. */
-  public static Scheme of(Routing routing, List<Point> bounds) {
+  public static Scheme of(Routing routing, List<RoutingPoint> bounds) {
     boolean even = bounds instanceof HashBounds hashes && hashes.isEven();
     for (int i = 1; i < bounds.size() && !even; i++) {
       if (routing.compare(bounds.get(i - 1), bounds.get(i)) >= 0) {
@@ -58,11 +58,11 @@ public final class Scheme {
   }
 
   /** Bounds at these hashes, which take no more memory than the array. */
-  public static List<Point> hashBounds(long[] hashes) {
+  public static List<RoutingPoint> hashBounds(long[] hashes) {
     return HashBounds.of(hashes);
   }
 
-  public static List<Point> evenHashBounds(int partitions) {
+  public static List<RoutingPoint> evenHashBounds(int partitions) {
     return HashBounds.even(partitions);
   }
 
@@ -75,7 +75,7 @@ public final class Scheme {
     return routing;
   }
 
-  public List<Point> bounds() {
+  public List<RoutingPoint> bounds() {
     return bounds;
   }
 
@@ -87,21 +87,21 @@ public final class Scheme {
     return partitions > bounds.size() + 1;
   }
 
-  public Interval interval(int partition) {
+  public RoutingInterval interval(int partition) {
     requireClosed();
-    return new Interval(
+    return new RoutingInterval(
         partition == 0 ? Optional.empty() : Optional.of(bounds.get(partition - 1)),
         partition == bounds.size() ? Optional.empty() : Optional.of(bounds.get(partition)));
   }
 
-  public int partitionOf(Point point) {
+  public int partitionOf(RoutingPoint point) {
     requireClosed();
     int found = search(point);
     return found >= 0 ? found + 1 : -found - 1;
   }
 
   /** The partitions that overlap an interval of this scheme's space. */
-  public IntStream partitionsOf(Interval interval) {
+  public IntStream partitionsOf(RoutingInterval interval) {
     int first = interval.from().map(this::partitionOf).orElse(0);
     int last = interval.to().map(this::boundsBefore).orElse(bounds.size());
     return IntStream.rangeClosed(first, last);
@@ -120,7 +120,7 @@ public final class Scheme {
   }
 
   /** This scheme, cut at more points. */
-  public Scheme cutAt(Collection<Point> points) {
+  public Scheme cutAt(Collection<RoutingPoint> points) {
     requireClosed();
     if (points.stream().allMatch(this::hasBound)) {
       return this;
@@ -129,25 +129,25 @@ public final class Scheme {
   }
 
   /** The scheme that is cut at these points, which may repeat and come in any order. */
-  public static Scheme through(Routing routing, Stream<Point> points) {
-    List<Point> bounds =
+  public static Scheme through(Routing routing, Stream<RoutingPoint> points) {
+    List<RoutingPoint> bounds =
         routing instanceof Routing.Hash
-            ? HashBounds.of(points.mapToLong(Point::hash).sorted().distinct().toArray())
+            ? HashBounds.of(points.mapToLong(RoutingPoint::hash).sorted().distinct().toArray())
             : List.copyOf(
                 points.collect(Collectors.toCollection(() -> new TreeSet<>(routing::compare))));
     return new Scheme(routing, bounds, bounds.size() + 1);
   }
 
-  private boolean hasBound(Point point) {
+  private boolean hasBound(RoutingPoint point) {
     return search(point) >= 0;
   }
 
-  private int boundsBefore(Point point) {
+  private int boundsBefore(RoutingPoint point) {
     int found = search(point);
     return found >= 0 ? found : -found - 1;
   }
 
-  private int search(Point point) {
+  private int search(RoutingPoint point) {
     return bounds instanceof HashBounds hashes
         ? hashes.search(point.hash())
         : Collections.binarySearch(bounds, point, routing::compare);

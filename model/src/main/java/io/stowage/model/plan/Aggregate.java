@@ -14,7 +14,10 @@ import java.util.stream.Stream;
  *     compared, but taken from a group's first row.
  */
 public record Aggregate(
-    List<Column> keys, List<AggregateCall> calls, Optional<States> states, List<Column> dependent)
+    List<Column> keys,
+    List<AggregateCall> calls,
+    Optional<PartialStates> states,
+    List<Column> dependent)
     implements LogicalOperator {
   public Aggregate {
     keys = List.copyOf(keys);
@@ -22,7 +25,7 @@ public record Aggregate(
     dependent = List.copyOf(dependent);
   }
 
-  public Aggregate(List<Column> keys, List<AggregateCall> calls, Optional<States> states) {
+  public Aggregate(List<Column> keys, List<AggregateCall> calls, Optional<PartialStates> states) {
     this(keys, calls, states, List.of());
   }
 
@@ -32,8 +35,8 @@ public record Aggregate(
    * (one for each call) have values. In an input row that was passed through unaggregated, the
    * marker and these columns are NULL, and so add no bytes.
    */
-  public record States(Column marker, List<Column> columns) {
-    public States {
+  public record PartialStates(Column marker, List<Column> columns) {
+    public PartialStates {
       columns = List.copyOf(columns);
     }
   }
@@ -43,12 +46,12 @@ public record Aggregate(
   }
 
   /** The keys that are hashed or compared to distinguish groups: all but the dependent ones. */
-  public List<Column> telling() {
+  public List<Column> distinguishingKeys() {
     return keys.stream().filter(key -> !dependent.contains(key)).toList();
   }
 
   /** This aggregate, with every key that is not among the given ones marked as dependent. */
-  public Aggregate toldBy(List<Column> telling) {
+  public Aggregate withDistinguishingKeys(List<Column> telling) {
     return new Aggregate(
         keys, calls, states, keys.stream().filter(key -> !telling.contains(key)).toList());
   }

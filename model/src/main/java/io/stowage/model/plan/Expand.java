@@ -1,7 +1,7 @@
 package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ColumnOrLiteral;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -12,7 +12,7 @@ import java.util.stream.Stream;
  * @param varied new columns
  * @param variants for each variant, a value for each of {@code varied}
  */
-public record Expand(List<Column> kept, List<Column> varied, List<List<Operand>> variants)
+public record Expand(List<Column> kept, List<Column> varied, List<List<ColumnOrLiteral>> variants)
     implements LogicalOperator, PhysicalOperator {
   public Expand {
     kept = List.copyOf(kept);

@@ -22,12 +22,12 @@ public record Join(JoinKind kind, List<Key> keys, Expr residual, List<Column> ou
    * @param nullSafe whether NULL matches NULL
    */
   public record Key(Column left, Column right, boolean nullSafe) {
-    public Column on(Side side) {
-      return side == Side.LEFT ? left : right;
+    public Column on(JoinSide side) {
+      return side == JoinSide.LEFT ? left : right;
     }
   }
 
-  public List<Column> keysOn(Side side) {
+  public List<Column> keysOn(JoinSide side) {
     return keys.stream().map(key -> key.on(side)).toList();
   }
 

@@ -12,13 +12,13 @@ public enum JoinKind {
   ANTI;
 
   /** Whether a side's columns are NULL in rows that the other side could not match. */
-  public boolean pads(Side side) {
-    return this == FULL || this == (side == Side.LEFT ? RIGHT : LEFT);
+  public boolean pads(JoinSide side) {
+    return this == FULL || this == (side == JoinSide.LEFT ? RIGHT : LEFT);
   }
 
   /** Whether rows of a side that have no match are returned. */
-  public boolean keepsUnmatched(Side side) {
-    return pads(side.other()) || (this == ANTI && side == Side.LEFT);
+  public boolean keepsUnmatched(JoinSide side) {
+    return pads(side.other()) || (this == ANTI && side == JoinSide.LEFT);
   }
 
   /** Whether the join only filters its left input. */
@@ -30,7 +30,7 @@ public enum JoinKind {
    * Whether the join must know if a row of this side matched anywhere in the other input. Such a
    * side cannot be broadcast, and as the build side of a hash join its rows are returned last.
    */
-  public boolean tracksMatchesOf(Side side) {
-    return keepsUnmatched(side) || (this == SEMI && side == Side.LEFT);
+  public boolean tracksMatchesOf(JoinSide side) {
+    return keepsUnmatched(side) || (this == SEMI && side == JoinSide.LEFT);
   }
 }

@@ -6,9 +6,9 @@ package io.stowage.model.plan;
  */
 public sealed interface LogicalOperator extends Operator
     permits Scan,
-        HeldScan,
+        MaterializedScan,
         Values,
-        Series,
+        GenerateSeries,
         Filter,
         Project,
         Expand,
@@ -17,5 +17,5 @@ public sealed interface LogicalOperator extends Operator
         Window,
         Limit,
         UnionAll,
-        Result,
-        Write {}
+        ResultSink,
+        LogicalWrite {}

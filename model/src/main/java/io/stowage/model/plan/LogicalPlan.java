@@ -20,7 +20,7 @@ public record LogicalPlan(LogicalOperator operator, List<LogicalPlan> inputs) {
   }
 
   public List<Column> columns() {
-    return operator.columns(Lazily.map(inputs, LogicalPlan::columns));
+    return operator.columns(LazyMappedList.map(inputs, LogicalPlan::columns));
   }
 
   /** This node and all below it, parents first. */

@@ -2,7 +2,7 @@ package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -11,13 +11,13 @@ import java.util.stream.IntStream;
  * directions}; any further keys are hashed, a batch or so at a time. Its rows come in the order of
  * the left input, or for a RIGHT join the right. A FULL join's come in no order.
  */
-public record MergeJoin(Join join, List<Direction> directions) implements PhysicalJoin {
+public record MergeJoin(Join join, List<SortDirection> directions) implements PhysicalJoin {
   public MergeJoin {
     directions = List.copyOf(directions);
   }
 
   /** The order that one input must have. */
-  public List<SortKey> orderOf(Side side) {
+  public List<SortKey> orderOf(JoinSide side) {
     return IntStream.range(0, directions.size())
         .mapToObj(i -> new SortKey(join.keys().get(i).on(side), directions.get(i)))
         .toList();

@@ -5,14 +5,14 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * Pre-aggregates rows before an exchange. It replaces rows by {@link Aggregate.States} only while
- * those are smaller, and passes rows through otherwise. So at every moment its output so far has no
- * more bytes than its input so far.
+ * Pre-aggregates rows before an exchange. It replaces rows by {@link Aggregate.PartialStates} only
+ * while those are smaller, and passes rows through otherwise. So at every moment its output so far
+ * has no more bytes than its input so far.
  *
  * @param aggregate the final aggregate, whose states are present
  */
 public record PartialAggregate(Aggregate aggregate) implements PhysicalOperator {
-  public Aggregate.States states() {
+  public Aggregate.PartialStates states() {
     return aggregate.states().orElseThrow();
   }
 

@@ -3,9 +3,9 @@ package io.stowage.model.plan;
 /** An algorithm that runs within one task. Only an {@link Exchange} moves rows between tasks. */
 public sealed interface PhysicalOperator extends Operator
     permits TableScan,
-        HeldScan,
+        MaterializedScan,
         Values,
-        Series,
+        GenerateSeries,
         Filter,
         Project,
         Expand,
@@ -21,5 +21,5 @@ public sealed interface PhysicalOperator extends Operator
         Sort,
         UnionAll,
         Exchange,
-        Result,
+        ResultSink,
         TableWrite {}

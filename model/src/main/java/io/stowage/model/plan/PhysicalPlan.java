@@ -1,9 +1,9 @@
 package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.property.Delivered;
+import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
-import io.stowage.model.type.Measure;
+import io.stowage.model.type.DataSize;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -15,7 +15,10 @@ import java.util.stream.Stream;
  * of several sorted files, keeps it exactly when the order is claimed.
  */
 public record PhysicalPlan(
-    PhysicalOperator operator, List<PhysicalPlan> inputs, Delivered delivered, Measure estimate) {
+    PhysicalOperator operator,
+    List<PhysicalPlan> inputs,
+    DeliveredProperties delivered,
+    DataSize estimate) {
   public PhysicalPlan {
     inputs = List.copyOf(inputs);
   }
@@ -26,7 +29,7 @@ public record PhysicalPlan(
   }
 
   public List<Column> columns() {
-    return operator.columns(Lazily.map(inputs, PhysicalPlan::columns));
+    return operator.columns(LazyMappedList.map(inputs, PhysicalPlan::columns));
   }
 
   public Distribution distribution() {

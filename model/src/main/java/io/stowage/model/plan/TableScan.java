@@ -1,7 +1,7 @@
 package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.RoutingInterval;
 import java.util.List;
 
 /**
@@ -12,7 +12,7 @@ import java.util.List;
  * @param wanted the intervals of the table's routing that can contain rows which pass the filter,
  *     ascending. Files that overlap none of them are not read.
  */
-public record TableScan(Scan scan, List<Interval> wanted) implements PhysicalOperator {
+public record TableScan(Scan scan, List<RoutingInterval> wanted) implements PhysicalOperator {
   public TableScan {
     wanted = List.copyOf(wanted);
   }

@@ -11,7 +11,7 @@ import java.util.List;
  *     ends up with one partition for each task, whatever this says.
  * @param uniqueKeys sets of field positions that are unique among the rows written
  */
-public record TableWrite(Write write, Layout layout, List<List<Integer>> uniqueKeys)
+public record TableWrite(LogicalWrite write, Layout layout, List<List<Integer>> uniqueKeys)
     implements PhysicalOperator {
   public TableWrite {
     uniqueKeys = List.copyOf(uniqueKeys);

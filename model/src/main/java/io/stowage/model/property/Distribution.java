@@ -1,6 +1,6 @@
 package io.stowage.model.property;
 
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
 import java.util.List;
 
@@ -26,7 +26,7 @@ public sealed interface Distribution {
    * <p>An outer join pads NULLs in every partition, so it clears {@code nullsTogether}: a row with
    * NULL in any key may then be anywhere.
    */
-  record Partitioned(Scheme scheme, List<Operand> keys, boolean nullsTogether)
+  record Partitioned(Scheme scheme, List<ColumnOrLiteral> keys, boolean nullsTogether)
       implements Distribution {
     public Partitioned {
       keys = List.copyOf(keys);

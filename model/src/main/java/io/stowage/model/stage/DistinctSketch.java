@@ -8,7 +8,7 @@ import java.util.List;
  * @param ranks for each bucket of the values' hashes, one more than the most leading zeros that any
  *     had after the bucket's own bits; zero if there were none
  */
-public record DistinctSketch(Bytes ranks) {
+public record DistinctSketch(ImmutableBytes ranks) {
   public static final int LOG_BUCKETS = 9;
   public static final int BUCKETS = 1 << LOG_BUCKETS;
 
@@ -20,7 +20,7 @@ public record DistinctSketch(Bytes ranks) {
         greatest[bucket] = (byte) Math.max(greatest[bucket], ranks[bucket]);
       }
     }
-    return new DistinctSketch(Bytes.copyOf(greatest));
+    return new DistinctSketch(ImmutableBytes.copyOf(greatest));
   }
 
   /** Ertl's estimator, which needs no separate rule for small counts. */

@@ -4,7 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.limit.TempQuota;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.Field;
 import java.util.List;
@@ -13,9 +13,9 @@ import java.util.Optional;
 
 /**
  * A part of a job's plan that can run without waiting for any other: the input of each of its
- * exchanges is a {@link HeldScan} of a finished stage. Unless the stage writes a table, each task's
- * rows stay on its worker, not yet partitioned, as one {@link Piece}. Nodes are numbered as by
- * {@link PhysicalPlan#nodes()}.
+ * exchanges is a {@link MaterializedScan} of a finished stage. Unless the stage writes a table,
+ * each task's rows stay on its worker, not yet partitioned, as one {@link TaskOutput}. Nodes are
+ * numbered as by {@link PhysicalPlan#nodes()}.
  *
  * @param attempt the catalog-wide number of the job's attempt
  * @param id the id of the stage's materialized output
@@ -32,8 +32,8 @@ public record Stage(
     int id,
     PhysicalPlan plan,
     Optional<Scheme> cuts,
-    Map<String, Shape> tables,
-    Map<Integer, List<Piece>> senders,
+    Map<String, FieldsAndLayout> tables,
+    Map<Integer, List<TaskOutput>> senders,
     Optional<Sampling> sampling,
     TempQuota tempQuota) {
   public Stage {
@@ -47,8 +47,8 @@ public record Stage(
       int id,
       PhysicalPlan plan,
       Optional<Scheme> cuts,
-      Map<String, Shape> tables,
-      Map<Integer, List<Piece>> senders,
+      Map<String, FieldsAndLayout> tables,
+      Map<Integer, List<TaskOutput>> senders,
       Optional<Sampling> sampling) {
     this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED);
   }
@@ -58,7 +58,7 @@ public record Stage(
   }
 
   /** The fields and layout that a scan expects a table's files to have. */
-  public record Shape(List<Field> fields, Layout layout) {}
+  public record FieldsAndLayout(List<Field> fields, Layout layout) {}
 
   /** Asks each task for the keys of up to {@code rows} rows, evenly spaced over its output. */
   public record Sampling(List<Column> keys, int rows) {}

@@ -17,8 +17,8 @@ public record Task(
     int id,
     WorkerId worker,
     int partition,
-    Map<Integer, Source> sources,
-    List<Destination> destinations) {
+    Map<Integer, TaskInput> sources,
+    List<WriteDestination> destinations) {
   public Task {
     sources = Map.copyOf(sources);
     destinations = List.copyOf(destinations);

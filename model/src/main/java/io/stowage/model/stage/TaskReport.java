@@ -1,7 +1,7 @@
 package io.stowage.model.stage;
 
 import io.stowage.model.table.DataFile;
-import io.stowage.model.type.Measure;
+import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
 import java.util.List;
 
@@ -9,7 +9,7 @@ import java.util.List;
  * The measurements and results of a finished task.
  *
  * @param nodes the output size of each node of the stage, as far as it was read. Rows are always
- *     counted. Bytes are counted wherever {@link Metering} says, and are zero elsewhere.
+ *     counted. Bytes are counted wherever {@link ByteMetering} says, and are zero elsewhere.
  * @param fingerprint a checksum of the materialized output that ignores the order of rows. It shows
  *     whether a second run of the task gave the same rows.
  * @param sample the sampled keys that the stage asked for
@@ -18,25 +18,25 @@ import java.util.List;
  */
 public record TaskReport(
     int task,
-    List<Measure> nodes,
-    Counters counters,
+    List<DataSize> nodes,
+    TaskCounters counters,
     long fingerprint,
     List<List<Value>> sample,
     List<DataFile> files,
-    List<FieldSummary> summaries) {
+    List<WrittenFieldStatistics> summaries) {
   public TaskReport {
-    nodes = NodeMeasures.copyOf(nodes);
+    nodes = OperatorOutputSizes.copyOf(nodes);
     sample = List.copyOf(sample);
     files = List.copyOf(files);
     summaries = List.copyOf(summaries);
   }
 
-  public TaskReport plus(Counters more) {
+  public TaskReport plus(TaskCounters more) {
     return new TaskReport(task, nodes, counters.plus(more), fingerprint, sample, files, summaries);
   }
 
   /** All that the task produced. */
-  public Measure output() {
+  public DataSize output() {
     return nodes.getFirst();
   }
 }

@@ -1,6 +1,6 @@
 package io.stowage.model.table;
 
-import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.RoutingInterval;
 import java.util.List;
 
 /**
@@ -14,7 +14,7 @@ import java.util.List;
  */
 public record DataFile(
     FileId id,
-    Interval interval,
+    RoutingInterval interval,
     int partition,
     long rows,
     long size,

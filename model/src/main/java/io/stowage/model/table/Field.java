@@ -6,12 +6,12 @@ import io.stowage.model.type.DataType;
 import java.util.List;
 
 /** A column of a table or of a result. */
-public record Field(String name, DataType type, FieldRules rules) {
+public record Field(String name, DataType type, FieldConstraints rules) {
   /** As in PostgreSQL. */
   private static final int MOST_PER_TABLE = 1600;
 
   public Field(String name, DataType type) {
-    this(name, type, FieldRules.NONE);
+    this(name, type, FieldConstraints.NONE);
   }
 
   /** Throws unless one table may have all these. */

@@ -1,11 +1,11 @@
 package io.stowage.model.table;
 
-import io.stowage.model.type.Measure;
+import io.stowage.model.type.DataSize;
 import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * Statistics of one field. {@code nulls} and {@code bytes} (counted as in {@link Measure}) are
+ * Statistics of one field. {@code nulls} and {@code bytes} (counted as in {@link DataSize}) are
  * exact. For whole numbers, dates and timestamps, no value lies outside {@code min} and {@code
  * max}. Everything else is approximate and is used only for estimates.
  *

@@ -1,6 +1,6 @@
 package io.stowage.model.table;
 
-import io.stowage.model.type.Measure;
+import io.stowage.model.type.DataSize;
 import java.util.Collections;
 import java.util.List;
 
@@ -22,8 +22,8 @@ public record TableStatistics(
     return new TableStatistics(0, 0, 0, Collections.nCopies(fields, FieldStatistics.EMPTY));
   }
 
-  /** The uncompressed size, counted as in {@link Measure}. */
+  /** The uncompressed size, counted as in {@link DataSize}. */
   public long bytes() {
-    return rows * Measure.ROW_BYTES + fields.stream().mapToLong(FieldStatistics::bytes).sum();
+    return rows * DataSize.ROW_BYTES + fields.stream().mapToLong(FieldStatistics::bytes).sum();
   }
 }

@@ -66,8 +66,8 @@ public record DataType(Kind kind, int precision, int scale) {
   }
 
   /**
-   * The bytes that one value counts for in a {@link Measure}. TEXT and BYTES add their length to
-   * this, a NULL counts as zero, and each row adds {@link Measure#ROW_BYTES}.
+   * The bytes that one value counts for in a {@link DataSize}. TEXT and BYTES add their length to
+   * this, a NULL counts as zero, and each row adds {@link DataSize#ROW_BYTES}.
    */
   public int width() {
     return switch (kind) {

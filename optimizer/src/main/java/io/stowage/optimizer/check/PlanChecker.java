@@ -4,9 +4,9 @@ import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
-import io.stowage.model.table.Assumption;
 import io.stowage.model.table.Table;
-import io.stowage.model.table.Tables;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableVersionAssumption;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -23,9 +23,9 @@ public final class PlanChecker {
   private final JobPlan plan;
   private final Map<String, Table> scanned = new LinkedHashMap<>();
 
-  private PlanChecker(JobPlan plan, Tables tables) {
+  private PlanChecker(JobPlan plan, TableLookup tables) {
     this.plan = plan;
-    plan.held().values().forEach(held -> findTables(held, tables));
+    plan.materialized().values().forEach(materialized -> findTables(materialized, tables));
     findTables(plan.root(), tables);
   }
 
@@ -34,11 +34,11 @@ public final class PlanChecker {
    *
    * @throws StowageException naming the operator and the reason, if the plan may be wrong
    */
-  public static List<Assumption> check(JobPlan plan, Tables tables) {
+  public static List<TableVersionAssumption> check(JobPlan plan, TableLookup tables) {
     try {
-      Placement.check(plan);
+      OperatorPositionChecks.check(plan);
       return new PlanChecker(plan, tables).assumptions();
-    } catch (Rejection rejection) {
+    } catch (PlanRejection rejection) {
       throw rejection.forUser(plan);
     }
   }
@@ -47,12 +47,12 @@ public final class PlanChecker {
    * Checks the plan of a job that has begun. Its tables are pinned, so it may rely on the contents
    * of all of them.
    */
-  public static void checkPinned(JobPlan plan, Tables tables) {
+  public static void checkPinned(JobPlan plan, TableLookup tables) {
     try {
-      Placement.check(plan);
+      OperatorPositionChecks.check(plan);
       Map<String, Table> scanned = new PlanChecker(plan, tables).scanned;
-      Derivation.check(plan, scanned, scanned.keySet());
-    } catch (Rejection rejection) {
+      PlanVerificationPass.check(plan, scanned, scanned.keySet());
+    } catch (PlanRejection rejection) {
       throw rejection.forUser(plan);
     }
   }
@@ -61,17 +61,17 @@ public final class PlanChecker {
    * Relying on a data version makes a job stale at every INSERT, so it is listed only for tables
    * whose contents the plan needs.
    */
-  private List<Assumption> assumptions() {
+  private List<TableVersionAssumption> assumptions() {
     Set<String> trusted = new HashSet<>();
     if (!passes(trusted)) {
       trusted.addAll(scanned.keySet());
-      Derivation.check(plan, scanned, trusted);
+      PlanVerificationPass.check(plan, scanned, trusted);
       distrustHalves(List.copyOf(scanned.keySet()), trusted);
     }
     return scanned.values().stream()
         .map(
             table ->
-                new Assumption(
+                new TableVersionAssumption(
                     table.name(),
                     table.layoutVersion(),
                     trusted.contains(table.name())
@@ -101,14 +101,14 @@ public final class PlanChecker {
 
   private boolean passes(Set<String> trusted) {
     try {
-      Derivation.check(plan, scanned, trusted);
+      PlanVerificationPass.check(plan, scanned, trusted);
       return true;
-    } catch (Rejection rejection) {
+    } catch (PlanRejection rejection) {
       return false;
     }
   }
 
-  private void findTables(PhysicalPlan node, Tables tables) {
+  private void findTables(PhysicalPlan node, TableLookup tables) {
     if (node.operator() instanceof TableScan(Scan scan, _)) {
       scanned.computeIfAbsent(scan.table(), tables::get);
     }

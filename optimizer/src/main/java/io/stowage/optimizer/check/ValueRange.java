@@ -1,7 +1,7 @@
 package io.stowage.optimizer.check;
 
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -78,7 +78,7 @@ record ValueRange(boolean hasNull, boolean hasValues, Optional<End> low, Optiona
    * Where the member that comes first in a direction, or last, lies against a bound: negative if
    * before it, zero if at it.
    */
-  int compareExtreme(boolean first, Direction direction, Value bound) {
+  int compareExtreme(boolean first, SortDirection direction, Value bound) {
     int outward = first ? -1 : 1;
     if (!hasValues || (hasNull && direction.nullsFirst() == first)) {
       return direction.compare(Value.NULL, bound);

@@ -1,13 +1,13 @@
 package io.stowage.optimizer.cost;
 
-import io.stowage.model.expr.Operand;
-import io.stowage.model.layout.Cluster;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.property.Wanted;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.property.RequiredDistribution;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,18 +29,18 @@ public final class CostModel {
   /** Other jobs can use most of the cores that wait. */
   private static final double WASTED_SHARE_OF_WAITING = 0.1;
 
-  private final Cluster cluster;
-  private final Widths widths;
+  private final ClusterShape cluster;
+  private final ExchangeWidthPolicy widths;
   private final Map<List<Object>, Scheme> freshSchemes = new HashMap<>();
   private final Map<List<Scheme>, Scheme> commonCuts = new HashMap<>();
   private final Map<Scheme, Double> largestShares = new HashMap<>();
 
-  public CostModel(Cluster cluster, Widths widths) {
+  public CostModel(ClusterShape cluster, ExchangeWidthPolicy widths) {
     this.cluster = cluster;
     this.widths = widths;
   }
 
-  public Cluster cluster() {
+  public ClusterShape cluster() {
     return cluster;
   }
 
@@ -49,7 +49,7 @@ public final class CostModel {
    * show.
    */
   public void observe(Table table) {
-    if (table.layout().spread() instanceof Spread.Partitioned spread
+    if (table.layout().partitioning() instanceof TablePartitioning.Partitioned spread
         && spread.slices().routing() instanceof Routing.Range) {
       double share =
           (double) table.statistics().largestSliceRows() / Math.max(1, table.statistics().rows());
@@ -58,11 +58,11 @@ public final class CostModel {
   }
 
   /** The cost of work on rows that are spread as given. */
-  public double of(double work, Estimate rows, Wanted distribution) {
+  public double of(double work, OutputEstimate rows, RequiredDistribution distribution) {
     return switch (distribution) {
-      case Wanted.Any _ -> work;
-      case Wanted.Replicated _ -> work * cluster.workers();
-      case Wanted.Single _, Wanted.Routed _ -> {
+      case RequiredDistribution.Any _ -> work;
+      case RequiredDistribution.Replicated _ -> work * cluster.workers();
+      case RequiredDistribution.Single _, RequiredDistribution.Routed _ -> {
         double overrun =
             work * largestShare(rows, distribution) - Math.max(work / cluster.slices(), BRIEF_TASK);
         yield work + Math.max(0, overrun) * cluster.slices() * WASTED_SHARE_OF_WAITING;
@@ -71,48 +71,54 @@ public final class CostModel {
   }
 
   /** The share of the rows that the busiest task gets. */
-  public double largestShare(Estimate rows, Wanted distribution) {
+  public double largestShare(OutputEstimate rows, RequiredDistribution distribution) {
     return switch (distribution) {
-      case Wanted.Any _ -> 1.0 / cluster.slices();
-      case Wanted.Single _, Wanted.Replicated _ -> 1;
-      case Wanted.Routed(Scheme scheme, List<Operand> keys, boolean _) ->
+      case RequiredDistribution.Any _ -> 1.0 / cluster.slices();
+      case RequiredDistribution.Single _, RequiredDistribution.Replicated _ -> 1;
+      case RequiredDistribution.Routed(Scheme scheme, List<ColumnOrLiteral> keys, boolean _) ->
           Math.max(
               rows.topShare(keys), largestShares.getOrDefault(scheme, 1.0 / scheme.partitions()));
     };
   }
 
   /** The work lost to cache misses in this many lookups into each task's hash table. */
-  public double misses(Estimate table, Wanted distribution, double looks) {
-    return Work.misses(looks, table.bytes() * largestShare(table, distribution));
+  public double cacheMisses(
+      OutputEstimate table, RequiredDistribution distribution, double lookups) {
+    return OperatorCosts.cacheMisses(lookups, table.bytes() * largestShare(table, distribution));
   }
 
   /**
    * The work of writing out and reading back what does not fit the memory that a worker's tasks
    * share.
    */
-  public double spill(Estimate held, Wanted distribution, double bytesAffected) {
-    double share = Math.max(largestShare(held, distribution), 1.0 / cluster.workers());
-    return held.bytes() * share > cluster.workerMemory() ? Work.spill(bytesAffected) : 0;
+  public double spill(
+      OutputEstimate materialized, RequiredDistribution distribution, double bytesAffected) {
+    double share = Math.max(largestShare(materialized, distribution), 1.0 / cluster.workers());
+    return materialized.bytes() * share > cluster.workerMemory()
+        ? OperatorCosts.spill(bytesAffected)
+        : 0;
   }
 
-  public double exchange(Estimate rows, Wanted distribution) {
+  public double exchange(OutputEstimate rows, RequiredDistribution distribution) {
     return switch (distribution) {
-      case Wanted.Any _ ->
+      case RequiredDistribution.Any _ ->
           throw new IllegalArgumentException("no exchange is needed for any distribution");
-      case Wanted.Single _ ->
-          Work.stage(cluster.slices(), 1) + of(Work.route(rows), rows, distribution);
-      case Wanted.Replicated _ ->
-          Work.stage(1, cluster.workers()) + of(Work.route(rows), rows, distribution);
-      case Wanted.Routed routed ->
-          Work.stage(cluster.slices(), routed.scheme().partitions())
-              + of(Work.route(rows), rows, distribution);
+      case RequiredDistribution.Single _ ->
+          OperatorCosts.stage(cluster.slices(), 1)
+              + of(OperatorCosts.route(rows), rows, distribution);
+      case RequiredDistribution.Replicated _ ->
+          OperatorCosts.stage(1, cluster.workers())
+              + of(OperatorCosts.route(rows), rows, distribution);
+      case RequiredDistribution.Routed routed ->
+          OperatorCosts.stage(cluster.slices(), routed.scheme().partitions())
+              + of(OperatorCosts.route(rows), rows, distribution);
     };
   }
 
   /**
    * Whether a broadcast seems to fit, and to move no more than repartitioning both inputs would.
    */
-  public boolean mayBroadcast(Estimate build, Estimate probe) {
+  public boolean mayBroadcast(OutputEstimate build, OutputEstimate probe) {
     return build.bytes() <= cluster.workerMemory()
         && build.bytes() * (cluster.workers() - 1) <= probe.bytes();
   }
@@ -121,8 +127,8 @@ public final class CostModel {
    * The scheme for a new exchange of this many bytes. Its bounds are a subset of the placement's
    * slice bounds.
    */
-  public Scheme freshScheme(List<? extends Operand> keys, double bytes) {
-    Routing routing = Routing.hash(keys.stream().map(Operand::type).toList());
+  public Scheme freshScheme(List<? extends ColumnOrLiteral> keys, double bytes) {
+    Routing routing = Routing.hash(keys.stream().map(ColumnOrLiteral::type).toList());
     int slices = cluster.slices();
     int width = widths.forHashes(bytes, slices);
     return freshSchemes.computeIfAbsent(

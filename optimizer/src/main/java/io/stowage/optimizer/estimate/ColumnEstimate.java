@@ -4,7 +4,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
-import io.stowage.optimizer.fact.Comparison;
+import io.stowage.optimizer.fact.ColumnLiteralComparison;
 import java.math.BigDecimal;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,16 +24,16 @@ public record ColumnEstimate(
     double distinct,
     double nullShare,
     double bytes,
-    Optional<Span> span,
+    Optional<MinMax> span,
     Map<Value, Double> heavy,
-    Optional<Source> source) {
+    Optional<SourceRelation> source) {
   private static final int GUESSED_LENGTH = 16;
 
   /** A closed range on the number line. */
-  public record Span(double min, double max) {
-    Span cutAt(double bound, boolean upper) {
+  public record MinMax(double min, double max) {
+    MinMax cutAt(double bound, boolean upper) {
       double at = Math.clamp(bound, min, max);
-      return upper ? new Span(min, at) : new Span(at, max);
+      return upper ? new MinMax(min, at) : new MinMax(at, max);
     }
   }
 
@@ -41,13 +41,13 @@ public record ColumnEstimate(
    * A relation before any join. Its columns cannot form more distinct combinations than it has
    * rows.
    */
-  public record Source(int id, double rows) {}
+  public record SourceRelation(int id, double rows) {}
 
   ColumnEstimate(
       double distinct,
       double nullShare,
       double bytes,
-      Optional<Span> span,
+      Optional<MinMax> span,
       Map<Value, Double> heavy) {
     this(distinct, nullShare, bytes, span, heavy, Optional.empty());
   }
@@ -56,8 +56,8 @@ public record ColumnEstimate(
     double rows = Math.max(1, tableRows);
     Map<Value, Double> heavy = new LinkedHashMap<>();
     field.heavy().forEach(value -> heavy.put(value.value(), value.rows() / rows));
-    Optional<Span> span =
-        number(field.min()).flatMap(min -> number(field.max()).map(max -> new Span(min, max)));
+    Optional<MinMax> span =
+        number(field.min()).flatMap(min -> number(field.max()).map(max -> new MinMax(min, max)));
     return new ColumnEstimate(
         Math.clamp((double) field.distinct(), 1, rows),
         field.nulls() / rows,
@@ -102,15 +102,16 @@ public record ColumnEstimate(
         : new ColumnEstimate(Math.max(1, values), nullShare, bytes, span, heavy, source);
   }
 
-  ColumnEstimate from(Optional<Source> other) {
+  ColumnEstimate from(Optional<SourceRelation> other) {
     return new ColumnEstimate(distinct, nullShare, bytes, span, heavy, other);
   }
 
   /** The column with its span cut to the bounds among these conditions on it. */
   ColumnEstimate within(List<Expr> conditions) {
-    Optional<Span> cut = span;
+    Optional<MinMax> cut = span;
     for (Expr condition : conditions) {
-      Optional<Comparison> bound = Comparison.of(condition).filter(Comparison::isBound);
+      Optional<ColumnLiteralComparison> bound =
+          ColumnLiteralComparison.of(condition).filter(ColumnLiteralComparison::isBound);
       Optional<Double> at = bound.flatMap(comparison -> number(comparison.value()));
       if (at.isPresent()) {
         cut = cut.map(whole -> whole.cutAt(at.get(), bound.orElseThrow().isUpperBound()));

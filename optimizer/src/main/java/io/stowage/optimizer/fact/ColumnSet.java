@@ -1,7 +1,7 @@
 package io.stowage.optimizer.fact;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ColumnOrLiteral;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
@@ -19,9 +19,9 @@ public final class ColumnSet {
   }
 
   /** The columns among these operands. */
-  public static ColumnSet of(Collection<? extends Operand> operands) {
+  public static ColumnSet of(Collection<? extends ColumnOrLiteral> operands) {
     BitSet bits = new BitSet();
-    for (Operand operand : operands) {
+    for (ColumnOrLiteral operand : operands) {
       if (operand instanceof Column column) {
         bits.set(column.id());
       }

@@ -1,18 +1,18 @@
 package io.stowage.optimizer.memo;
 
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.optimizer.estimate.ColumnEstimate;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.estimate.KeyMatch;
-import io.stowage.optimizer.estimate.Selectivity;
-import io.stowage.optimizer.fact.Facts;
+import io.stowage.optimizer.estimate.JoinKeySelectivity;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.estimate.SelectivityEstimator;
+import io.stowage.optimizer.fact.LogicalFacts;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +35,7 @@ import java.util.stream.Stream;
 final class JoinGraph {
   private static final int MOST_RELATIONS = Long.SIZE - 1;
 
-  private final List<Group> relations = new ArrayList<>();
+  private final List<MemoGroup> relations = new ArrayList<>();
   private final Map<Column, Integer> owners = new HashMap<>();
   private final List<KeyClass> classes = new ArrayList<>();
   private final List<Condition> conditions = new ArrayList<>();
@@ -60,7 +60,7 @@ final class JoinGraph {
     return plan.operator() instanceof Join join && join.kind() == JoinKind.INNER;
   }
 
-  static JoinGraph of(LogicalPlan tree, Function<LogicalPlan, Group> relation) {
+  static JoinGraph of(LogicalPlan tree, Function<LogicalPlan, MemoGroup> relation) {
     JoinGraph graph = new JoinGraph(tree.columns());
     List<Join> joins = new ArrayList<>();
     graph.takeApart(tree, joins, relation);
@@ -69,7 +69,8 @@ final class JoinGraph {
       join.residual().conjuncts().forEach(graph::addCondition);
       for (Join.Key key : join.keys()) {
         if (key.nullSafe()) {
-          graph.addCondition(Call.predicate(ScalarFunction.NOT_DISTINCT, key.left(), key.right()));
+          graph.addCondition(
+              FunctionCall.predicate(ScalarFunction.NOT_DISTINCT, key.left(), key.right()));
         } else {
           equate(equated, key.left(), key.right());
         }
@@ -80,12 +81,12 @@ final class JoinGraph {
   }
 
   private void takeApart(
-      LogicalPlan plan, List<Join> joins, Function<LogicalPlan, Group> relation) {
+      LogicalPlan plan, List<Join> joins, Function<LogicalPlan, MemoGroup> relation) {
     if (isInnerJoin(plan) && joins.size() + 1 < MOST_RELATIONS) {
       joins.add((Join) plan.operator());
       plan.inputs().forEach(input -> takeApart(input, joins, relation));
     } else {
-      Group group = relation.apply(plan);
+      MemoGroup group = relation.apply(plan);
       group.columns().forEach(column -> owners.put(column, relations.size()));
       relations.add(group);
     }
@@ -108,7 +109,7 @@ final class JoinGraph {
     for (Column column : equal.stream().sorted(returnedFirst).toList()) {
       Column sibling = members.putIfAbsent(owner(column), column);
       if (sibling != null) {
-        addCondition(Call.predicate(ScalarFunction.EQUAL, sibling, column));
+        addCondition(FunctionCall.predicate(ScalarFunction.EQUAL, sibling, column));
       }
     }
     classes.add(
@@ -117,7 +118,8 @@ final class JoinGraph {
 
   private void addCondition(Expr test) {
     long read = relationsOf(test.columns());
-    conditions.add(new Condition(test, read == 0 ? 1 : read, Selectivity.of(test, this::estimate)));
+    conditions.add(
+        new Condition(test, read == 0 ? 1 : read, SelectivityEstimator.of(test, this::estimate)));
   }
 
   int size() {
@@ -129,7 +131,7 @@ final class JoinGraph {
   }
 
   /** The relation in a set of one. */
-  Group relation(long set) {
+  MemoGroup relation(long set) {
     return relations.get(Long.numberOfTrailingZeros(set));
   }
 
@@ -149,16 +151,16 @@ final class JoinGraph {
    * For each stored routing of one relation that a join could use, the key classes that it needs.
    */
   List<Long> storedKeys(long single) {
-    Group relation = relation(single);
+    MemoGroup relation = relation(single);
     return relation.offers().routings().stream()
         .map(offer -> classesOf(offer.keys(), single, relation.facts()))
         .filter(needed -> needed != 0)
         .toList();
   }
 
-  private long classesOf(List<Operand> keys, long single, Facts facts) {
+  private long classesOf(List<ColumnOrLiteral> keys, long single, LogicalFacts facts) {
     long needed = 0;
-    for (Operand key : keys) {
+    for (ColumnOrLiteral key : keys) {
       OptionalInt found =
           IntStream.range(0, classes.size())
               .filter(
@@ -195,7 +197,7 @@ final class JoinGraph {
   }
 
   private Optional<Join.Key> nullSafeKey(Expr test, long left) {
-    if (test instanceof Call call
+    if (test instanceof FunctionCall call
         && call.function() == ScalarFunction.NOT_DISTINCT
         && call.argument(0) instanceof Column a
         && call.argument(1) instanceof Column b
@@ -238,7 +240,7 @@ final class JoinGraph {
   }
 
   private double rowsAfterJoining(long earlier, long last) {
-    KeyMatch match = new KeyMatch();
+    JoinKeySelectivity match = new JoinKeySelectivity();
     double largestKeyHolder = 1;
     for (KeyClass keyClass : classes) {
       if ((keyClass.relations() & earlier) != 0 && (keyClass.relations() & last) != 0) {
@@ -258,8 +260,8 @@ final class JoinGraph {
     return Math.min(count, Double.MAX_VALUE / 1e100);
   }
 
-  Estimate estimate(long set) {
-    return Estimate.of(
+  OutputEstimate estimate(long set) {
+    return OutputEstimate.of(
         rows(set),
         columns(set),
         column -> {

@@ -4,28 +4,28 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.estimate.Estimator;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.CardinalityEstimator;
+import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.fact.ColumnSet;
-import io.stowage.optimizer.fact.FactDerivation;
-import io.stowage.optimizer.fact.Facts;
-import io.stowage.optimizer.property.Matcher;
-import io.stowage.optimizer.property.Offers;
+import io.stowage.optimizer.fact.LogicalFactDerivation;
+import io.stowage.optimizer.fact.LogicalFacts;
+import io.stowage.optimizer.property.OfferedProperties;
+import io.stowage.optimizer.property.PropertyMatcher;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -39,58 +39,61 @@ import java.util.Optional;
  * offered properties once.
  */
 public final class Memo {
-  private final Knowledge knowledge;
+  private final PlannerTableView tableView;
   private final CostModel costs;
-  private final Map<Integer, Held> held = new HashMap<>();
-  private final Map<Aggregate, Aggregate.States> states = new HashMap<>();
+  private final Map<Integer, MaterializedSubplan> materialized = new HashMap<>();
+  private final Map<Aggregate, Aggregate.PartialStates> states = new HashMap<>();
   private int nextColumnId;
 
   /** A memo that numbers the columns that it has to invent from {@code firstFreeColumnId}. */
-  public Memo(Knowledge knowledge, CostModel costs, int firstFreeColumnId) {
-    this.knowledge = knowledge;
+  public Memo(PlannerTableView tableView, CostModel costs, int firstFreeColumnId) {
+    this.tableView = tableView;
     this.costs = costs;
     this.nextColumnId = firstFreeColumnId;
   }
 
-  public Knowledge knowledge() {
-    return knowledge;
+  public PlannerTableView tableView() {
+    return tableView;
   }
 
   public CostModel costs() {
     return costs;
   }
 
-  public void hold(int id, Held output) {
-    held.put(id, output);
+  public void registerMaterialized(int id, MaterializedSubplan output) {
+    materialized.put(id, output);
   }
 
-  public Held held(HeldScan scan) {
+  public MaterializedSubplan materialized(MaterializedScan scan) {
     return Objects.requireNonNull(
-        held.get(scan.held()), () -> "the memo has no materialized output " + scan.held());
+        materialized.get(scan.outputId()),
+        () -> "the memo has no materialized output " + scan.outputId());
   }
 
   /** The group of a plan whose joins stay as they are. */
-  public Group addAsWritten(LogicalPlan plan) {
+  public MemoGroup addAsWritten(LogicalPlan plan) {
     return group(
-        new Expression(plan.operator(), plan.inputs().stream().map(this::addAsWritten).toList()));
+        new MemoExpression(
+            plan.operator(), plan.inputs().stream().map(this::addAsWritten).toList()));
   }
 
   /** The group of a plan whose inner joins may be reordered. */
-  public Group addReordering(LogicalPlan plan) {
+  public MemoGroup addReordering(LogicalPlan plan) {
     if (JoinGraph.isInnerJoin(plan)) {
-      return new JoinGroups(JoinGraph.of(plan, this::addReordering), this).whole();
+      return new JoinGroupBuilder(JoinGraph.of(plan, this::addReordering), this).whole();
     }
     return group(
-        new Expression(plan.operator(), plan.inputs().stream().map(this::addReordering).toList()));
+        new MemoExpression(
+            plan.operator(), plan.inputs().stream().map(this::addReordering).toList()));
   }
 
   /** The final aggregate that merges the states of a partial one. */
   public Aggregate finishing(Aggregate aggregate) {
-    Aggregate.States columns =
+    Aggregate.PartialStates columns =
         states.computeIfAbsent(
             aggregate,
             _ ->
-                new Aggregate.States(
+                new Aggregate.PartialStates(
                     new Column(nextColumnId++, "is_state", DataType.BOOLEAN),
                     aggregate.calls().stream()
                         .map(
@@ -103,92 +106,114 @@ public final class Memo {
     return new Aggregate(aggregate.keys(), aggregate.calls(), Optional.of(columns));
   }
 
-  private Group group(Expression only) {
+  private MemoGroup group(MemoExpression only) {
     List<Column> columns =
-        only.operator().columns(only.inputs().stream().map(Group::columns).toList());
-    double floor = only.inputs().stream().mapToDouble(Group::floor).sum();
+        only.operator().columns(only.inputs().stream().map(MemoGroup::columns).toList());
+    double lowerBound = only.inputs().stream().mapToDouble(MemoGroup::lowerBound).sum();
     if (only.operator() instanceof Scan scan) {
-      costs.observe(knowledge.tables().get(scan.table()));
-      floor = Work.scan(Estimator.table(scan, knowledge.statisticsOf(scan)));
+      costs.observe(tableView.tables().get(scan.table()));
+      lowerBound =
+          OperatorCosts.scan(CardinalityEstimator.table(scan, tableView.statisticsOf(scan)));
     }
-    return group(only, Collections.emptyIterator(), columns, estimate(only, columns), floor);
+    return group(only, Collections.emptyIterator(), columns, estimate(only, columns), lowerBound);
   }
 
-  Group group(
-      Expression first,
-      Iterator<Expression> others,
+  MemoGroup group(
+      MemoExpression first,
+      Iterator<MemoExpression> others,
       List<Column> columns,
-      Estimate estimate,
-      double floor) {
-    Matcher matcher = new Matcher(facts(first, columns), ColumnSet.of(columns));
-    return new Group(
-        first, others, columns, matcher, estimate, offers(first, estimate).tidied(matcher), floor);
+      OutputEstimate estimate,
+      double lowerBound) {
+    PropertyMatcher matcher = new PropertyMatcher(facts(first, columns), ColumnSet.of(columns));
+    return new MemoGroup(
+        first,
+        others,
+        columns,
+        matcher,
+        estimate,
+        offers(first, estimate).normalized(matcher),
+        lowerBound);
   }
 
-  private Facts facts(Expression expression, List<Column> columns) {
-    List<Facts> inputs = expression.inputs().stream().map(Group::facts).toList();
+  private LogicalFacts facts(MemoExpression expression, List<Column> columns) {
+    List<LogicalFacts> inputs = expression.inputs().stream().map(MemoGroup::facts).toList();
     return switch (expression.operator()) {
-      case Scan scan -> FactDerivation.scan(scan, knowledge.uniqueKeysOf(scan));
-      case HeldScan scan -> FactDerivation.held(scan, held(scan).columns(), held(scan).facts());
-      case Values values -> FactDerivation.values(values);
-      case Filter filter -> FactDerivation.filter(filter.condition(), inputs.getFirst());
-      case Project project -> FactDerivation.project(project, inputs.getFirst());
-      case Join join -> FactDerivation.join(join, inputs.getFirst(), inputs.getLast());
-      case Aggregate aggregate -> FactDerivation.aggregate(aggregate, inputs.getFirst());
-      case Window window -> FactDerivation.window(window, inputs.getFirst());
-      case Limit limit -> FactDerivation.limit(limit, inputs.getFirst());
-      case Result _, Write _ -> inputs.getFirst();
+      case Scan scan -> LogicalFactDerivation.scan(scan, tableView.uniqueKeysOf(scan));
+      case MaterializedScan scan ->
+          LogicalFactDerivation.held(
+              scan, materialized(scan).columns(), materialized(scan).facts());
+      case Values values -> LogicalFactDerivation.values(values);
+      case Filter filter -> LogicalFactDerivation.filter(filter.condition(), inputs.getFirst());
+      case Project project -> LogicalFactDerivation.project(project, inputs.getFirst());
+      case Join join -> LogicalFactDerivation.join(join, inputs.getFirst(), inputs.getLast());
+      case Aggregate aggregate -> LogicalFactDerivation.aggregate(aggregate, inputs.getFirst());
+      case Window window -> LogicalFactDerivation.window(window, inputs.getFirst());
+      case Limit limit -> LogicalFactDerivation.limit(limit, inputs.getFirst());
+      case ResultSink _, LogicalWrite _ -> inputs.getFirst();
       // A literal that differs by branch or by variant is not a constant of the whole.
-      case Series _, Expand _, UnionAll _ -> Facts.none(columns);
+      case GenerateSeries _, Expand _, UnionAll _ -> LogicalFacts.none(columns);
     };
   }
 
-  private Estimate estimate(Expression expression, List<Column> columns) {
-    List<Estimate> inputs = expression.inputs().stream().map(Group::estimate).toList();
+  private OutputEstimate estimate(MemoExpression expression, List<Column> columns) {
+    List<OutputEstimate> inputs = expression.inputs().stream().map(MemoGroup::estimate).toList();
     return switch (expression.operator()) {
       case Scan scan ->
-          Estimator.filter(
-                  scan.filter(), columns, Estimator.table(scan, knowledge.statisticsOf(scan)))
+          CardinalityEstimator.filter(
+                  scan.filter(),
+                  columns,
+                  CardinalityEstimator.table(scan, tableView.statisticsOf(scan)))
               .asSource();
-      case HeldScan scan -> Estimator.held(scan, held(scan).columns(), held(scan).estimate());
-      case Values values -> Estimator.distinctRows(values.rows().size(), columns);
-      case Series series -> Estimator.distinctRows(series.count(), columns);
-      case Filter filter -> Estimator.filter(filter.condition(), columns, inputs.getFirst());
-      case Project project -> Estimator.project(project, inputs.getFirst());
-      case Expand expand -> Estimator.expand(expand, inputs.getFirst());
-      case Join join -> Estimator.join(join, inputs.getFirst(), inputs.getLast());
+      case MaterializedScan scan ->
+          CardinalityEstimator.held(
+              scan, materialized(scan).columns(), materialized(scan).estimate());
+      case Values values -> CardinalityEstimator.distinctRows(values.rows().size(), columns);
+      case GenerateSeries series -> CardinalityEstimator.distinctRows(series.count(), columns);
+      case Filter filter ->
+          CardinalityEstimator.filter(filter.condition(), columns, inputs.getFirst());
+      case Project project -> CardinalityEstimator.project(project, inputs.getFirst());
+      case Expand expand -> CardinalityEstimator.expand(expand, inputs.getFirst());
+      case Join join -> CardinalityEstimator.join(join, inputs.getFirst(), inputs.getLast());
       case Aggregate aggregate ->
-          Estimator.aggregate(
-              aggregate, GroupCount.of(expression.input(), aggregate.keys()), inputs.getFirst());
-      case Limit limit -> Estimator.limit(limit, columns, inputs.getFirst());
-      case UnionAll union -> Estimator.union(union, inputs);
+          CardinalityEstimator.aggregate(
+              aggregate,
+              GroupCountEstimator.of(expression.input(), aggregate.keys()),
+              inputs.getFirst());
+      case Limit limit -> CardinalityEstimator.limit(limit, columns, inputs.getFirst());
+      case UnionAll union -> CardinalityEstimator.union(union, inputs);
       case Window window ->
-          Estimator.window(
-              window, columns, GroupCount.of(expression.input(), window.keys()), inputs.getFirst());
-      case Result _, Write _ -> Estimator.extended(columns, inputs.getFirst());
+          CardinalityEstimator.window(
+              window,
+              columns,
+              GroupCountEstimator.of(expression.input(), window.keys()),
+              inputs.getFirst());
+      case ResultSink _, LogicalWrite _ ->
+          CardinalityEstimator.extended(columns, inputs.getFirst());
     };
   }
 
-  private Offers offers(Expression expression, Estimate estimate) {
-    List<Group> inputs = expression.inputs();
+  private OfferedProperties offers(MemoExpression expression, OutputEstimate estimate) {
+    List<MemoGroup> inputs = expression.inputs();
     return switch (expression.operator()) {
-      case Scan scan -> knowledge.offersOf(scan);
-      case HeldScan scan ->
-          held(scan)
+      case Scan scan -> tableView.offersOf(scan);
+      case MaterializedScan scan ->
+          materialized(scan)
               .offers()
-              .tidied(held(scan).matcher())
-              .renamed(source -> held(scan).readAs(source, scan));
-      case Values _ -> Offers.SINGLE;
-      case Series series -> new Offers(List.of(), List.of(series.order()), false, false);
+              .normalized(materialized(scan).matcher())
+              .renamed(source -> materialized(scan).readAs(source, scan));
+      case Values _ -> OfferedProperties.SINGLE;
+      case GenerateSeries series ->
+          new OfferedProperties(List.of(), List.of(series.order()), false, false);
       case Filter _, Project _ -> expression.input().offers();
-      case Expand expand -> OfferDerivation.expand(expand, expression.input());
-      case Join join -> OfferDerivation.join(join, inputs.getFirst(), inputs.getLast(), costs);
+      case Expand expand -> OfferedPropertyDerivation.expand(expand, expression.input());
+      case Join join ->
+          OfferedPropertyDerivation.join(join, inputs.getFirst(), inputs.getLast(), costs);
       case Aggregate aggregate ->
-          OfferDerivation.aggregate(aggregate, expression.input(), estimate, costs);
-      case Window window -> OfferDerivation.window(window, expression.input(), costs);
-      case Limit limit -> new Offers(List.of(), List.of(limit.order()), true, false);
-      case UnionAll union -> OfferDerivation.union(union, inputs);
-      case Result _, Write _ -> Offers.NONE;
+          OfferedPropertyDerivation.aggregate(aggregate, expression.input(), estimate, costs);
+      case Window window -> OfferedPropertyDerivation.window(window, expression.input(), costs);
+      case Limit limit -> new OfferedProperties(List.of(), List.of(limit.order()), true, false);
+      case UnionAll union -> OfferedPropertyDerivation.union(union, inputs);
+      case ResultSink _, LogicalWrite _ -> OfferedProperties.NONE;
     };
   }
 }

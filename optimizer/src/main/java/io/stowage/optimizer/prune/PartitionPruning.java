@@ -1,20 +1,20 @@
 package io.stowage.optimizer.prune;
 
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
-import io.stowage.optimizer.fact.Comparison;
+import io.stowage.optimizer.fact.ColumnLiteralComparison;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -28,11 +28,11 @@ public final class PartitionPruning {
   private PartitionPruning() {}
 
   /** Whole files' intervals, ascending, and all of the space if nothing can be ruled out. */
-  public static List<Interval> wanted(Scan scan, Layout layout) {
-    if (!(layout.spread() instanceof Spread.Partitioned spread)
+  public static List<RoutingInterval> wanted(Scan scan, Layout layout) {
+    if (!(layout.partitioning() instanceof TablePartitioning.Partitioned spread)
         || spread.scheme().isOpen()
         || scan.filter().equals(Literal.TRUE)) {
-      return List.of(Interval.ALL);
+      return List.of(RoutingInterval.ALL);
     }
     Scheme cuts = spread.cuts();
     List<Optional<Column>> keys = spread.keys().stream().map(scan::columnOf).toList();
@@ -45,7 +45,7 @@ public final class PartitionPruning {
     List<Expr> conjuncts = condition.conjuncts();
     pinnedKeys(conjuncts, keys).ifPresent(points -> possible.and(holding(points, cuts)));
     for (Expr conjunct : conjuncts) {
-      if (conjunct instanceof Call call && call.function() == ScalarFunction.OR) {
+      if (conjunct instanceof FunctionCall call && call.function() == ScalarFunction.OR) {
         BitSet either = new BitSet();
         call.arguments().forEach(branch -> either.or(possible(branch, keys, cuts)));
         possible.and(either);
@@ -82,7 +82,7 @@ public final class PartitionPruning {
   }
 
   private static Optional<List<Value>> listed(Expr conjunct, Column column) {
-    if (conjunct instanceof Call call
+    if (conjunct instanceof FunctionCall call
         && call.function() == ScalarFunction.IN
         && call.argument(0).equals(column)) {
       return Optional.of(
@@ -94,8 +94,8 @@ public final class PartitionPruning {
   }
 
   /** A DECIMAL of another scale would hash differently, though it may be equal. */
-  private static Optional<Comparison> comparison(Expr conjunct, Column column) {
-    return Comparison.of(conjunct)
+  private static Optional<ColumnLiteralComparison> comparison(Expr conjunct, Column column) {
+    return ColumnLiteralComparison.of(conjunct)
         .filter(
             test ->
                 test.column().equals(column)
@@ -110,13 +110,14 @@ public final class PartitionPruning {
 
   /** The partitions that a test of the first range key allows. */
   private static Optional<BitSet> bounding(
-      Expr conjunct, Column key, Direction direction, Scheme cuts) {
-    Optional<Comparison> bound = comparison(conjunct, key).filter(Comparison::isBound);
+      Expr conjunct, Column key, SortDirection direction, Scheme cuts) {
+    Optional<ColumnLiteralComparison> bound =
+        comparison(conjunct, key).filter(ColumnLiteralComparison::isBound);
     if (bound.isPresent()) {
       Value value = bound.get().value();
       BitSet partitions = new BitSet();
       if (bound.get().isUpperBound() == direction.descending()) {
-        partitions.set(cuts.partitionOf(Point.of(value)), cuts.partitions());
+        partitions.set(cuts.partitionOf(RoutingPoint.of(value)), cuts.partitions());
       } else {
         partitions.set(0, last(value, bound.get().includesValue(), direction, cuts) + 1);
       }
@@ -129,16 +130,16 @@ public final class PartitionPruning {
               values.forEach(
                   value ->
                       partitions.set(
-                          cuts.partitionOf(Point.of(value)),
+                          cuts.partitionOf(RoutingPoint.of(value)),
                           last(value, true, direction, cuts) + 1));
               return partitions;
             });
   }
 
   /** The last partition with a first key before the value, or at it if that is included. */
-  private static int last(Value value, boolean included, Direction direction, Scheme cuts) {
+  private static int last(Value value, boolean included, SortDirection direction, Scheme cuts) {
     int partition = 0;
-    for (Point bound : cuts.bounds()) {
+    for (RoutingPoint bound : cuts.bounds()) {
       int order = direction.compare(bound.values().getFirst(), value);
       if (order < 0 || (order == 0 && included)) {
         partition++;
@@ -147,13 +148,13 @@ public final class PartitionPruning {
     return partition;
   }
 
-  private static List<Interval> intervals(Scheme cuts, BitSet partitions) {
-    List<Interval> intervals = new ArrayList<>();
+  private static List<RoutingInterval> intervals(Scheme cuts, BitSet partitions) {
+    List<RoutingInterval> intervals = new ArrayList<>();
     for (int from = partitions.nextSetBit(0);
         from >= 0;
         from = partitions.nextSetBit(partitions.nextClearBit(from))) {
       intervals.add(
-          new Interval(
+          new RoutingInterval(
               cuts.interval(from).from(), cuts.interval(partitions.nextClearBit(from) - 1).to()));
     }
     return intervals;

@@ -1,28 +1,28 @@
 package io.stowage.optimizer.rule;
 
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.expr.Operand;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.estimate.Estimator;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.CardinalityEstimator;
+import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.fact.ColumnSet;
-import io.stowage.optimizer.fact.Facts;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.memo.GroupCount;
+import io.stowage.optimizer.fact.LogicalFacts;
+import io.stowage.optimizer.memo.GroupCountEstimator;
 import io.stowage.optimizer.memo.Memo;
-import io.stowage.optimizer.memo.OfferDerivation;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.property.Wanted;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.memo.OfferedPropertyDerivation;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -39,70 +39,75 @@ import java.util.stream.Stream;
 final class AggregateRule {
   private final Memo memo;
   private final CostModel costs;
-  private final Enforcers enforcers;
-  private final Policy policy;
+  private final SortAndExchangeEnforcers enforcers;
+  private final RulePolicy policy;
 
-  AggregateRule(Memo memo, Enforcers enforcers, Policy policy) {
+  AggregateRule(Memo memo, SortAndExchangeEnforcers enforcers, RulePolicy policy) {
     this.memo = memo;
     this.costs = memo.costs();
     this.enforcers = enforcers;
     this.policy = policy;
   }
 
-  List<Recipe> recipes(Goal goal, Aggregate aggregate, Group input) {
-    if (goal.distribution() instanceof Wanted.Any) {
+  List<PlanAlternative> alternatives(OptimizationGoal goal, Aggregate aggregate, MemoGroup input) {
+    if (goal.distribution() instanceof RequiredDistribution.Any) {
       double bytes =
-          OfferDerivation.bytesToAggregate(input.estimate(), goal.group().estimate(), costs);
-      return Handdown.particular(
-          goal, OfferDerivation.clusterings(input, aggregate.keys(), bytes, costs), policy);
+          OfferedPropertyDerivation.bytesToAggregate(
+              input.estimate(), goal.group().estimate(), costs);
+      return RequirementPushdown.withConcreteDistributions(
+          goal,
+          OfferedPropertyDerivation.clusterings(input, aggregate.keys(), bytes, costs),
+          policy);
     }
-    List<Recipe> recipes = new ArrayList<>();
-    for (Wanted distribution : Handdown.clustering(goal, input, aggregate.keys())) {
+    List<PlanAlternative> alternatives = new ArrayList<>();
+    for (RequiredDistribution distribution :
+        RequirementPushdown.clustering(goal, input, aggregate.keys())) {
       if (policy.reuse() && !aggregate.keys().isEmpty()) {
         groupingOrders(goal, aggregate, input)
             .forEach(
                 order ->
-                    streamed(goal, aggregate, input, new Required(distribution, order))
-                        .ifPresent(recipes::add));
+                    streamed(goal, aggregate, input, new RequiredProperties(distribution, order))
+                        .ifPresent(alternatives::add));
       }
       if (goal.order().isEmpty()) {
-        recipes.add(
+        alternatives.add(
             hashed(
                 goal,
-                aggregate.toldBy(telling(aggregate, input, List.of())),
-                ask(input, Required.unordered(distribution)),
+                aggregate.withDistinguishingKeys(distinguishingKeys(aggregate, input, List.of())),
+                ask(input, RequiredProperties.unordered(distribution)),
                 input.estimate(),
                 distribution));
-        inTwoPhases(goal, aggregate, input, distribution).ifPresent(recipes::add);
+        inTwoPhases(goal, aggregate, input, distribution).ifPresent(alternatives::add);
       }
     }
-    return recipes;
+    return alternatives;
   }
 
-  private static Goal ask(Group input, Required required) {
-    return required.distribution() instanceof Wanted.Replicated
-        ? Goal.inPlace(input, required)
-        : Goal.moving(input, required);
+  private static OptimizationGoal ask(MemoGroup input, RequiredProperties required) {
+    return required.distribution() instanceof RequiredDistribution.Replicated
+        ? OptimizationGoal.inPlace(input, required)
+        : OptimizationGoal.moving(input, required);
   }
 
   /**
    * The input orders worth trying. Any order of any of the keys would group rows, so only those
    * that the input offers or the parent requires are tried.
    */
-  private static Set<List<SortKey>> groupingOrders(Goal goal, Aggregate aggregate, Group input) {
-    Set<List<SortKey>> orders = new LinkedHashSet<>(Handdown.orders(goal, input));
-    if (!(goal.distribution() instanceof Wanted.Replicated)) {
+  private static Set<List<SortKey>> groupingOrders(
+      OptimizationGoal goal, Aggregate aggregate, MemoGroup input) {
+    Set<List<SortKey>> orders = new LinkedHashSet<>(RequirementPushdown.orders(goal, input));
+    if (!(goal.distribution() instanceof RequiredDistribution.Replicated)) {
       orders.addAll(input.offers().orders());
     }
     return orders.stream()
-        .map(order -> input.matcher().startWithin(order, aggregate.keys()))
+        .map(order -> input.matcher().prefixWithin(order, aggregate.keys()))
         .filter(order -> goal.group().matcher().implies(order, goal.order()))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  private Optional<Recipe> streamed(
-      Goal goal, Aggregate aggregate, Group input, Required required) {
-    Facts facts = input.facts();
+  private Optional<PlanAlternative> streamed(
+      OptimizationGoal goal, Aggregate aggregate, MemoGroup input, RequiredProperties required) {
+    LogicalFacts facts = input.facts();
     List<Column> sorted = required.order().stream().map(SortKey::column).toList();
     List<Column> segment =
         facts.isUnique(aggregate.keys())
@@ -115,24 +120,27 @@ final class AggregateRule {
       return Optional.empty();
     }
     List<Column> leading = fewest(List.of(), segment, input);
-    Estimate groups = goal.group().estimate();
+    OutputEstimate groups = goal.group().estimate();
     // Hashing a segment at a time keeps the table small, which is worth about a third.
     double work =
         whole
-            ? Work.stream(input.estimate()) + Work.copy(groups)
+            ? OperatorCosts.stream(input.estimate()) + OperatorCosts.copy(groups)
             : hashing(input.estimate(), groups) * 2 / 3;
     double cost = costs.of(work, input.estimate(), required.distribution());
     return Optional.of(
-        Step.over(
+        OperatorAlternative.over(
             ask(input, required),
-            new StreamAggregate(aggregate.toldBy(telling(aggregate, input, leading)), leading),
+            new StreamAggregate(
+                aggregate.withDistinguishingKeys(distinguishingKeys(aggregate, input, leading)),
+                leading),
             cost,
             groups,
             goal.required()));
   }
 
   /** Keys that determine all others, and among them the given ones. */
-  private static List<Column> telling(Aggregate aggregate, Group input, List<Column> given) {
+  private static List<Column> distinguishingKeys(
+      Aggregate aggregate, MemoGroup input, List<Column> given) {
     return aggregate.states().isPresent()
         ? aggregate.keys()
         : fewest(given, aggregate.keys(), input);
@@ -142,7 +150,7 @@ final class AggregateRule {
    * The given keys, and those of the others that they and narrower ones do not determine. Constants
    * stay if there is nothing else.
    */
-  private static List<Column> fewest(List<Column> given, List<Column> keys, Group input) {
+  private static List<Column> fewest(List<Column> given, List<Column> keys, MemoGroup input) {
     Stream<Column> narrowestFirst =
         keys.stream()
             .sorted(Comparator.comparingDouble(key -> input.estimate().column(key).bytes()));
@@ -153,14 +161,18 @@ final class AggregateRule {
     return kept.isEmpty() ? keys : kept;
   }
 
-  private Step hashed(
-      Goal goal, Aggregate aggregate, Recipe input, Estimate rows, Wanted distribution) {
-    Estimate groups = goal.group().estimate();
+  private OperatorAlternative hashed(
+      OptimizationGoal goal,
+      Aggregate aggregate,
+      PlanAlternative input,
+      OutputEstimate rows,
+      RequiredDistribution distribution) {
+    OutputEstimate groups = goal.group().estimate();
     double work =
         hashing(rows, groups)
-            + costs.misses(groups, distribution, rows.rows())
+            + costs.cacheMisses(groups, distribution, rows.rows())
             + costs.spill(groups, distribution, rows.bytes());
-    return Step.over(
+    return OperatorAlternative.over(
         input,
         new HashAggregate(aggregate),
         costs.of(work, rows, distribution),
@@ -168,34 +180,39 @@ final class AggregateRule {
         goal.required());
   }
 
-  private Optional<Recipe> inTwoPhases(
-      Goal goal, Aggregate aggregate, Group input, Wanted distribution) {
-    Optional<Wanted> moved = byKeys(distribution, aggregate, input.facts());
+  private Optional<PlanAlternative> inTwoPhases(
+      OptimizationGoal goal,
+      Aggregate aggregate,
+      MemoGroup input,
+      RequiredDistribution distribution) {
+    Optional<RequiredDistribution> moved = byKeys(distribution, aggregate, input.facts());
     if (aggregate.states().isPresent() || !enforcers.mayShrink(input) || moved.isEmpty()) {
       return Optional.empty();
     }
     Aggregate finishing = memo.finishing(aggregate);
     PartialAggregate partial = new PartialAggregate(finishing);
-    Estimate states =
-        Estimator.states(
+    OutputEstimate states =
+        CardinalityEstimator.states(
             partial,
             input.estimate(),
             goal.group()
                 .estimate()
-                .withRows(GroupCount.inTasks(input, aggregate.keys(), costs.cluster().slices())));
-    Step shrink =
-        new Step(
+                .withRows(
+                    GroupCountEstimator.inTasks(
+                        input, aggregate.keys(), costs.cluster().slices())));
+    OperatorAlternative shrink =
+        new OperatorAlternative(
             partial,
-            List.of(Goal.anyhow(input)),
+            List.of(OptimizationGoal.unconstrained(input)),
             hashing(input.estimate(), states),
             states,
-            Required.NOTHING,
+            RequiredProperties.NOTHING,
             List.of());
     return Optional.of(
         hashed(
             goal,
             finishing,
-            enforcers.exchange(shrink, states, Required.unordered(moved.get())),
+            enforcers.exchange(shrink, states, RequiredProperties.unordered(moved.get())),
             states,
             moved.get()));
   }
@@ -203,14 +220,15 @@ final class AggregateRule {
   /**
    * The distribution in terms of the aggregate's own keys, the only values that a state row keeps.
    */
-  private static Optional<Wanted> byKeys(Wanted distribution, Aggregate aggregate, Facts facts) {
-    if (!(distribution instanceof Wanted.Routed routed)) {
-      return Optional.of(distribution).filter(Wanted.Single.class::isInstance);
+  private static Optional<RequiredDistribution> byKeys(
+      RequiredDistribution distribution, Aggregate aggregate, LogicalFacts facts) {
+    if (!(distribution instanceof RequiredDistribution.Routed routed)) {
+      return Optional.of(distribution).filter(RequiredDistribution.Single.class::isInstance);
     }
     ColumnSet grouping = ColumnSet.of(aggregate.keys());
-    List<Operand> keys =
+    List<ColumnOrLiteral> keys =
         routed.keys().stream()
-            .<Operand>flatMap(
+            .<ColumnOrLiteral>flatMap(
                 key ->
                     key instanceof Literal
                         ? Stream.of(key)
@@ -221,7 +239,7 @@ final class AggregateRule {
         : Optional.empty();
   }
 
-  private static double hashing(Estimate input, Estimate groups) {
-    return Work.probeTable(input) + Work.buildTable(groups);
+  private static double hashing(OutputEstimate input, OutputEstimate groups) {
+    return OperatorCosts.probeTable(input) + OperatorCosts.buildTable(groups);
   }
 }

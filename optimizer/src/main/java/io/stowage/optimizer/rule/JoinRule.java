@@ -3,16 +3,16 @@ package io.stowage.optimizer.rule;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
-import io.stowage.model.plan.Side;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.property.Wanted;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,33 +22,37 @@ import java.util.List;
  */
 final class JoinRule {
   private final CostModel costs;
-  private final Policy policy;
+  private final RulePolicy policy;
 
-  JoinRule(CostModel costs, Policy policy) {
+  JoinRule(CostModel costs, RulePolicy policy) {
     this.costs = costs;
     this.policy = policy;
   }
 
-  List<Recipe> recipes(Goal goal, Join join, List<Group> inputs) {
-    List<Recipe> recipes = new ArrayList<>();
-    List<Meeting> meetings = Meeting.candidates(goal, join, inputs, costs, policy);
+  List<PlanAlternative> alternatives(OptimizationGoal goal, Join join, List<MemoGroup> inputs) {
+    List<PlanAlternative> alternatives = new ArrayList<>();
+    List<JoinCoPartitioning> coPartitionings =
+        JoinCoPartitioning.candidates(goal, join, inputs, costs, policy);
     if (policy.reuse()
-        && !meetings.isEmpty()
-        && !(goal.distribution() instanceof Wanted.Replicated)) {
-      recipes.addAll(new MergeJoinRule(goal, join, inputs, costs).recipes(meetings));
+        && !coPartitionings.isEmpty()
+        && !(goal.distribution() instanceof RequiredDistribution.Replicated)) {
+      alternatives.addAll(
+          new MergeJoinRule(goal, join, inputs, costs).alternatives(coPartitionings));
     }
-    for (Side build : List.of(Side.RIGHT, Side.LEFT)) {
+    for (JoinSide build : List.of(JoinSide.RIGHT, JoinSide.LEFT)) {
       List<List<SortKey>> orders = probeOrders(goal, join, build, inputs);
       if (!orders.isEmpty()) {
-        recipes.addAll(againstCopies(goal, new HashJoin(join, build), inputs, orders));
-        for (Meeting meeting : meetings) {
+        alternatives.addAll(
+            againstReplicatedInput(goal, new HashJoin(join, build), inputs, orders));
+        for (JoinCoPartitioning coPartitioning : coPartitionings) {
           orders.forEach(
               order ->
-                  recipes.add(hashJoin(goal, new HashJoin(join, build), inputs, meeting, order)));
+                  alternatives.add(
+                      hashJoin(goal, new HashJoin(join, build), inputs, coPartitioning, order)));
         }
       }
     }
-    return recipes;
+    return alternatives;
   }
 
   /**
@@ -56,75 +60,100 @@ final class JoinRule {
    * tracks matches of build rows, because those rows are returned last.
    */
   private static List<List<SortKey>> probeOrders(
-      Goal goal, Join join, Side build, List<Group> inputs) {
+      OptimizationGoal goal, Join join, JoinSide build, List<MemoGroup> inputs) {
     return !goal.order().isEmpty() && join.kind().tracksMatchesOf(build)
         ? List.of()
-        : Handdown.orders(goal, build.other().of(inputs));
+        : RequirementPushdown.orders(goal, build.other().of(inputs));
   }
 
-  private Recipe hashJoin(
-      Goal goal, HashJoin join, List<Group> inputs, Meeting meeting, List<SortKey> probeOrder) {
-    Side build = join.build();
-    Estimate built = build.of(inputs).estimate();
-    Estimate probed = build.other().of(inputs).estimate();
-    Estimate rows = goal.group().estimate();
-    double spill = costs.spill(built, build.of(meeting.asked()), built.bytes() + probed.bytes());
+  private PlanAlternative hashJoin(
+      OptimizationGoal goal,
+      HashJoin join,
+      List<MemoGroup> inputs,
+      JoinCoPartitioning coPartitioning,
+      List<SortKey> probeOrder) {
+    JoinSide build = join.build();
+    OutputEstimate built = build.of(inputs).estimate();
+    OutputEstimate probed = build.other().of(inputs).estimate();
+    OutputEstimate rows = goal.group().estimate();
+    double spill =
+        costs.spill(built, build.of(coPartitioning.asked()), built.bytes() + probed.bytes());
     // Each build row causes two cache misses: one to find its slot and one to copy it.
     double misses =
-        costs.misses(built, build.of(meeting.asked()), 2 * built.rows() + probed.rows());
+        costs.cacheMisses(
+            built, build.of(coPartitioning.asked()), 2 * built.rows() + probed.rows());
     double work =
-        Work.buildTable(built) + probe(join, built, probed) + Work.copy(rows) + spill + misses;
-    List<Recipe> goals =
+        OperatorCosts.buildTable(built)
+            + probe(join, built, probed)
+            + OperatorCosts.copy(rows)
+            + spill
+            + misses;
+    List<PlanAlternative> goals =
         build.pair(
-            meeting.ask(build, inputs, List.of()), meeting.ask(build.other(), inputs, probeOrder));
-    return new Step(
+            coPartitioning.ask(build, inputs, List.of()),
+            coPartitioning.ask(build.other(), inputs, probeOrder));
+    return new OperatorAlternative(
         join,
         goals,
-        meeting.cost(work, inputs, costs),
+        coPartitioning.cost(work, inputs, costs),
         rows,
-        new Required(meeting.claim(), goal.order()),
-        meeting.sources());
+        new RequiredProperties(coPartitioning.claim(), goal.order()),
+        coPartitioning.sources());
   }
 
   /** The probe side stays as it is, and the build side is replicated or broadcast. */
-  private List<Recipe> againstCopies(
-      Goal goal, HashJoin join, List<Group> inputs, List<List<SortKey>> probeOrders) {
-    Side side = join.build();
-    Group build = side.of(inputs);
-    Group probe = side.other().of(inputs);
+  private List<PlanAlternative> againstReplicatedInput(
+      OptimizationGoal goal,
+      HashJoin join,
+      List<MemoGroup> inputs,
+      List<List<SortKey>> probeOrders) {
+    JoinSide side = join.build();
+    MemoGroup build = side.of(inputs);
+    MemoGroup probe = side.other().of(inputs);
     boolean broadcast =
         policy.mayBroadcast(build) && costs.mayBroadcast(build.estimate(), probe.estimate());
     boolean spread =
-        goal.distribution() instanceof Wanted.Any || goal.distribution() instanceof Wanted.Routed;
+        goal.distribution() instanceof RequiredDistribution.Any
+            || goal.distribution() instanceof RequiredDistribution.Routed;
     if (!spread
         || join.join().kind().tracksMatchesOf(side)
         || !(broadcast || build.offers().replicated())) {
       return List.of();
     }
-    Required everywhere = Required.unordered(Wanted.REPLICATED);
-    Goal copies = broadcast ? Goal.moving(build, everywhere) : Goal.inPlace(build, everywhere);
-    Estimate rows = goal.group().estimate();
+    RequiredProperties everywhere = RequiredProperties.unordered(RequiredDistribution.REPLICATED);
+    OptimizationGoal copies =
+        broadcast
+            ? OptimizationGoal.moving(build, everywhere)
+            : OptimizationGoal.inPlace(build, everywhere);
+    OutputEstimate rows = goal.group().estimate();
     double cost =
-        costs.of(Work.buildTable(build.estimate()), build.estimate(), Wanted.REPLICATED)
-            + costs.spill(build.estimate(), Wanted.REPLICATED, probe.estimate().bytes())
+        costs.of(
+                OperatorCosts.buildTable(build.estimate()),
+                build.estimate(),
+                RequiredDistribution.REPLICATED)
+            + costs.spill(
+                build.estimate(), RequiredDistribution.REPLICATED, probe.estimate().bytes())
             + probe(join, build.estimate(), probe.estimate())
-            + costs.misses(build.estimate(), Wanted.REPLICATED, probe.estimate().rows())
-            + Work.copy(rows);
+            + costs.cacheMisses(
+                build.estimate(), RequiredDistribution.REPLICATED, probe.estimate().rows())
+            + OperatorCosts.copy(rows);
     List<Integer> source = List.of(side.other().of(List.of(0, 1)));
-    List<Recipe> recipes = new ArrayList<>();
-    for (Wanted distribution : Handdown.distributions(goal, probe)) {
+    List<PlanAlternative> alternatives = new ArrayList<>();
+    for (RequiredDistribution distribution : RequirementPushdown.distributions(goal, probe)) {
       for (List<SortKey> order : probeOrders) {
-        Goal inPlace = Goal.inPlace(probe, new Required(distribution, order));
-        recipes.add(
-            new Step(join, side.pair(copies, inPlace), cost, rows, goal.required(), source));
+        OptimizationGoal inPlace =
+            OptimizationGoal.inPlace(probe, new RequiredProperties(distribution, order));
+        alternatives.add(
+            new OperatorAlternative(
+                join, side.pair(copies, inPlace), cost, rows, goal.required(), source));
       }
     }
-    return recipes;
+    return alternatives;
   }
 
-  private static double probe(HashJoin join, Estimate built, Estimate probed) {
+  private static double probe(HashJoin join, OutputEstimate built, OutputEstimate probed) {
     return join.join().keys().isEmpty()
-        ? Work.comparePairs(built.rows() * probed.rows())
-        : Work.probeTable(probed);
+        ? OperatorCosts.comparePairs(built.rows() * probed.rows())
+        : OperatorCosts.probeTable(probed);
   }
 }

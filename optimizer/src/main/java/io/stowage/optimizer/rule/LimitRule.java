@@ -5,14 +5,14 @@ import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.TopN;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.property.Wanted;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -22,60 +22,74 @@ import java.util.List;
  */
 final class LimitRule {
   private final CostModel costs;
-  private final Enforcers enforcers;
+  private final SortAndExchangeEnforcers enforcers;
 
-  LimitRule(CostModel costs, Enforcers enforcers) {
+  LimitRule(CostModel costs, SortAndExchangeEnforcers enforcers) {
     this.costs = costs;
     this.enforcers = enforcers;
   }
 
-  List<Recipe> recipes(Goal goal, Limit limit, Group input) {
-    if (goal.distribution() instanceof Wanted.Routed
+  List<PlanAlternative> alternatives(OptimizationGoal goal, Limit limit, MemoGroup input) {
+    if (goal.distribution() instanceof RequiredDistribution.Routed
         || !goal.group().matcher().implies(limit.order(), goal.order())) {
       return List.of();
     }
-    Goal gathered = Goal.moving(input, new Required(Wanted.SINGLE, limit.order()));
-    List<Recipe> inputs = new ArrayList<>(List.of(gathered));
+    OptimizationGoal gathered =
+        OptimizationGoal.moving(
+            input, new RequiredProperties(RequiredDistribution.SINGLE, limit.order()));
+    List<PlanAlternative> inputs = new ArrayList<>(List.of(gathered));
     if (limit.count() != Limit.ALL) {
       inputs.addAll(firstRows(limit.end(), gathered));
     }
-    Required claim = new Required(Wanted.SINGLE, goal.order());
+    RequiredProperties claim = new RequiredProperties(RequiredDistribution.SINGLE, goal.order());
     return inputs.stream()
-        .<Recipe>map(rows -> Step.over(rows, limit, 0, goal.group().estimate(), claim))
+        .<PlanAlternative>map(
+            rows -> OperatorAlternative.over(rows, limit, 0, goal.group().estimate(), claim))
         .toList();
   }
 
-  private List<Recipe> firstRows(long count, Goal gathered) {
-    Group input = gathered.group();
+  private List<PlanAlternative> firstRows(long count, OptimizationGoal gathered) {
+    MemoGroup input = gathered.group();
     List<SortKey> order = gathered.order();
-    Estimate all = input.estimate();
-    List<Recipe> recipes = new ArrayList<>();
+    OutputEstimate all = input.estimate();
+    List<PlanAlternative> alternatives = new ArrayList<>();
     if (!order.isEmpty()) {
-      Estimate kept = all.withRows(Math.min(all.rows(), (double) count));
-      Goal unsorted = Goal.moving(input, Required.unordered(Wanted.SINGLE));
-      recipes.add(
-          Step.over(
+      OutputEstimate kept = all.withRows(Math.min(all.rows(), (double) count));
+      OptimizationGoal unsorted =
+          OptimizationGoal.moving(input, RequiredProperties.unordered(RequiredDistribution.SINGLE));
+      alternatives.add(
+          OperatorAlternative.over(
               unsorted,
               new TopN(order, count),
-              costs.of(Work.topN(all, kept), all, Wanted.SINGLE),
+              costs.of(OperatorCosts.topN(all, kept), all, RequiredDistribution.SINGLE),
               kept,
               gathered.required()));
     }
     if (enforcers.mayShrink(input)) {
-      Estimate sent = all.withRows(Math.min(all.rows(), (double) count * costs.cluster().slices()));
-      Required sorted = new Required(Wanted.ANY, order);
-      recipes.add(
+      OutputEstimate sent =
+          all.withRows(Math.min(all.rows(), (double) count * costs.cluster().slices()));
+      RequiredProperties sorted = new RequiredProperties(RequiredDistribution.ANY, order);
+      alternatives.add(
           enforcers.exchange(
-              Step.over(Goal.inPlace(input, sorted), new PartialLimit(count), 0, sent, sorted),
+              OperatorAlternative.over(
+                  OptimizationGoal.inPlace(input, sorted),
+                  new PartialLimit(count),
+                  0,
+                  sent,
+                  sorted),
               sent,
               gathered.required()));
       if (!order.isEmpty()) {
-        Step top =
-            Step.over(
-                Goal.anyhow(input), new TopN(order, count), Work.topN(all, sent), sent, sorted);
-        recipes.add(enforcers.exchange(top, sent, gathered.required()));
+        OperatorAlternative top =
+            OperatorAlternative.over(
+                OptimizationGoal.unconstrained(input),
+                new TopN(order, count),
+                OperatorCosts.topN(all, sent),
+                sent,
+                sorted);
+        alternatives.add(enforcers.exchange(top, sent, gathered.required()));
       }
     }
-    return recipes;
+    return alternatives;
   }
 }

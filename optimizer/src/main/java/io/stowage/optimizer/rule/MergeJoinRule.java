@@ -3,18 +3,18 @@ package io.stowage.optimizer.rule;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.MergeJoin;
-import io.stowage.model.plan.Side;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.fact.Facts;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.fact.LogicalFacts;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,34 +26,35 @@ import java.util.Set;
  * requires.
  */
 final class MergeJoinRule {
-  private final Goal goal;
+  private final OptimizationGoal goal;
   private final Join join;
-  private final List<Group> inputs;
+  private final List<MemoGroup> inputs;
   private final CostModel costs;
 
-  MergeJoinRule(Goal goal, Join join, List<Group> inputs, CostModel costs) {
+  MergeJoinRule(OptimizationGoal goal, Join join, List<MemoGroup> inputs, CostModel costs) {
     this.goal = goal;
     this.join = join;
     this.inputs = inputs;
     this.costs = costs;
   }
 
-  List<Recipe> recipes(List<Meeting> meetings) {
-    List<Recipe> recipes = new ArrayList<>();
+  List<PlanAlternative> alternatives(List<JoinCoPartitioning> coPartitionings) {
+    List<PlanAlternative> alternatives = new ArrayList<>();
     for (MergeJoin merge : candidates()) {
-      for (Side leader : leaders(merge)) {
+      for (JoinSide leader : leaders(merge)) {
         for (List<SortKey> order : leaderOrders(merge, leader)) {
-          meetings.forEach(meeting -> recipes.add(step(merge, leader, order, meeting)));
+          coPartitionings.forEach(
+              coPartitioning -> alternatives.add(step(merge, leader, order, coPartitioning)));
         }
       }
     }
-    return recipes;
+    return alternatives;
   }
 
   private Set<MergeJoin> candidates() {
     Set<MergeJoin> merges = new LinkedHashSet<>();
-    for (Side side : Side.values()) {
-      Group input = side.of(inputs);
+    for (JoinSide side : JoinSide.values()) {
+      MemoGroup input = side.of(inputs);
       input
           .offers()
           .orders()
@@ -64,11 +65,11 @@ final class MergeJoinRule {
   }
 
   /** The merge on as many leading keys of an order as the join equates. */
-  private Optional<MergeJoin> along(List<SortKey> order, Side side, Facts facts) {
+  private Optional<MergeJoin> along(List<SortKey> order, JoinSide side, LogicalFacts facts) {
     Set<Join.Key> keys = new LinkedHashSet<>();
-    List<Direction> directions = new ArrayList<>();
+    List<SortDirection> directions = new ArrayList<>();
     for (SortKey step : order) {
-      Optional<Join.Key> key = Meeting.keyFor(step.column(), side, join, facts);
+      Optional<Join.Key> key = JoinCoPartitioning.keyFor(step.column(), side, join, facts);
       if (key.isEmpty() || !keys.add(key.get())) {
         break;
       }
@@ -84,55 +85,61 @@ final class MergeJoinRule {
   }
 
   /** The inputs whose order the join can be made to keep. */
-  private List<Side> leaders(MergeJoin merge) {
+  private List<JoinSide> leaders(MergeJoin merge) {
     return switch (join.kind()) {
       case INNER ->
-          isEnough(merge, Side.LEFT) ? List.of(Side.LEFT) : List.of(Side.LEFT, Side.RIGHT);
-      case LEFT, SEMI, ANTI -> List.of(Side.LEFT);
-      case RIGHT -> List.of(Side.RIGHT);
-      case FULL -> goal.order().isEmpty() ? List.of(Side.LEFT) : List.of();
+          isEnough(merge, JoinSide.LEFT)
+              ? List.of(JoinSide.LEFT)
+              : List.of(JoinSide.LEFT, JoinSide.RIGHT);
+      case LEFT, SEMI, ANTI -> List.of(JoinSide.LEFT);
+      case RIGHT -> List.of(JoinSide.RIGHT);
+      case FULL -> goal.order().isEmpty() ? List.of(JoinSide.LEFT) : List.of();
     };
   }
 
-  private List<List<SortKey>> leaderOrders(MergeJoin merge, Side leader) {
-    Group input = leader.of(inputs);
+  private List<List<SortKey>> leaderOrders(MergeJoin merge, JoinSide leader) {
+    MemoGroup input = leader.of(inputs);
     return isEnough(merge, leader)
         ? List.of(merge.orderOf(leader))
-        : Handdown.orders(goal, input).stream()
+        : RequirementPushdown.orders(goal, input).stream()
             .filter(order -> input.matcher().implies(order, merge.orderOf(leader)))
             .toList();
   }
 
-  private boolean isEnough(MergeJoin merge, Side leader) {
+  private boolean isEnough(MergeJoin merge, JoinSide leader) {
     return goal.group().matcher().implies(merge.orderOf(leader), goal.order());
   }
 
-  private Step step(MergeJoin merge, Side leader, List<SortKey> order, Meeting meeting) {
-    Goal leading = meeting.ask(leader, inputs, order);
-    Goal following = meeting.ask(leader.other(), inputs, merge.orderOf(leader.other()));
-    Estimate rows = goal.group().estimate();
+  private OperatorAlternative step(
+      MergeJoin merge, JoinSide leader, List<SortKey> order, JoinCoPartitioning coPartitioning) {
+    OptimizationGoal leading = coPartitioning.ask(leader, inputs, order);
+    OptimizationGoal following =
+        coPartitioning.ask(leader.other(), inputs, merge.orderOf(leader.other()));
+    OutputEstimate rows = goal.group().estimate();
     double work =
-        Work.stream(inputs.getFirst().estimate())
-            + Work.stream(inputs.getLast().estimate())
-            + Work.copy(rows)
+        OperatorCosts.stream(inputs.getFirst().estimate())
+            + OperatorCosts.stream(inputs.getLast().estimate())
+            + OperatorCosts.copy(rows)
             + hashing(merge, leader);
-    double cost = meeting.cost(work, inputs, costs);
-    Required claim = new Required(meeting.claim(), goal.order());
-    if (join.kind() == JoinKind.INNER && leader == Side.RIGHT) {
-      List<Integer> sources = meeting.sources().stream().map(source -> 1 - source).toList();
-      return new Step(swapped(merge), List.of(leading, following), cost, rows, claim, sources);
+    double cost = coPartitioning.cost(work, inputs, costs);
+    RequiredProperties claim = new RequiredProperties(coPartitioning.claim(), goal.order());
+    if (join.kind() == JoinKind.INNER && leader == JoinSide.RIGHT) {
+      List<Integer> sources = coPartitioning.sources().stream().map(source -> 1 - source).toList();
+      return new OperatorAlternative(
+          swapped(merge), List.of(leading, following), cost, rows, claim, sources);
     }
-    return new Step(merge, leader.pair(leading, following), cost, rows, claim, meeting.sources());
+    return new OperatorAlternative(
+        merge, leader.pair(leading, following), cost, rows, claim, coPartitioning.sources());
   }
 
   /**
    * The work of finding keys that are not sorted, in tables that are small enough for the cache.
    */
-  private double hashing(MergeJoin merge, Side leader) {
+  private double hashing(MergeJoin merge, JoinSide leader) {
     return merge.directions().size() == join.keys().size()
         ? 0
-        : Work.buildTable(leader.other().of(inputs).estimate())
-            + Work.probeTable(leader.of(inputs).estimate());
+        : OperatorCosts.buildTable(leader.other().of(inputs).estimate())
+            + OperatorCosts.probeTable(leader.of(inputs).estimate());
   }
 
   private static MergeJoin swapped(MergeJoin merge) {

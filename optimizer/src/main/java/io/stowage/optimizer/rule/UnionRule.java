@@ -1,14 +1,14 @@
 package io.stowage.optimizer.rule;
 
 import io.stowage.model.plan.UnionAll;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.property.Wanted;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
@@ -21,18 +21,23 @@ import java.util.stream.IntStream;
 final class UnionRule {
   private UnionRule() {}
 
-  static List<Recipe> inPlace(Goal goal, UnionAll union, List<Group> inputs) {
-    if (!(goal.distribution() instanceof Wanted.Any)) {
-      return interleaved(goal, union, inputs, Goal::inPlace);
+  static List<PlanAlternative> inPlace(
+      OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs) {
+    if (!(goal.distribution() instanceof RequiredDistribution.Any)) {
+      return interleaved(goal, union, inputs, OptimizationGoal::inPlace);
     }
     if (goal.order().isEmpty()) {
-      List<Recipe> anyhow = inputs.stream().<Recipe>map(Goal::anyhow).toList();
+      List<PlanAlternative> anyhow =
+          inputs.stream().<PlanAlternative>map(OptimizationGoal::unconstrained).toList();
       return List.of(
-          new Step(union, anyhow, 0, goal.group().estimate(), goal.required(), List.of()));
+          new OperatorAlternative(
+              union, anyhow, 0, goal.group().estimate(), goal.required(), List.of()));
     }
     return goal.group().offers().routings().stream()
-        .<Recipe>map(
-            offer -> Goal.inPlace(goal.group(), new Required(offer.wanted(false), goal.order())))
+        .<PlanAlternative>map(
+            offer ->
+                OptimizationGoal.inPlace(
+                    goal.group(), new RequiredProperties(offer.asRequirement(false), goal.order())))
         .toList();
   }
 
@@ -40,21 +45,26 @@ final class UnionRule {
    * Where an exchange may stand above the union, it may stand above single inputs instead, so that
    * the inputs that already fit stay in place.
    */
-  static List<Recipe> movingSomeInputs(Goal goal, UnionAll union, List<Group> inputs) {
-    return interleaved(goal, union, inputs, Goal::moving);
+  static List<PlanAlternative> movingSomeInputs(
+      OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs) {
+    return interleaved(goal, union, inputs, OptimizationGoal::moving);
   }
 
-  private static List<Recipe> interleaved(
-      Goal goal, UnionAll union, List<Group> inputs, BiFunction<Group, Required, Goal> ask) {
+  private static List<PlanAlternative> interleaved(
+      OptimizationGoal goal,
+      UnionAll union,
+      List<MemoGroup> inputs,
+      BiFunction<MemoGroup, RequiredProperties, OptimizationGoal> ask) {
     // An open scheme takes its bounds from one sample, so it can have only one exchange.
-    if (goal.distribution() instanceof Wanted.Replicated
-        || (goal.distribution() instanceof Wanted.Routed routed && routed.scheme().isOpen())) {
+    if (goal.distribution() instanceof RequiredDistribution.Replicated
+        || (goal.distribution() instanceof RequiredDistribution.Routed routed
+            && routed.scheme().isOpen())) {
       return List.of();
     }
     List<Integer> all = IntStream.range(0, inputs.size()).boxed().toList();
-    List<Recipe> goals =
+    List<PlanAlternative> goals =
         all.stream()
-            .<Recipe>map(
+            .<PlanAlternative>map(
                 i ->
                     ask.apply(
                         inputs.get(i),
@@ -63,8 +73,8 @@ final class UnionRule {
                                 column ->
                                     union.sources().get(i).get(union.columns().indexOf(column)))))
             .toList();
-    Estimate rows = goal.group().estimate();
-    double cost = goal.order().isEmpty() ? 0 : Work.merge(rows, inputs.size());
-    return List.of(new Step(union, goals, cost, rows, goal.required(), all));
+    OutputEstimate rows = goal.group().estimate();
+    double cost = goal.order().isEmpty() ? 0 : OperatorCosts.merge(rows, inputs.size());
+    return List.of(new OperatorAlternative(union, goals, cost, rows, goal.required(), all));
   }
 }

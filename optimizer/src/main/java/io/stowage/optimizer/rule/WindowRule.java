@@ -4,16 +4,16 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.Work;
-import io.stowage.optimizer.estimate.Estimate;
-import io.stowage.optimizer.memo.Group;
-import io.stowage.optimizer.memo.GroupCount;
-import io.stowage.optimizer.memo.OfferDerivation;
-import io.stowage.optimizer.property.Required;
-import io.stowage.optimizer.property.Wanted;
-import io.stowage.optimizer.search.Goal;
-import io.stowage.optimizer.search.Recipe;
-import io.stowage.optimizer.search.Step;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.OutputEstimate;
+import io.stowage.optimizer.memo.GroupCountEstimator;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.memo.OfferedPropertyDerivation;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.search.OperatorAlternative;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -29,104 +29,116 @@ import java.util.stream.Stream;
  */
 final class WindowRule {
   private final CostModel costs;
-  private final Enforcers enforcers;
-  private final Policy policy;
+  private final SortAndExchangeEnforcers enforcers;
+  private final RulePolicy policy;
 
-  WindowRule(CostModel costs, Enforcers enforcers, Policy policy) {
+  WindowRule(CostModel costs, SortAndExchangeEnforcers enforcers, RulePolicy policy) {
     this.costs = costs;
     this.enforcers = enforcers;
     this.policy = policy;
   }
 
-  List<Recipe> recipes(Goal goal, Window window, Group input) {
-    if (goal.distribution() instanceof Wanted.Any) {
-      return Handdown.particular(
+  List<PlanAlternative> alternatives(OptimizationGoal goal, Window window, MemoGroup input) {
+    if (goal.distribution() instanceof RequiredDistribution.Any) {
+      return RequirementPushdown.withConcreteDistributions(
           goal,
-          OfferDerivation.clusterings(input, window.keys(), input.estimate().bytes(), costs),
+          OfferedPropertyDerivation.clusterings(
+              input, window.keys(), input.estimate().bytes(), costs),
           policy);
     }
-    List<Recipe> recipes = new ArrayList<>();
+    List<PlanAlternative> alternatives = new ArrayList<>();
     Set<List<SortKey>> orders = orders(goal, window, input);
-    for (Wanted distribution : Handdown.clustering(goal, input, window.keys())) {
+    for (RequiredDistribution distribution :
+        RequirementPushdown.clustering(goal, input, window.keys())) {
       for (List<SortKey> order : orders) {
-        Goal arranged = Goal.moving(input, new Required(distribution, order));
-        recipes.add(step(goal, window, arranged, input.estimate(), distribution));
+        OptimizationGoal arranged =
+            OptimizationGoal.moving(input, new RequiredProperties(distribution, order));
+        alternatives.add(step(goal, window, arranged, input.estimate(), distribution));
         if (window.rankLimit().isPresent()
             && policy.reuse()
-            && Enforcers.canMove(input, arranged.required())) {
-          recipes.addAll(overTopRows(goal, window, arranged));
-          overFirstRows(goal, window, arranged).ifPresent(recipes::add);
+            && SortAndExchangeEnforcers.canMove(input, arranged.required())) {
+          alternatives.addAll(overTopRows(goal, window, arranged));
+          overFirstRows(goal, window, arranged).ifPresent(alternatives::add);
         }
       }
     }
-    return recipes;
+    return alternatives;
   }
 
   /**
    * The input orders worth trying. The partition keys may be sorted in any order and direction, so
    * each available order is extended to one that the window can use.
    */
-  private static Set<List<SortKey>> orders(Goal goal, Window window, Group input) {
+  private static Set<List<SortKey>> orders(OptimizationGoal goal, Window window, MemoGroup input) {
     Stream<List<SortKey>> completed =
         Stream.of(
                 input.offers().orders(),
-                List.of(input.matcher().startWithin(goal.order(), window.keys())))
+                List.of(input.matcher().prefixWithin(goal.order(), window.keys())))
             .flatMap(List::stream)
             .map(order -> input.matcher().complete(order, window.keys(), window.order()));
     Stream<List<SortKey>> handedDown =
-        Handdown.orders(goal, input).stream()
-            .map(order -> OfferDerivation.orderFor(window, order, input));
+        RequirementPushdown.orders(goal, input).stream()
+            .map(order -> OfferedPropertyDerivation.orderFor(window, order, input));
     return Stream.concat(completed, handedDown)
         .filter(order -> goal.group().matcher().implies(order, goal.order()))
         .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /** Rows that cannot rank high enough are dropped before they are sorted, or moved. */
-  private List<Recipe> overTopRows(Goal goal, Window window, Goal arranged) {
-    Group input = arranged.group();
+  private List<PlanAlternative> overTopRows(
+      OptimizationGoal goal, Window window, OptimizationGoal arranged) {
+    MemoGroup input = arranged.group();
     Window.RankLimit limit = window.rankLimit().orElseThrow();
     TopNPerGroup top = new TopNPerGroup(window.keys(), window.order(), limit);
-    Estimate all = input.estimate();
-    double groups = GroupCount.of(input, window.keys());
-    Wanted distribution = arranged.distribution();
+    OutputEstimate all = input.estimate();
+    double groups = GroupCountEstimator.of(input, window.keys());
+    RequiredDistribution distribution = arranged.distribution();
 
-    Estimate kept = all.withRows(Math.min(all.rows(), groups * limit.limit()));
-    Required together = Required.unordered(distribution);
-    BiFunction<Recipe, Estimate, Recipe> onceTogether =
+    OutputEstimate kept = all.withRows(Math.min(all.rows(), groups * limit.limit()));
+    RequiredProperties together = RequiredProperties.unordered(distribution);
+    BiFunction<PlanAlternative, OutputEstimate, PlanAlternative> onceTogether =
         (rows, size) -> {
-          double cost = costs.of(Work.topNPerGroup(size, kept), size, distribution);
-          Step sorted =
+          double cost = costs.of(OperatorCosts.topNPerGroup(size, kept), size, distribution);
+          OperatorAlternative sorted =
               enforcers.sorted(
-                  Step.over(rows, top, cost, kept, together), kept, arranged.required());
+                  OperatorAlternative.over(rows, top, cost, kept, together),
+                  kept,
+                  arranged.required());
           return step(goal, window, sorted, kept, distribution);
         };
-    List<Recipe> recipes =
-        new ArrayList<>(List.of(onceTogether.apply(Goal.moving(input, together), all)));
+    List<PlanAlternative> alternatives =
+        new ArrayList<>(List.of(onceTogether.apply(OptimizationGoal.moving(input, together), all)));
     if (enforcers.mayShrink(input)) {
-      double found = GroupCount.inTasks(input, window.keys(), costs.cluster().slices());
-      Estimate sent = all.withRows(Math.min(all.rows(), found * limit.limit()));
-      Step shrunk =
-          Step.over(Goal.anyhow(input), top, Work.topNPerGroup(all, sent), sent, Required.NOTHING);
-      recipes.add(
+      double found = GroupCountEstimator.inTasks(input, window.keys(), costs.cluster().slices());
+      OutputEstimate sent = all.withRows(Math.min(all.rows(), found * limit.limit()));
+      OperatorAlternative shrunk =
+          OperatorAlternative.over(
+              OptimizationGoal.unconstrained(input),
+              top,
+              OperatorCosts.topNPerGroup(all, sent),
+              sent,
+              RequiredProperties.NOTHING);
+      alternatives.add(
           step(
               goal,
               window,
               enforcers.moved(shrunk, sent, arranged.required()),
               sent,
               distribution));
-      recipes.add(onceTogether.apply(enforcers.exchange(shrunk, sent, together), sent));
+      alternatives.add(onceTogether.apply(enforcers.exchange(shrunk, sent, together), sent));
     }
-    return recipes;
+    return alternatives;
   }
 
   /**
    * If only the first row of each group is wanted, an input that is sorted by the group keys needs
    * no further sort.
    */
-  private Optional<Recipe> overFirstRows(Goal goal, Window window, Goal arranged) {
-    Group input = arranged.group();
+  private Optional<PlanAlternative> overFirstRows(
+      OptimizationGoal goal, Window window, OptimizationGoal arranged) {
+    MemoGroup input = arranged.group();
     Window.RankLimit limit = window.rankLimit().orElseThrow();
-    List<SortKey> groups = input.matcher().startWithin(arranged.order(), window.keys());
+    List<SortKey> groups = input.matcher().prefixWithin(arranged.order(), window.keys());
     List<SortKey> delivered = Stream.concat(groups.stream(), window.order().stream()).toList();
     if (!limit.isOneRow()
         || groups.size() == arranged.order().size()
@@ -134,21 +146,27 @@ final class WindowRule {
         || !input.matcher().implies(delivered, arranged.order())) {
       return Optional.empty();
     }
-    Estimate all = input.estimate();
-    Estimate kept = all.withRows(GroupCount.of(input, window.keys()));
-    Step first =
-        Step.over(
-            Goal.inPlace(input, arranged.required().withOrder(groups)),
+    OutputEstimate all = input.estimate();
+    OutputEstimate kept = all.withRows(GroupCountEstimator.of(input, window.keys()));
+    OperatorAlternative first =
+        OperatorAlternative.over(
+            OptimizationGoal.inPlace(input, arranged.required().withOrder(groups)),
             new TopNPerGroup(window.keys(), window.order(), limit),
-            costs.of(Work.firstOfGroups(all, kept), all, arranged.distribution()),
+            costs.of(OperatorCosts.firstOfGroups(all, kept), all, arranged.distribution()),
             kept,
             arranged.required());
     return Optional.of(step(goal, window, first, kept, arranged.distribution()));
   }
 
-  private Step step(Goal goal, Window window, Recipe input, Estimate rows, Wanted distribution) {
-    double cost = costs.of(Work.stream(rows) * (1 + window.calls().size()), rows, distribution);
-    return Step.over(
+  private OperatorAlternative step(
+      OptimizationGoal goal,
+      Window window,
+      PlanAlternative input,
+      OutputEstimate rows,
+      RequiredDistribution distribution) {
+    double cost =
+        costs.of(OperatorCosts.stream(rows) * (1 + window.calls().size()), rows, distribution);
+    return OperatorAlternative.over(
         input, window, cost, goal.group().estimate().withRows(rows.rows()), goal.required());
   }
 }

@@ -8,26 +8,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.expr.AggregateCall;
 import io.stowage.model.expr.AggregateFunction;
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.WindowCall;
-import io.stowage.model.layout.Interval;
-import io.stowage.model.layout.Point;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.Window;
-import io.stowage.model.table.Assumption;
+import io.stowage.model.table.TableVersionAssumption;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.List;
@@ -43,7 +43,7 @@ class PlanCheckerTest {
   private static final String CLAIM = "does not follow";
   private static final List<List<Integer>> FIRST_IS_UNIQUE = List.of(List.of(0));
 
-  private final Plans p = new Plans();
+  private final HandBuiltPlans p = new HandBuiltPlans();
 
   PlanCheckerTest() {
     p.table("byK", "hash(k)/4 sorted(k, j)", false);
@@ -78,9 +78,9 @@ class PlanCheckerTest {
         .allMatch(one -> one.dataVersion().isEmpty());
     assertThat(p.accepts(p.stream("ak, bv", "scattered", joined)))
         .containsExactly(
-            new Assumption("byK", 1, OptionalLong.empty()),
-            new Assumption("keyed", 1, OptionalLong.of(2)),
-            new Assumption("keyedToo", 1, OptionalLong.empty()));
+            new TableVersionAssumption("byK", 1, OptionalLong.empty()),
+            new TableVersionAssumption("keyed", 1, OptionalLong.of(2)),
+            new TableVersionAssumption("keyedToo", 1, OptionalLong.empty()));
     p.rejects("StreamAggregate", "grouped by", p.stream("ak, av", "scattered", joined));
   }
 
@@ -165,11 +165,18 @@ class PlanCheckerTest {
         p.sort(
             "real",
             p.compute(
-                real, Call.of(CAST, real.type(), p.column("av")), "scattered", scan("byK", "a")));
+                real,
+                FunctionCall.of(CAST, real.type(), p.column("av")),
+                "scattered",
+                scan("byK", "a")));
     p.rejects(
         "Project",
         CLAIM,
-        p.compute(text, Call.of(CAST, text.type(), real), "scattered sorted(real, text)", sorted));
+        p.compute(
+            text,
+            FunctionCall.of(CAST, text.type(), real),
+            "scattered sorted(real, text)",
+            sorted));
   }
 
   @Test
@@ -236,7 +243,8 @@ class PlanCheckerTest {
 
   @Test
   void aKeyIsDependentOnlyIfTheOthersDetermineIt() {
-    HashAggregate byFirst = new HashAggregate(p.counting("ak, aj").toldBy(p.columns("ak")));
+    HashAggregate byFirst =
+        new HashAggregate(p.counting("ak, aj").withDistinguishingKeys(p.columns("ak")));
     p.accepts(p.node(byFirst, "scattered", scan("keyed", "a")));
     p.rejects("HashAggregate", "dependent", p.node(byFirst, "scattered", scan("byK", "a")));
   }
@@ -307,8 +315,8 @@ class PlanCheckerTest {
     AggregateCall most =
         new AggregateCall(
             p.column("most"), AggregateFunction.MAX, Optional.of(p.column("av")), Optional.empty());
-    Aggregate.States states =
-        new Aggregate.States(p.column("marker", DataType.BOOLEAN), p.columns("state"));
+    Aggregate.PartialStates states =
+        new Aggregate.PartialStates(p.column("marker", DataType.BOOLEAN), p.columns("state"));
     Aggregate finishing = new Aggregate(p.columns("aj"), List.of(most), Optional.of(states));
     PhysicalPlan equal = p.filter(p.test("aj", EQUAL, "av"), "scattered", scan("byK", "a"));
     PhysicalPlan partial = p.node(new PartialAggregate(finishing), "scattered", equal);
@@ -365,7 +373,7 @@ class PlanCheckerTest {
       PhysicalPlan b = p.hold(step, plan, "b" + step, "hash(b%dk)/8".formatted(step));
       Join join = p.on(JoinKind.INNER, "a%1$dk = b%1$dk".formatted(step), a, b);
       Join onlyB = new Join(join.kind(), join.keys(), join.residual(), b.columns());
-      plan = p.node(new HashJoin(onlyB, Side.RIGHT), claim, a, b);
+      plan = p.node(new HashJoin(onlyB, JoinSide.RIGHT), claim, a, b);
     }
     p.accepts(plan);
   }
@@ -389,8 +397,10 @@ class PlanCheckerTest {
   @Test
   void aScanReadsEveryIntervalThatItsFilterCanPass() {
     p.table("ranged", "range(k)/4", false);
-    List<Interval> below10 =
-        List.of(new Interval(Optional.empty(), Optional.of(Point.of(new Value.Whole(10)))));
+    List<RoutingInterval> below10 =
+        List.of(
+            new RoutingInterval(
+                Optional.empty(), Optional.of(RoutingPoint.of(new Value.Whole(10)))));
     p.accepts(p.scan("ranged", "a", "range(ak)/4", p.test("ak", LESS, "10"), below10));
     p.rejects(
         "Scan",

@@ -1,11 +1,11 @@
 package io.stowage.protocol.dispatch;
 
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ClusterLoad;
-import io.stowage.protocol.engine.Engine;
-import io.stowage.protocol.engine.Execution;
-import io.stowage.protocol.link.WorkerLink;
-import io.stowage.protocol.link.Workers;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerApiProvider;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -18,30 +18,30 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /** Runs stages on the workers that hold the data, and keeps its attempts' leases there alive. */
-public final class NativeEngine implements Engine, AutoCloseable {
+public final class NativeEngine implements ExecutionEngine, AutoCloseable {
   private static final int RENEWALS_PER_LEASE = 4;
 
-  private final Workers workers;
+  private final WorkerApiProvider workers;
   private final ClusterLoad clusterLoad;
-  private final Set<NativeExecution> executions = ConcurrentHashMap.newKeySet();
+  private final Set<NativeAttemptExecution> executions = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("leases").factory());
 
-  public NativeEngine(Workers workers) {
+  public NativeEngine(WorkerApiProvider workers) {
     this(workers, ClusterLoad.UNKNOWN);
   }
 
-  public NativeEngine(Workers workers, ClusterLoad clusterLoad) {
+  public NativeEngine(WorkerApiProvider workers, ClusterLoad clusterLoad) {
     this.clusterLoad = clusterLoad;
     this.workers = workers;
-    long period = WorkerLink.LEASE.toMillis() / RENEWALS_PER_LEASE;
+    long period = WorkerApi.LEASE.toMillis() / RENEWALS_PER_LEASE;
     var _ = timer.scheduleWithFixedDelay(this::renewLeases, period, period, TimeUnit.MILLISECONDS);
   }
 
   @Override
-  public Execution open(long attempt) {
-    NativeExecution execution =
-        new NativeExecution(attempt, workers, clusterLoad, executions::remove);
+  public AttemptExecution open(long attempt) {
+    NativeAttemptExecution execution =
+        new NativeAttemptExecution(attempt, workers, clusterLoad, executions::remove);
     executions.add(execution);
     return execution;
   }
@@ -52,7 +52,7 @@ public final class NativeEngine implements Engine, AutoCloseable {
    */
   private void renewLeases() {
     Map<WorkerId, List<Long>> attempts = new TreeMap<>();
-    for (NativeExecution execution : executions) {
+    for (NativeAttemptExecution execution : executions) {
       for (WorkerId worker : execution.involved()) {
         attempts.computeIfAbsent(worker, _ -> new ArrayList<>()).add(execution.attempt());
       }
@@ -67,6 +67,6 @@ public final class NativeEngine implements Engine, AutoCloseable {
   @Override
   public void close() {
     timer.shutdownNow();
-    executions.forEach(NativeExecution::close);
+    executions.forEach(NativeAttemptExecution::close);
   }
 }

@@ -6,5 +6,5 @@ import io.stowage.model.stage.TaskReport;
 public sealed interface TaskOutcome {
   record Done(TaskReport report) implements TaskOutcome {}
 
-  record Failed(Fault fault) implements TaskOutcome {}
+  record Failed(TaskFault fault) implements TaskOutcome {}
 }

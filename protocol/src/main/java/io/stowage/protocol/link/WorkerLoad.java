@@ -11,19 +11,19 @@ import java.util.List;
  * @param copying the attempts whose files it is still copying, perhaps after they have ended
  */
 public record WorkerLoad(
-    LinkLoad link,
+    NetworkLinkLoad link,
     double tasksPerCore,
     boolean computing,
     boolean transferring,
     List<Long> copying) {
-  public static final WorkerLoad IDLE = of(LinkLoad.IDLE);
+  public static final WorkerLoad IDLE = of(NetworkLinkLoad.IDLE);
 
   public WorkerLoad {
     copying = List.copyOf(copying);
   }
 
   /** The load of a worker that has no tasks. */
-  public static WorkerLoad of(LinkLoad link) {
+  public static WorkerLoad of(NetworkLinkLoad link) {
     return new WorkerLoad(link, 0, false, false, List.of());
   }
 }

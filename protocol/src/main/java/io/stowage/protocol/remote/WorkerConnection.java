@@ -3,15 +3,15 @@ package io.stowage.protocol.remote;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.Directory;
-import io.stowage.protocol.link.Pending;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.DeadlineException;
-import io.stowage.protocol.rpc.Method;
-import io.stowage.protocol.rpc.Peer;
+import io.stowage.protocol.link.PendingFutures;
+import io.stowage.protocol.link.WorkerDirectory;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcDeadlineException;
+import io.stowage.protocol.rpc.RpcMethod;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.rpc.StalledConnectionException;
 import io.stowage.protocol.rpc.TrafficClass;
-import io.stowage.protocol.rpc.Transport;
 import io.stowage.protocol.wire.WorkerProto;
 import java.time.Duration;
 import java.util.Optional;
@@ -58,9 +58,9 @@ final class WorkerConnection {
   private static final int MOST_RESENDS = 8;
 
   private final WorkerId worker;
-  private final Transport transport;
-  private final Directory directory;
-  private final Pending pending = new Pending();
+  private final RpcTransport transport;
+  private final WorkerDirectory directory;
+  private final PendingFutures pending = new PendingFutures();
   private final AtomicInteger silentChecks = new AtomicInteger();
   private final AtomicInteger unconnectedChecks = new AtomicInteger();
 
@@ -71,7 +71,7 @@ final class WorkerConnection {
    */
   record Options(TrafficClass traffic, Optional<Duration> deadline, boolean idempotent) {}
 
-  WorkerConnection(WorkerId worker, Transport transport, Directory directory) {
+  WorkerConnection(WorkerId worker, RpcTransport transport, WorkerDirectory directory) {
     this.worker = worker;
     this.transport = transport;
     this.directory = directory;
@@ -79,15 +79,15 @@ final class WorkerConnection {
 
   /** Cancelling the result cancels the call. */
   <Q, A, R> CompletableFuture<R> call(
-      Options options, Method<Q, A> method, Q question, Function<A, R> decoder) {
-    Optional<Address> address = directory.addressOf(worker);
+      Options options, RpcMethod<Q, A> method, Q request, Function<A, R> decoder) {
+    Optional<NodeAddress> address = directory.addressOf(worker);
     if (address.isEmpty() || isUnreachable()) {
       return CompletableFuture.failedFuture(lost(address.isEmpty() ? "is down" : "is silent"));
     }
-    Peer peer = peerAt(address.get(), options.traffic());
+    RpcStub stub = peerAt(address.get(), options.traffic());
     CompletableFuture<R> result = pending.add(new CompletableFuture<>());
     send(
-        () -> peer.start(method, question, options.deadline(), decoder),
+        () -> stub.start(method, request, options.deadline(), decoder),
         options.idempotent(),
         MOST_RESENDS,
         result);
@@ -124,7 +124,7 @@ final class WorkerConnection {
       endSilence();
       return;
     }
-    Optional<Address> address = directory.addressOf(worker);
+    Optional<NodeAddress> address = directory.addressOf(worker);
     if (address.isEmpty()) {
       giveUp("has been declared dead");
       return;
@@ -155,7 +155,7 @@ final class WorkerConnection {
     unconnectedChecks.set(0);
   }
 
-  private void probe(Address address) {
+  private void probe(NodeAddress address) {
     var _ =
         transport
             .probe(address)
@@ -167,10 +167,10 @@ final class WorkerConnection {
                 });
   }
 
-  private void ping(Peer peer) {
+  private void ping(RpcStub stub) {
     var _ =
-        peer.start(
-                WorkerCalls.RENEW,
+        stub.start(
+                WorkerRpcMethods.RENEW,
                 WorkerProto.Attempts.getDefaultInstance(),
                 Optional.of(PING_DEADLINE),
                 answer -> answer)
@@ -185,7 +185,7 @@ final class WorkerConnection {
   }
 
   private static boolean isTimeout(Throwable failure) {
-    return failure instanceof DeadlineException
+    return failure instanceof RpcDeadlineException
         || failure.getCause() instanceof StalledConnectionException;
   }
 
@@ -204,8 +204,8 @@ final class WorkerConnection {
     }
   }
 
-  private Peer peerAt(Address address, TrafficClass traffic) {
-    return new Peer(transport, address, WorkerCalls.serviceOf(worker), traffic);
+  private RpcStub peerAt(NodeAddress address, TrafficClass traffic) {
+    return new RpcStub(transport, address, WorkerRpcMethods.serviceOf(worker), traffic);
   }
 
   private StowageException lost(String problem) {

@@ -4,45 +4,47 @@ import com.google.protobuf.InvalidProtocolBufferException;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.stowage.protocol.version.Release;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.protocol.version.VersionProto;
-import io.stowage.protocol.version.VersionWire;
+import io.stowage.protocol.version.VersionedMessageCodec;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
  * Checks that two nodes can work together. Each end of a connection first sends its {@link
- * Release}, and ignores all other frames until it has seen that the two share a cluster version.
- * Requests may follow the greeting at once, so the check costs no round trip.
+ * SoftwareRelease}, and ignores all other frames until it has seen that the two share a cluster
+ * version. Requests may follow the greeting at once, so the check costs no round trip.
  */
 final class VersionHandshake {
   private static final Duration BETWEEN_WARNINGS = Duration.ofSeconds(10);
 
-  private final Release own;
-  private final Frame hello;
+  private final SoftwareRelease own;
+  private final RpcFrame hello;
   private final AtomicLong nextWarning = new AtomicLong(System.nanoTime());
 
-  VersionHandshake(Release own) {
+  VersionHandshake(SoftwareRelease own) {
     this.own = own;
-    hello = new Frame(Frame.Kind.HELLO, 0, "", VersionWire.encode(own).toByteArray());
+    hello =
+        new RpcFrame(RpcFrame.Kind.HELLO, 0, "", VersionedMessageCodec.encode(own).toByteArray());
   }
 
   /** The first frame to be sent. */
-  Frame hello() {
+  RpcFrame hello() {
     return hello;
   }
 
   /** For one connection. It leaves the pipeline once the peer is accepted. */
   ChannelHandler gate(Consumer<String> onRefusal) {
-    return new SimpleChannelInboundHandler<Frame>() {
+    return new SimpleChannelInboundHandler<RpcFrame>() {
       @Override
-      protected void channelRead0(ChannelHandlerContext context, Frame frame)
+      protected void channelRead0(ChannelHandlerContext context, RpcFrame frame)
           throws InvalidProtocolBufferException {
-        if (frame.kind() != Frame.Kind.HELLO) {
+        if (frame.kind() != RpcFrame.Kind.HELLO) {
           return;
         }
-        Release peer = VersionWire.decode(VersionProto.Release.parseFrom(frame.body()));
+        SoftwareRelease peer =
+            VersionedMessageCodec.decode(VersionProto.SoftwareRelease.parseFrom(frame.body()));
         if (own.sharesAVersionWith(peer)) {
           context.pipeline().remove(this);
         } else {

@@ -22,25 +22,25 @@ final class AuthenticationGate extends ChannelDuplexHandler {
   private static final long HANDSHAKE_SECONDS = 30;
 
   private final NodeAuthenticator authenticator;
-  private final Keyring keyring;
+  private final TlsKeyring keyring;
   private final boolean calling;
   private ChannelHandlerContext context;
   private PendingWriteQueue held;
   private Future<?> deadline;
-  private Optional<Authority> peer = Optional.empty();
+  private Optional<ClusterCertificateAuthority> peer = Optional.empty();
 
-  AuthenticationGate(NodeAuthenticator authenticator, Keyring keyring, boolean calling) {
+  AuthenticationGate(NodeAuthenticator authenticator, TlsKeyring keyring, boolean calling) {
     this.authenticator = authenticator;
     this.keyring = keyring;
     this.calling = calling;
   }
 
-  Keyring keyring() {
+  TlsKeyring keyring() {
     return keyring;
   }
 
   /** The authority whose key the peer has proved to hold. */
-  Optional<Authority> peer() {
+  Optional<ClusterCertificateAuthority> peer() {
     return peer;
   }
 
@@ -62,7 +62,7 @@ final class AuthenticationGate extends ChannelDuplexHandler {
     context.pipeline().replace(handshake.handler(), null, handler);
   }
 
-  void open(Authority proved) {
+  void open(ClusterCertificateAuthority proved) {
     peer = Optional.of(proved);
     var _ = held.removeAndWriteAll();
     // Flushing can make the channel writable and bring on more writes, which must not be held.

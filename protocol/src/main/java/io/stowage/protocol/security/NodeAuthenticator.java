@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Puts handlers at the head of a connection that let nothing pass, in either direction, until the
  * other end has proved that it is a node of this cluster. The proof is mutual TLS or, on loopback
- * where the keyring allows it, the exchange of {@link LoopbackProof}.
+ * where the keyring allows it, the exchange of {@link LoopbackHmacProof}.
  */
 public final class NodeAuthenticator {
   /**
@@ -25,28 +25,28 @@ public final class NodeAuthenticator {
   private static final long NANOS_BETWEEN_WARNINGS = TimeUnit.MINUTES.toNanos(1);
   private static final AttributeKey<AuthenticationGate> GATE = AttributeKey.valueOf("gate");
 
-  private final Supplier<Keyring> keyring;
+  private final Supplier<TlsKeyring> keyring;
   private final SequencedSet<Channel> handshakes = new LinkedHashSet<>();
-  private @Nullable Keyring keyringOfTls;
+  private @Nullable TlsKeyring keyringOfTls;
   private @Nullable NodeTls tls;
   private long nextWarning = System.nanoTime();
 
   /** The supplier gives the same object for as long as the keyring does not change. */
-  public NodeAuthenticator(Supplier<Keyring> keyring) {
+  public NodeAuthenticator(Supplier<TlsKeyring> keyring) {
     this.keyring = keyring;
   }
 
   /** For a connection that this node is about to open. */
   public void guardOutgoing(Channel channel) {
     AuthenticationGate gate = new AuthenticationGate(this, keyring.get(), true);
-    install(channel, new CallerHandshake(gate), gate);
+    install(channel, new ClientAuthenticationHandshake(gate), gate);
   }
 
   /** For a connection that this node has accepted. */
   public void guardIncoming(Channel channel) {
     AuthenticationGate gate = new AuthenticationGate(this, keyring.get(), false);
     beginHandshake(channel);
-    install(channel, new ListenerHandshake(gate), gate);
+    install(channel, new ServerAuthenticationHandshake(gate), gate);
   }
 
   /** False once the keyring has changed since the connection was made. */
@@ -61,7 +61,7 @@ public final class NodeAuthenticator {
         || channel.attr(GATE).get().peer().filter(keyring.get().trusted()::contains).isPresent();
   }
 
-  synchronized NodeTls tlsFor(Keyring keys) throws SSLException {
+  synchronized NodeTls tlsFor(TlsKeyring keys) throws SSLException {
     if (tls == null || !keys.equals(keyringOfTls)) {
       tls = new NodeTls(keys);
       keyringOfTls = keys;

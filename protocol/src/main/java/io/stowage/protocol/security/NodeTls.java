@@ -18,11 +18,11 @@ import javax.security.auth.x500.X500Principal;
  * platform for which it has no native library.
  */
 final class NodeTls {
-  private final Map<X500Principal, Authority> trustedByName;
+  private final Map<X500Principal, ClusterCertificateAuthority> trustedByName;
   private final SslContext calling;
   private final SslContext answering;
 
-  NodeTls(Keyring keyring) throws SSLException {
+  NodeTls(TlsKeyring keyring) throws SSLException {
     trustedByName =
         keyring.trusted().stream()
             .collect(
@@ -60,7 +60,8 @@ final class NodeTls {
   }
 
   /** The authority behind the peer of a handshake that has succeeded. */
-  Authority authorityOfPeer(SslHandler handler) throws SSLPeerUnverifiedException {
+  ClusterCertificateAuthority authorityOfPeer(SslHandler handler)
+      throws SSLPeerUnverifiedException {
     X509Certificate shown =
         (X509Certificate) handler.engine().getSession().getPeerCertificates()[0];
     return Objects.requireNonNull(trustedByName.get(shown.getIssuerX500Principal()));

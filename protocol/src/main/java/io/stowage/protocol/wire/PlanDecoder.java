@@ -1,27 +1,28 @@
 package io.stowage.protocol.wire;
 
-import static io.stowage.protocol.wire.TermDecoder.given;
-import static io.stowage.protocol.wire.ValueWire.each;
-import static io.stowage.protocol.wire.ValueWire.missing;
+import static io.stowage.protocol.wire.ExpressionDecoder.given;
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
+import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.MergeJoin;
-import io.stowage.model.plan.Movement;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
@@ -31,26 +32,25 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
 import java.util.List;
 
 /** Physical plans, from messages. */
 final class PlanDecoder {
-  private final TermDecoder terms;
+  private final ExpressionDecoder terms;
 
-  PlanDecoder(TermDecoder terms) {
+  PlanDecoder(ExpressionDecoder terms) {
     this.terms = terms;
   }
 
   PhysicalPlan plan(PlanProto.Plan message) {
-    Postfix<PhysicalPlan> tree = new Postfix<>();
+    PostfixTreeBuilder<PhysicalPlan> tree = new PostfixTreeBuilder<>();
     for (PlanProto.Plan.Node node : message.getNodesList()) {
       tree.push(
           new PhysicalPlan(
               operator(node.getOperator()),
               tree.pop(node.getInputs()),
               terms.delivered(node.getDelivered()),
-              ValueWire.decode(node.getEstimate())));
+              ValueMessageCodec.decode(node.getEstimate())));
     }
     return tree.root();
   }
@@ -58,11 +58,11 @@ final class PlanDecoder {
   private PhysicalOperator operator(PlanProto.Operator message) {
     return switch (message.getKindCase()) {
       case TABLE_SCAN -> tableScan(message.getTableScan());
-      case HELD_SCAN -> terms.heldScan(message.getHeldScan());
+      case MATERIALIZED_SCAN -> terms.materializedScan(message.getMaterializedScan());
       case VALUES ->
           new Values(
               terms.columns(message.getValues().getColumnsList()),
-              each(message.getValues().getRowsList(), TermDecoder::row));
+              each(message.getValues().getRowsList(), ExpressionDecoder::row));
       case SERIES -> series(message.getSeries());
       case FILTER -> new Filter(terms.expr(message.getFilter()));
       case PROJECT -> project(message.getProject());
@@ -70,11 +70,11 @@ final class PlanDecoder {
       case HASH_JOIN ->
           new HashJoin(
               join(message.getHashJoin().getJoin()),
-              PlanEnums.SIDE.decode(message.getHashJoin().getBuildValue()));
+              PlanEnumMappings.SIDE.decode(message.getHashJoin().getBuildValue()));
       case MERGE_JOIN ->
           new MergeJoin(
               join(message.getMergeJoin().getJoin()),
-              each(message.getMergeJoin().getDirectionsList(), ValueWire::decode));
+              each(message.getMergeJoin().getDirectionsList(), ValueMessageCodec::decode));
       case HASH_AGGREGATE -> new HashAggregate(aggregate(message.getHashAggregate()));
       case STREAM_AGGREGATE ->
           new StreamAggregate(
@@ -110,11 +110,11 @@ final class PlanDecoder {
             terms.columns(message.getColumnsList()),
             message.getFieldsList(),
             terms.expr(message.getFilter())),
-        each(message.getWantedList(), LayoutWire::decode));
+        each(message.getWantedList(), LayoutMessageCodec::decode));
   }
 
-  private Series series(PlanProto.Series message) {
-    return new Series(
+  private GenerateSeries series(PlanProto.GenerateSeries message) {
+    return new GenerateSeries(
         terms.column(message.getColumn()),
         message.getFirst(),
         message.getStep(),
@@ -138,7 +138,7 @@ final class PlanDecoder {
 
   private Join join(PlanProto.Join message) {
     return new Join(
-        PlanEnums.JOIN_KIND.decode(message.getKindValue()),
+        PlanEnumMappings.JOIN_KIND.decode(message.getKindValue()),
         each(
             message.getKeysList(),
             key ->
@@ -155,7 +155,7 @@ final class PlanDecoder {
         given(message.hasStates(), message.getStates())
             .map(
                 states ->
-                    new Aggregate.States(
+                    new Aggregate.PartialStates(
                         terms.column(states.getMarker()), terms.columns(states.getColumnsList()))),
         terms.columns(message.getDependentList()));
   }
@@ -169,7 +169,7 @@ final class PlanDecoder {
             .map(
                 rank ->
                     new Window.RankLimit(
-                        PlanEnums.RANKING.decode(rank.getKindValue()), rank.getLimit())));
+                        PlanEnumMappings.RANKING.decode(rank.getKindValue()), rank.getLimit())));
   }
 
   private Limit limit(PlanProto.Limit message) {
@@ -182,34 +182,34 @@ final class PlanDecoder {
         each(message.getSourcesList(), source -> terms.columns(source.getColumnsList())));
   }
 
-  private Movement movement(PlanProto.Exchange message) {
+  private ExchangeKind movement(PlanProto.Exchange message) {
     return switch (message.getMovementCase()) {
       case REPARTITION ->
-          new Movement.Repartition(
+          new ExchangeKind.Repartition(
               terms.scheme(message.getRepartition().getScheme()),
               terms.keys(message.getRepartition()));
-      case GATHER -> new Movement.Gather();
-      case BROADCAST -> new Movement.Broadcast();
-      case ALIGN -> new Movement.Align();
+      case GATHER -> new ExchangeKind.Gather();
+      case BROADCAST -> new ExchangeKind.Broadcast();
+      case ALIGN -> new ExchangeKind.Align();
       case MOVEMENT_NOT_SET -> throw missing("movement");
     };
   }
 
-  private Result result(PlanProto.Result message) {
-    return new Result(
-        each(message.getFieldsList(), TableWire::decode),
+  private ResultSink result(PlanProto.ResultSink message) {
+    return new ResultSink(
+        each(message.getFieldsList(), TableMessageCodec::decode),
         terms.columns(message.getColumnsList()),
         terms.order(message.getOrderList()));
   }
 
   private TableWrite tableWrite(PlanProto.TableWrite message) {
-    Write write =
-        new Write(
+    LogicalWrite write =
+        new LogicalWrite(
             message.getTable(),
-            each(message.getFieldsList(), TableWire::decode),
+            each(message.getFieldsList(), TableMessageCodec::decode),
             terms.columns(message.getColumnsList()),
-            given(message.hasSpread(), message.getSpread()).map(terms::spread),
-            each(message.getSortedByList(), LayoutWire::decode),
+            given(message.hasPartitioning(), message.getPartitioning()).map(terms::spread),
+            each(message.getSortedByList(), LayoutMessageCodec::decode),
             terms.order(message.getOrderByList()));
     return new TableWrite(
         write,

@@ -1,30 +1,31 @@
 package io.stowage.protocol.wire;
 
-import static io.stowage.protocol.wire.ValueWire.each;
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
 import io.stowage.model.expr.Column;
-import io.stowage.model.expr.Operand;
+import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.HashJoin;
-import io.stowage.model.plan.HeldScan;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.MergeJoin;
-import io.stowage.model.plan.Movement;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
@@ -34,16 +35,15 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import java.util.List;
 import java.util.Optional;
 
 /** Physical plans, to messages. */
 final class PlanEncoder {
-  private final TermEncoder terms;
+  private final ExpressionEncoder terms;
 
-  PlanEncoder(TermEncoder terms) {
+  PlanEncoder(ExpressionEncoder terms) {
     this.terms = terms;
   }
 
@@ -60,22 +60,22 @@ final class PlanEncoder {
             .setOperator(operator(plan.operator()))
             .setInputs(plan.inputs().size())
             .setDelivered(terms.delivered(plan.delivered()))
-            .setEstimate(ValueWire.encode(plan.estimate())));
+            .setEstimate(ValueMessageCodec.encode(plan.estimate())));
   }
 
   private PlanProto.Operator.Builder operator(PhysicalOperator operator) {
     var message = PlanProto.Operator.newBuilder();
     return switch (operator) {
       case TableScan scan -> message.setTableScan(tableScan(scan));
-      case HeldScan scan -> message.setHeldScan(terms.heldScan(scan));
+      case MaterializedScan scan -> message.setMaterializedScan(terms.materializedScan(scan));
       case Values values ->
           message.setValues(
               PlanProto.Values.newBuilder()
                   .addAllColumns(terms.columns(values.columns()))
-                  .addAllRows(each(values.rows(), TermEncoder::row)));
-      case Series series ->
+                  .addAllRows(each(values.rows(), ExpressionEncoder::row)));
+      case GenerateSeries series ->
           message.setSeries(
-              PlanProto.Series.newBuilder()
+              PlanProto.GenerateSeries.newBuilder()
                   .setColumn(terms.column(series.column()))
                   .setFirst(series.first())
                   .setStep(series.step())
@@ -83,16 +83,16 @@ final class PlanEncoder {
       case Filter filter -> message.setFilter(terms.expr(filter.condition()));
       case Project project -> message.setProject(project(project));
       case Expand expand -> message.setExpand(expand(expand));
-      case HashJoin(Join join, Side build) ->
+      case HashJoin(Join join, JoinSide build) ->
           message.setHashJoin(
               PlanProto.HashJoin.newBuilder()
                   .setJoin(join(join))
-                  .setBuildValue(PlanEnums.SIDE.encode(build)));
-      case MergeJoin(Join join, List<Direction> directions) ->
+                  .setBuildValue(PlanEnumMappings.SIDE.encode(build)));
+      case MergeJoin(Join join, List<SortDirection> directions) ->
           message.setMergeJoin(
               PlanProto.MergeJoin.newBuilder()
                   .setJoin(join(join))
-                  .addAllDirections(each(directions, ValueWire::encode)));
+                  .addAllDirections(each(directions, ValueMessageCodec::encode)));
       case HashAggregate(Aggregate aggregate) -> message.setHashAggregate(aggregate(aggregate));
       case StreamAggregate(Aggregate aggregate, List<Column> segment) ->
           message.setStreamAggregate(
@@ -114,11 +114,11 @@ final class PlanEncoder {
                   .addAllOrder(terms.order(sort.order()))
                   .setPresorted(sort.presorted()));
       case UnionAll union -> message.setUnionAll(union(union));
-      case Exchange(Movement movement) -> message.setExchange(exchange(movement));
-      case Result result ->
+      case Exchange(ExchangeKind movement) -> message.setExchange(exchange(movement));
+      case ResultSink result ->
           message.setResult(
-              PlanProto.Result.newBuilder()
-                  .addAllFields(each(result.fields(), TableWire::encode))
+              PlanProto.ResultSink.newBuilder()
+                  .addAllFields(each(result.fields(), TableMessageCodec::encode))
                   .addAllColumns(terms.columns(result.columns()))
                   .addAllOrder(terms.order(result.order())));
       case TableWrite write -> message.setTableWrite(tableWrite(write));
@@ -132,7 +132,7 @@ final class PlanEncoder {
         .addAllColumns(terms.columns(scan.columns()))
         .addAllFields(scan.fields())
         .setFilter(terms.expr(scan.filter()))
-        .addAllWanted(each(operator.wanted(), LayoutWire::encode));
+        .addAllWanted(each(operator.wanted(), LayoutMessageCodec::encode));
   }
 
   private PlanProto.Project.Builder project(Project project) {
@@ -151,7 +151,7 @@ final class PlanEncoder {
         PlanProto.Expand.newBuilder()
             .addAllKept(terms.columns(expand.kept()))
             .addAllVaried(terms.columns(expand.varied()));
-    for (List<Operand> variant : expand.variants()) {
+    for (List<ColumnOrLiteral> variant : expand.variants()) {
       message.addVariantsBuilder().addAllOperands(each(variant, terms::expr));
     }
     return message;
@@ -160,7 +160,7 @@ final class PlanEncoder {
   private PlanProto.Join.Builder join(Join join) {
     var message =
         PlanProto.Join.newBuilder()
-            .setKindValue(PlanEnums.JOIN_KIND.encode(join.kind()))
+            .setKindValue(PlanEnumMappings.JOIN_KIND.encode(join.kind()))
             .setResidual(terms.expr(join.residual()))
             .addAllOutput(terms.columns(join.output()));
     for (Join.Key key : join.keys()) {
@@ -202,7 +202,7 @@ final class PlanEncoder {
             rank ->
                 message
                     .getRankLimitBuilder()
-                    .setKindValue(PlanEnums.RANKING.encode(rank.kind()))
+                    .setKindValue(PlanEnumMappings.RANKING.encode(rank.kind()))
                     .setLimit(rank.limit()));
     return message;
   }
@@ -222,29 +222,29 @@ final class PlanEncoder {
     return message;
   }
 
-  private PlanProto.Exchange.Builder exchange(Movement movement) {
+  private PlanProto.Exchange.Builder exchange(ExchangeKind movement) {
     var message = PlanProto.Exchange.newBuilder();
     var nothing = PlanProto.Nothing.getDefaultInstance();
     return switch (movement) {
-      case Movement.Repartition(Scheme scheme, List<Operand> keys) ->
+      case ExchangeKind.Repartition(Scheme scheme, List<ColumnOrLiteral> keys) ->
           message.setRepartition(terms.routed(scheme, keys));
-      case Movement.Gather _ -> message.setGather(nothing);
-      case Movement.Broadcast _ -> message.setBroadcast(nothing);
-      case Movement.Align _ -> message.setAlign(nothing);
+      case ExchangeKind.Gather _ -> message.setGather(nothing);
+      case ExchangeKind.Broadcast _ -> message.setBroadcast(nothing);
+      case ExchangeKind.Align _ -> message.setAlign(nothing);
     };
   }
 
   private PlanProto.TableWrite.Builder tableWrite(TableWrite operator) {
-    Write write = operator.write();
+    LogicalWrite write = operator.write();
     var message =
         PlanProto.TableWrite.newBuilder()
             .setTable(write.table())
-            .addAllFields(each(write.fields(), TableWire::encode))
+            .addAllFields(each(write.fields(), TableMessageCodec::encode))
             .addAllColumns(terms.columns(write.columns()))
-            .addAllSortedBy(each(write.sortedBy(), LayoutWire::encode))
+            .addAllSortedBy(each(write.sortedBy(), LayoutMessageCodec::encode))
             .addAllOrderBy(terms.order(write.orderBy()))
             .setLayout(terms.layout(operator.layout()));
-    write.spread().map(terms::spread).ifPresent(message::setSpread);
+    write.partitioning().map(terms::spread).ifPresent(message::setPartitioning);
     operator.uniqueKeys().forEach(key -> message.addUniqueKeysBuilder().addAllFields(key));
     return message;
   }

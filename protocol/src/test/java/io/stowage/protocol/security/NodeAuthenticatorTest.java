@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Form;
-import io.stowage.protocol.rpc.Method;
-import io.stowage.protocol.rpc.Peer;
-import io.stowage.protocol.rpc.Secrets;
-import io.stowage.protocol.rpc.Service;
-import io.stowage.protocol.rpc.Transport;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcMessageCodec;
+import io.stowage.protocol.rpc.RpcMethod;
+import io.stowage.protocol.rpc.RpcService;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -35,10 +35,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class NodeAuthenticatorTest {
-  private static final Form<String> TEXT =
-      new Form<>(text -> text.getBytes(ISO_8859_1), bytes -> new String(bytes, ISO_8859_1));
-  private static final Method<String, String> ECHO = new Method<>("echo", TEXT, TEXT);
-  private static final Method<String, String> SLOW = new Method<>("slow", TEXT, TEXT);
+  private static final RpcMessageCodec<String> TEXT =
+      new RpcMessageCodec<>(
+          text -> text.getBytes(ISO_8859_1), bytes -> new String(bytes, ISO_8859_1));
+  private static final RpcMethod<String, String> ECHO = new RpcMethod<>("echo", TEXT, TEXT);
+  private static final RpcMethod<String, String> SLOW = new RpcMethod<>("slow", TEXT, TEXT);
   private static final String MESSAGE = "a private message";
 
   private final CompletableFuture<String> slowAnswer = new CompletableFuture<>();
@@ -47,23 +48,23 @@ class NodeAuthenticatorTest {
 
   /** A node whose keyring can be changed. */
   private final class Node {
-    final AtomicReference<Keyring> keyring;
-    final Transport transport;
-    final Address address;
+    final AtomicReference<TlsKeyring> keyring;
+    final RpcTransport transport;
+    final NodeAddress address;
 
-    Node(Keyring first) {
+    Node(TlsKeyring first) {
       keyring = new AtomicReference<>(first);
-      transport = new Transport(new Secrets(UUID.randomUUID(), "password", keyring::get));
+      transport = new RpcTransport(new ClusterSecrets(UUID.randomUUID(), "password", keyring::get));
       opened.add(transport);
-      Service service =
-          new Service("echo")
+      RpcService service =
+          new RpcService("echo")
               .answers(ECHO, text -> asked.add(text) ? text : "")
               .starts(SLOW, _ -> slowAnswer, text -> text);
-      address = transport.serve(Address.loopback(0), service);
+      address = transport.serve(NodeAddress.loopback(0), service);
     }
 
-    String call(Address other) {
-      return new Peer(transport, other, "echo").call(ECHO, MESSAGE, Duration.ofSeconds(30));
+    String call(NodeAddress other) {
+      return new RpcStub(transport, other, "echo").call(ECHO, MESSAGE, Duration.ofSeconds(30));
     }
   }
 
@@ -77,12 +78,12 @@ class NodeAuthenticatorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aRotationBreaksNoCallAndShutsTheOldKeysOut(boolean tls) {
-    Keyring keyring = Keyring.generate(tls);
+    TlsKeyring keyring = TlsKeyring.generate(tls);
     Node early = new Node(keyring);
     Node late = new Node(keyring);
     Node thief = new Node(keyring);
     CompletableFuture<String> throughout =
-        new Peer(late.transport, early.address, "echo")
+        new RpcStub(late.transport, early.address, "echo")
             .start(SLOW, "", Optional.empty(), text -> text);
     assertThat(thief.call(early.address)).isEqualTo(MESSAGE);
 
@@ -108,15 +109,19 @@ class NodeAuthenticatorTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void anotherClustersNodeIsNeitherAskedNorAnswered(boolean tls) {
-    Keyring ours = Keyring.generate(tls);
-    Authority rootWithoutKeys =
-        new Authority(
+    TlsKeyring ours = TlsKeyring.generate(tls);
+    ClusterCertificateAuthority rootWithoutKeys =
+        new ClusterCertificateAuthority(
             new CertifiedKey(ours.current().root().encodedCertificate(), ""),
-            Authority.generate().node());
+            ClusterCertificateAuthority.generate().node());
     Node node = new Node(ours);
     Node stranger =
         new Node(
-            new Keyring(Authority.generate(), Optional.of(rootWithoutKeys), Optional.empty(), tls));
+            new TlsKeyring(
+                ClusterCertificateAuthority.generate(),
+                Optional.of(rootWithoutKeys),
+                Optional.empty(),
+                tls));
 
     assertThatThrownBy(() -> stranger.call(node.address)).hasMessageContaining("no answer");
     assertThatThrownBy(() -> node.call(stranger.address)).hasMessageContaining("credentials");
@@ -125,7 +130,7 @@ class NodeAuthenticatorTest {
 
   @Test
   void aRelayOnLoopbackSeesOnlyTls() throws IOException {
-    Keyring keyring = Keyring.generate(false);
+    TlsKeyring keyring = TlsKeyring.generate(false);
     Node listener = new Node(keyring);
     ByteArrayOutputStream seen = new ByteArrayOutputStream();
     ServerSocket port = listen();
@@ -140,21 +145,22 @@ class NodeAuthenticatorTest {
           }
         });
 
-    assertThat(new Node(keyring).call(Address.loopback(port.getLocalPort()))).isEqualTo(MESSAGE);
+    assertThat(new Node(keyring).call(NodeAddress.loopback(port.getLocalPort())))
+        .isEqualTo(MESSAGE);
     assertThat(seen.toString(ISO_8859_1)).isNotEmpty().doesNotContain(MESSAGE, "echo");
   }
 
   @Test
   void aListenerThatClaimsToAcceptIsSentNothingMore() throws IOException {
     ServerSocket port = listen();
-    Node node = new Node(Keyring.generate(false));
+    Node node = new Node(TlsKeyring.generate(false));
     var call =
-        CompletableFuture.supplyAsync(() -> node.call(Address.loopback(port.getLocalPort())));
+        CompletableFuture.supplyAsync(() -> node.call(NodeAddress.loopback(port.getLocalPort())));
 
     try (Socket socket = port.accept()) {
       socket
           .getOutputStream()
-          .write(socket.getInputStream().readNBytes(LoopbackProof.OPENING_BYTES));
+          .write(socket.getInputStream().readNBytes(LoopbackHmacProof.OPENING_BYTES));
       assertThat(socket.getInputStream().readAllBytes()).isEmpty();
     }
     assertThatThrownBy(call::join).hasMessageContaining("credentials");
@@ -162,23 +168,25 @@ class NodeAuthenticatorTest {
 
   @Test
   void aRecordedOfferDoesNotOpenAConnection() throws IOException, GeneralSecurityException {
-    Keyring keyring = Keyring.generate(false);
-    Address node = new Node(keyring).address;
+    TlsKeyring keyring = TlsKeyring.generate(false);
+    NodeAddress node = new Node(keyring).address;
     try (Socket socket = new Socket(node.host(), node.port())) {
-      byte[] nonce = LoopbackProof.nonce();
+      byte[] nonce = LoopbackHmacProof.nonce();
       byte[] offer =
-          new LoopbackProof(
+          new LoopbackHmacProof(
                   keyring.current(),
                   socket.getLocalSocketAddress(),
                   socket.getRemoteSocketAddress())
-              .of(LoopbackProof.Step.OFFER, nonce);
-      socket.getOutputStream().write(LoopbackProof.PLAIN);
+              .of(LoopbackHmacProof.Step.OFFER, nonce);
+      socket.getOutputStream().write(LoopbackHmacProof.PLAIN);
       socket.getOutputStream().write(nonce);
       socket.getOutputStream().write(offer);
-      byte[] acceptance = socket.getInputStream().readNBytes(LoopbackProof.OPENING_BYTES);
-      assertThat(acceptance[0]).isEqualTo(LoopbackProof.PLAIN);
+      byte[] acceptance = socket.getInputStream().readNBytes(LoopbackHmacProof.OPENING_BYTES);
+      assertThat(acceptance[0]).isEqualTo(LoopbackHmacProof.PLAIN);
 
-      socket.getOutputStream().write(acceptance, 1 + LoopbackProof.BYTES, LoopbackProof.BYTES);
+      socket
+          .getOutputStream()
+          .write(acceptance, 1 + LoopbackHmacProof.BYTES, LoopbackHmacProof.BYTES);
       socket.setSoTimeout(10_000);
       assertThat(socket.getInputStream().read()).isEqualTo(-1);
     }
@@ -186,7 +194,7 @@ class NodeAuthenticatorTest {
 
   @Test
   void certificatesAreValidWhateverAClockSays() throws GeneralSecurityException {
-    Authority authority = Authority.generate();
+    ClusterCertificateAuthority authority = ClusterCertificateAuthority.generate();
     for (CertifiedKey key :
         List.of(authority.root(), authority.node(), authority.issueForServer(List.of("host")))) {
       for (long days : new long[] {-3650, -1, 1, 36_500}) {

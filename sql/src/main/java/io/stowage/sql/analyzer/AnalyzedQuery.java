@@ -2,12 +2,12 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.LogicalOperator;
-import io.stowage.model.plan.Query;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
-import io.stowage.sql.build.PlanBuilder;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.syntax.QueryExpression;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
 
 /**
@@ -15,32 +15,32 @@ import java.util.List;
  * operator, which sends the rows to the client or writes them to a table.
  */
 public final class AnalyzedQuery {
-  private final StatementContext context;
+  private final StatementBindingContext context;
   private final BoundQuery query;
-  private final PlanBuilder plan;
+  private final LogicalPlanBuilder plan;
 
-  private AnalyzedQuery(StatementContext context, BoundQuery query) {
+  private AnalyzedQuery(StatementBindingContext context, BoundQuery query) {
     this.context = context;
     this.query = query;
-    this.plan = new PlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
+    this.plan = new LogicalPlanBuilder(context.ids, context.decorrelator.decorrelate(query.plan()));
   }
 
   /** {@code targets} are the fields that an INSERT fills, and otherwise empty. */
   public static AnalyzedQuery of(
-      QueryExpression query, Environment environment, List<Field> targets) {
-    StatementContext context = new StatementContext(environment);
+      QueryExpression query, BindingEnvironment environment, List<Field> targets) {
+    StatementBindingContext context = new StatementBindingContext(environment);
     return new AnalyzedQuery(
-        context, new QueryBinder(context).bind(query, Scope.outermost(), targets));
+        context, new QueryBinder(context).bind(query, NameScope.outermost(), targets));
   }
 
   /** All the rows of a table. */
-  public static AnalyzedQuery of(Table table, Environment environment) {
-    StatementContext context = new StatementContext(environment);
+  public static AnalyzedQuery of(Table table, BindingEnvironment environment) {
+    StatementBindingContext context = new StatementBindingContext(environment);
     return new AnalyzedQuery(context, BoundQuery.scan(table, context.ids));
   }
 
   /** The plan so far, to which the root's columns may still be added. */
-  public PlanBuilder plan() {
+  public LogicalPlanBuilder plan() {
     return plan;
   }
 
@@ -48,7 +48,7 @@ public final class AnalyzedQuery {
     return query.names();
   }
 
-  public List<Term> fields() {
+  public List<BoundExpression> fields() {
     return query.fields();
   }
 
@@ -57,7 +57,7 @@ public final class AnalyzedQuery {
     return query.order();
   }
 
-  public Query rootedIn(LogicalOperator root) {
+  public LogicalQuery rootedIn(LogicalOperator root) {
     return context.shared.query(plan.add(root).build());
   }
 }

@@ -8,10 +8,10 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
-import io.stowage.sql.build.ColumnIds;
-import io.stowage.sql.build.Relation;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.ColumnIdAllocator;
+import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.typing.BoundExpression;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -22,35 +22,36 @@ import java.util.stream.Stream;
  * @param fields the outputs, each either a constant or an expression over the plan's columns
  * @param order the query's ORDER BY. In a subquery it matters only to that subquery's own LIMIT.
  */
-record BoundQuery(LogicalPlan plan, List<String> names, List<Term> fields, List<SortKey> order) {
-  static BoundQuery of(Relation relation, List<String> names) {
+record BoundQuery(
+    LogicalPlan plan, List<String> names, List<BoundExpression> fields, List<SortKey> order) {
+  static BoundQuery of(RelationPlan relation, List<String> names) {
     return new BoundQuery(relation.plan(), names, relation.fields(), List.of());
   }
 
-  static BoundQuery scan(Table table, ColumnIds ids) {
+  static BoundQuery scan(Table table, ColumnIdAllocator ids) {
     List<Column> columns = table.fields().stream().map(f -> ids.fresh(f.name(), f.type())).toList();
     List<Integer> positions = IntStream.range(0, columns.size()).boxed().toList();
     return of(
-        Relation.of(LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))),
+        RelationPlan.of(LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))),
         table.fields().stream().map(Field::name).toList());
   }
 
-  Relation relation() {
-    return new Relation(plan, fields);
+  RelationPlan relation() {
+    return new RelationPlan(plan, fields);
   }
 
   /** The same query with its first columns renamed. */
-  BoundQuery renamed(List<Token> aliases) {
+  BoundQuery renamed(List<SqlToken> aliases) {
     return new BoundQuery(plan, renamed(names, aliases), fields, order);
   }
 
-  static List<String> renamed(List<String> names, List<Token> aliases) {
+  static List<String> renamed(List<String> names, List<SqlToken> aliases) {
     if (aliases.size() > names.size()) {
       throw aliases
           .get(names.size())
           .error(SqlState.INVALID_COLUMN_REFERENCE, "there are more aliases than columns");
     }
-    return Stream.concat(aliases.stream().map(Token::value), names.stream().skip(aliases.size()))
+    return Stream.concat(aliases.stream().map(SqlToken::value), names.stream().skip(aliases.size()))
         .toList();
   }
 }

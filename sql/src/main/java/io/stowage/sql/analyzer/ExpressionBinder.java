@@ -5,13 +5,13 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.table.Field;
-import io.stowage.sql.syntax.Expression;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.text.TypeName;
-import io.stowage.sql.typing.Casts;
-import io.stowage.sql.typing.Functions;
-import io.stowage.sql.typing.Literals;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.SqlTypeName;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -20,98 +20,109 @@ import java.util.Optional;
  * Resolves the names and types of expressions in one scope. An error that has no position of its
  * own gets that of the innermost syntax node.
  */
-record ExpressionBinder(StatementContext context, Scope scope) {
-  Term bind(Expression expression) {
+record ExpressionBinder(StatementBindingContext context, NameScope scope) {
+  BoundExpression bind(ExpressionSyntax expression) {
     WorkLimits.checkCancelled();
-    return expression.token().blame(() -> meaning(expression));
+    return expression.token().locateErrors(() -> bindNode(expression));
   }
 
-  List<Term> bind(List<Expression> expressions) {
-    List<Term> terms = new ArrayList<>(expressions.size());
-    for (Expression expression : expressions) {
+  List<BoundExpression> bind(List<ExpressionSyntax> expressions) {
+    List<BoundExpression> terms = new ArrayList<>(expressions.size());
+    for (ExpressionSyntax expression : expressions) {
       terms.add(bind(expression));
     }
     return terms;
   }
 
-  Expr condition(Expression expression) {
-    return expression.token().blame(() -> Casts.condition(meaning(expression)));
+  Expr condition(ExpressionSyntax expression) {
+    return expression.token().locateErrors(() -> TypeCoercion.condition(bindNode(expression)));
   }
 
   /** Binds a value that INSERT stores in a column. It may be the word DEFAULT. */
-  Term assigned(Expression expression, Field target) {
-    return expression instanceof Expression.Default
-        ? Term.defaultOf(target)
-        : expression.token().blame(() -> Term.of(Casts.assign(meaning(expression), target)));
+  BoundExpression assigned(ExpressionSyntax expression, Field target) {
+    return expression instanceof ExpressionSyntax.Default
+        ? BoundExpression.defaultOf(target)
+        : expression
+            .token()
+            .locateErrors(
+                () -> BoundExpression.of(TypeCoercion.assign(bindNode(expression), target)));
   }
 
-  ExpressionBinder in(Clause clause) {
+  ExpressionBinder in(ClauseContext clause) {
     return new ExpressionBinder(context, scope.in(clause));
   }
 
-  private Term meaning(Expression expression) {
-    Token token = expression.token();
+  private BoundExpression bindNode(ExpressionSyntax expression) {
+    SqlToken token = expression.token();
     return switch (expression) {
-      case Expression.Constant _ -> constant(token);
-      case Expression.ColumnName column -> scope.column(column.parts());
-      case Expression.Operation operation ->
-          Functions.apply(operation.function(), bind(operation.operands()));
-      case Expression.FunctionCall call -> new CallBinder(this, call).bind();
-      case Expression.Cast cast -> cast(bind(cast.operand()), cast.type());
-      case Expression.Case choice -> choice(choice);
-      case Expression.Between between -> between(between);
-      case Expression.Comparison comparison -> new PredicateBinder(this).comparison(comparison);
-      case Expression.AnyOfList any -> new PredicateBinder(this).anyOfList(any);
-      case Expression.AnyOfQuery any -> new PredicateBinder(this).anyOfQuery(any);
-      case Expression.Exists exists -> new PredicateBinder(this).exists(exists);
-      case Expression.NestedQuery query -> new PredicateBinder(this).onlyRow(query, 1).getFirst();
-      case Expression.Row _ -> throw token.unsupported("a row as a value");
-      case Expression.Default _ ->
+      case ExpressionSyntax.Constant _ -> constant(token);
+      case ExpressionSyntax.ColumnName column -> scope.column(column.parts());
+      case ExpressionSyntax.Operation operation ->
+          ScalarFunctionResolver.apply(operation.function(), bind(operation.operands()));
+      case ExpressionSyntax.FunctionCall call -> new FunctionCallBinder(this, call).bind();
+      case ExpressionSyntax.Cast cast -> cast(bind(cast.operand()), cast.type());
+      case ExpressionSyntax.Case choice -> caseExpression(choice);
+      case ExpressionSyntax.Between between -> between(between);
+      case ExpressionSyntax.Comparison comparison ->
+          new PredicateBinder(this).comparison(comparison);
+      case ExpressionSyntax.AnyOfList any -> new PredicateBinder(this).anyOfList(any);
+      case ExpressionSyntax.AnyOfQuery any -> new PredicateBinder(this).anyOfQuery(any);
+      case ExpressionSyntax.Exists exists -> new PredicateBinder(this).exists(exists);
+      case ExpressionSyntax.NestedQuery query ->
+          new PredicateBinder(this).onlyRow(query, 1).getFirst();
+      case ExpressionSyntax.Row _ -> throw token.unsupported("a row as a value");
+      case ExpressionSyntax.Default _ ->
           throw token.error(
               SqlState.SYNTAX_ERROR, "DEFAULT is allowed only in the VALUES of an INSERT");
     };
   }
 
-  private Term constant(Token token) {
+  private BoundExpression constant(SqlToken token) {
     return switch (token.kind()) {
-      case NUMBER -> Term.of(Literals.number(token.value()));
-      case STRING -> Term.Untyped.of(Optional.of(token.value()));
+      case NUMBER -> BoundExpression.of(LiteralTyping.number(token.value()));
+      case STRING -> BoundExpression.Untyped.of(Optional.of(token.value()));
       case PARAMETER -> context.environment.parameter(token);
       case WORD ->
           token.is("null")
-              ? Term.Untyped.NULL
-              : Term.of(token.is("true") ? Literal.TRUE : Literal.FALSE);
+              ? BoundExpression.Untyped.NULL
+              : BoundExpression.of(token.is("true") ? Literal.TRUE : Literal.FALSE);
       case QUOTED_NAME, SYMBOL, END -> throw token.syntaxError();
     };
   }
 
-  private static Term cast(Term value, Optional<TypeName> type) {
-    return type.map(name -> Term.of(Casts.explicit(value, name)))
-        .orElseGet(() -> Functions.call("interval", value));
+  private static BoundExpression cast(BoundExpression value, Optional<SqlTypeName> type) {
+    return type.map(name -> BoundExpression.of(TypeCoercion.explicit(value, name)))
+        .orElseGet(() -> ScalarFunctionResolver.call("interval", value));
   }
 
-  private Term choice(Expression.Case choice) {
-    Optional<Term> subject = choice.subject().map(this::bind);
-    List<Term> operands = new ArrayList<>();
+  private BoundExpression caseExpression(ExpressionSyntax.Case choice) {
+    Optional<BoundExpression> subject = choice.subject().map(this::bind);
+    List<BoundExpression> operands = new ArrayList<>();
     for (int i = 0; i < choice.when().size(); i++) {
-      Term when = bind(choice.when().get(i));
-      operands.add(subject.map(value -> Functions.call("=", value, when)).orElse(when));
+      BoundExpression when = bind(choice.when().get(i));
+      operands.add(
+          subject.map(value -> ScalarFunctionResolver.call("=", value, when)).orElse(when));
       operands.add(bind(choice.then().get(i)));
     }
-    operands.add(choice.otherwise().map(this::bind).orElse(Term.Untyped.NULL));
-    return Functions.apply("case", operands);
+    operands.add(choice.otherwise().map(this::bind).orElse(BoundExpression.Untyped.NULL));
+    return ScalarFunctionResolver.apply("case", operands);
   }
 
-  private Term between(Expression.Between between) {
-    Term value = bind(between.value());
-    Term low = bind(between.low());
-    Term high = bind(between.high());
-    Term forward = within(value, low, high);
-    return between.symmetric() ? Functions.call("or", forward, within(value, high, low)) : forward;
+  private BoundExpression between(ExpressionSyntax.Between between) {
+    BoundExpression value = bind(between.value());
+    BoundExpression low = bind(between.low());
+    BoundExpression high = bind(between.high());
+    BoundExpression forward = within(value, low, high);
+    return between.symmetric()
+        ? ScalarFunctionResolver.call("or", forward, within(value, high, low))
+        : forward;
   }
 
-  private static Term within(Term value, Term low, Term high) {
-    return Functions.call(
-        "and", Functions.call(">=", value, low), Functions.call("<=", value, high));
+  private static BoundExpression within(
+      BoundExpression value, BoundExpression low, BoundExpression high) {
+    return ScalarFunctionResolver.call(
+        "and",
+        ScalarFunctionResolver.call(">=", value, low),
+        ScalarFunctionResolver.call("<=", value, high));
   }
 }

@@ -1,17 +1,17 @@
 package io.stowage.sql.analyzer;
 
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.sql.build.PlanBuilder;
-import io.stowage.sql.syntax.Expression;
-import io.stowage.sql.syntax.GroupBy;
-import io.stowage.sql.text.PositionedException;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Spans;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.GroupByClause;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.IntervalArithmetic;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,33 +20,40 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 
 /** Binds the keys of a GROUP BY, which may be expressions or refer to the select list. */
-record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder plan) {
+record GroupByBinder(ExpressionBinder expressions, SelectList list, LogicalPlanBuilder plan) {
   /** A key's value, and the index of the output that it named by position or alias. */
-  private record BoundKey(Term value, Optional<Integer> output) {}
+  private record BoundKey(BoundExpression value, Optional<Integer> output) {}
 
-  void bind(GroupBy clause, Aggregation aggregation) {
+  void bind(GroupByClause clause, AggregationAnalyzer aggregation) {
     boolean severalSets = clause.sets().size() > 1;
     if (severalSets) {
       expressions.context().constants.remove(expressions.scope().names().planColumns().toList());
     }
     List<BoundKey> keys = clause.keys().stream().map(this::bind).toList();
-    Map<Integer, Term> copies = new HashMap<>();
+    Map<Integer, BoundExpression> copies = new HashMap<>();
     List<Expr> values = new ArrayList<>();
     for (BoundKey key : keys) {
-      Term value =
+      BoundExpression value =
           severalSets && repeatsAnEarlierOutput(key, keys)
               ? copies.computeIfAbsent(
                   key.output().orElseThrow(), output -> ownColumn(output, key.value()))
               : key.value();
       values.add(
-          clause.keys().get(values.size()).value().token().blame(() -> Spans.groupable(value)));
+          clause
+              .keys()
+              .get(values.size())
+              .value()
+              .token()
+              .locateErrors(() -> IntervalArithmetic.groupable(value)));
     }
     aggregation.groupBy(
-        values, keys.stream().map(key -> Spans.groupable(key.value())).toList(), clause);
+        values,
+        keys.stream().map(key -> IntervalArithmetic.groupable(key.value())).toList(),
+        clause);
     for (int i = 0; severalSets && i < values.size(); i++) {
       if (values.get(i) instanceof Literal constant
-          && !(keys.get(i).value() instanceof Term.Span)) {
-        Term key = Term.of(aggregation.key(constant).orElseThrow());
+          && !(keys.get(i).value() instanceof BoundExpression.Interval)) {
+        BoundExpression key = BoundExpression.of(aggregation.key(constant).orElseThrow());
         outputOfConstant(keys.get(i), clause.keys().get(i).value())
             .ifPresent(output -> list.replace(output, key));
       }
@@ -57,7 +64,7 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
    * The output that a constant key stands for, and that is NULL where a grouping set lacks the key.
    * {@code coalesce(2, 1)} has the value of the key {@code 2}, but is not that key.
    */
-  private Optional<Integer> outputOfConstant(BoundKey key, Expression written) {
+  private Optional<Integer> outputOfConstant(BoundKey key, ExpressionSyntax written) {
     return key.output()
         .or(
             () ->
@@ -72,29 +79,30 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
                     .findFirst());
   }
 
-  private static boolean isLiteral(Expression written) {
-    return written instanceof Expression.Cast cast
+  private static boolean isLiteral(ExpressionSyntax written) {
+    return written instanceof ExpressionSyntax.Cast cast
         ? isLiteral(cast.operand())
-        : written instanceof Expression.Constant;
+        : written instanceof ExpressionSyntax.Constant;
   }
 
   /** A bare name is a column of FROM if there is one, and only otherwise an output. */
-  private BoundKey bind(GroupBy.Key written) {
-    Expression key = written.value();
-    Scope scope = expressions.scope();
+  private BoundKey bind(GroupByClause.Key written) {
+    ExpressionSyntax key = written.value();
+    NameScope scope = expressions.scope();
     boolean isInput =
-        key instanceof Expression.ColumnName(List<Token> parts)
+        key instanceof ExpressionSyntax.ColumnName(List<SqlToken> parts)
             && parts.size() == 1
             && scope.names().column(key.token()).isPresent();
     Optional<Integer> output = isInput ? Optional.empty() : list.referredToBy(key, this::output);
-    Clause withOutputs =
-        scope.clause().seeing(name -> list.named(name, this::output).map(this::output));
-    Term value = output.map(this::output).orElseGet(() -> expressions.in(withOutputs).bind(key));
+    ClauseContext withOutputs =
+        scope.clause().withSelectList(name -> list.named(name, this::output).map(this::output));
+    BoundExpression value =
+        output.map(this::output).orElseGet(() -> expressions.in(withOutputs).bind(key));
     // The plan computes the key under the name that the user knows it by.
     Optional<String> name = output.map(list.names()::get).or(written::alias);
-    if (value instanceof Term.Typed(Call call)
+    if (value instanceof BoundExpression.Typed(FunctionCall call)
         && name.isPresent()
-        && !name.get().equals(OutputNames.UNNAMED)) {
+        && !name.get().equals(OutputColumnNames.UNNAMED)) {
       plan.column(call, name.get());
     }
     return new BoundKey(value, output);
@@ -117,27 +125,31 @@ record GroupByBinder(ExpressionBinder expressions, SelectList list, PlanBuilder 
                         () -> IntStream.range(0, index).anyMatch(i -> hasValue(i, key.value()))));
   }
 
-  private boolean hasValue(int output, Term value) {
+  private boolean hasValue(int output, BoundExpression value) {
     try {
       return output(output).equals(value)
-          || (output(output) instanceof Term.Untyped text && Term.of(text.value()).equals(value));
-    } catch (PositionedException _) {
+          || (output(output) instanceof BoundExpression.Untyped text
+              && BoundExpression.of(text.value()).equals(value));
+    } catch (SqlTextException _) {
       // It has an aggregate or a window function, and so equals no key.
       return false;
     }
   }
 
   /** Copies a value into a new column, and makes an item of the select list refer to the copy. */
-  private Term ownColumn(int output, Term value) {
-    Expr expr = Spans.groupable(value);
+  private BoundExpression ownColumn(int output, BoundExpression value) {
+    Expr expr = IntervalArithmetic.groupable(value);
     Column copy = plan.ids().fresh(list.names().get(output), expr.type());
     plan.extend(List.of(new Assignment(copy, expr)));
-    Term own = value instanceof Term.Span span ? new Term.Span(span.months(), copy) : Term.of(copy);
+    BoundExpression own =
+        value instanceof BoundExpression.Interval interval
+            ? new BoundExpression.Interval(interval.months(), copy)
+            : BoundExpression.of(copy);
     list.replace(output, own);
     return own;
   }
 
-  private Term output(int index) {
+  private BoundExpression output(int index) {
     return list.bind(index, expressions);
   }
 }

@@ -2,13 +2,13 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.ParsedQuery;
-import io.stowage.sql.subquery.SubqueryCalls;
-import io.stowage.sql.syntax.Expression;
-import io.stowage.sql.syntax.Expression.NestedQuery;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Functions;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.subquery.SubqueryPlaceholders;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.ExpressionSyntax.NestedQuery;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ScalarFunctionResolver;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -21,56 +21,62 @@ import java.util.stream.Stream;
 record PredicateBinder(ExpressionBinder expressions) {
   private static final int MAX_ORDERED_FIELDS = 100;
 
-  Term comparison(Expression.Comparison comparison) {
-    List<Term> left = row(comparison.left());
-    List<Term> right =
+  BoundExpression comparison(ExpressionSyntax.Comparison comparison) {
+    List<BoundExpression> left = row(comparison.left());
+    List<BoundExpression> right =
         comparison.right() instanceof NestedQuery query
             ? onlyRow(query, left.size())
             : row(comparison.right());
     return compare(comparison.operator(), left, right);
   }
 
-  Term anyOfList(Expression.AnyOfList any) {
-    List<Term> left = row(any.left());
+  BoundExpression anyOfList(ExpressionSyntax.AnyOfList any) {
+    List<BoundExpression> left = row(any.left());
     if (left.size() == 1 && any.operator().equals("=")) {
-      return Functions.apply(
+      return ScalarFunctionResolver.apply(
           "in", Stream.concat(left.stream(), expressions.bind(any.candidates()).stream()).toList());
     }
-    return Functions.apply(
+    return ScalarFunctionResolver.apply(
         "or", any.candidates().stream().map(c -> compare(any.operator(), left, row(c))).toList());
   }
 
-  Term anyOfQuery(Expression.AnyOfQuery any) {
-    List<Term> left = row(any.left());
-    Function<BoundQuery, List<Term>> test =
+  BoundExpression anyOfQuery(ExpressionSyntax.AnyOfQuery any) {
+    List<BoundExpression> left = row(any.left());
+    Function<BoundQuery, List<BoundExpression>> test =
         query -> {
           requireWidth(query, left.size(), any.token());
           return List.of(
-              Term.of(
+              BoundExpression.of(
                   subqueries()
                       .any(
                           left,
                           query.relation(),
                           (a, b) -> compare(any.operator(), a, b).value())));
         };
-    return once(any.query(), List.of(any.operator(), left), test).getFirst();
+    return bindSubqueryOnce(any.query(), List.of(any.operator(), left), test).getFirst();
   }
 
-  Term exists(Expression.Exists exists) {
-    return once(
-            exists.query(), "exists", query -> List.of(Term.of(subqueries().exists(query.plan()))))
+  BoundExpression exists(ExpressionSyntax.Exists exists) {
+    return bindSubqueryOnce(
+            exists.query(),
+            "exists",
+            query -> List.of(BoundExpression.of(subqueries().exists(query.plan()))))
         .getFirst();
   }
 
   /** The values in a subquery's only row. */
-  List<Term> onlyRow(NestedQuery written, int width) {
-    return once(
+  List<BoundExpression> onlyRow(NestedQuery written, int width) {
+    return bindSubqueryOnce(
         written,
         width,
         query -> {
           requireWidth(query, width, written.token());
           return query.fields().stream()
-              .map(field -> field instanceof Term.Untyped ? Term.of(field.value()) : field)
+              .map(
+                  field ->
+                      field instanceof BoundExpression.Untyped
+                          ? BoundExpression.of(field.value())
+                          : field)
               .map(field -> field.map(value -> subqueries().scalar(query.plan(), value)))
               .toList();
         });
@@ -80,12 +86,12 @@ record PredicateBinder(ExpressionBinder expressions) {
    * Binds a subquery, or returns the earlier result if the same text has been used in the same way
    * in this scope.
    */
-  private List<Term> once(
-      NestedQuery written, Object use, Function<BoundQuery, List<Term>> values) {
-    Scope scope = expressions.scope();
+  private List<BoundExpression> bindSubqueryOnce(
+      NestedQuery written, Object use, Function<BoundQuery, List<BoundExpression>> values) {
+    NameScope scope = expressions.scope();
     List<?> key =
         List.of(use, written.tokens().stream().map(t -> Map.entry(t.kind(), t.value())).toList());
-    List<Term> terms = scope.subqueries().get(key);
+    List<BoundExpression> terms = scope.subqueries().get(key);
     if (terms == null) {
       terms = values.apply(new QueryBinder(expressions.context()).bind(written.query(), scope));
       scope.subqueries().put(key, terms);
@@ -94,24 +100,25 @@ record PredicateBinder(ExpressionBinder expressions) {
   }
 
   /** The fields of a row; any other value is a row of one. */
-  private List<Term> row(Expression written) {
-    return written instanceof Expression.Row row
+  private List<BoundExpression> row(ExpressionSyntax written) {
+    return written instanceof ExpressionSyntax.Row row
         ? expressions.bind(row.fields())
         : List.of(expressions.bind(written));
   }
 
-  private static Term compare(String operator, List<Term> left, List<Term> right) {
+  private static BoundExpression compare(
+      String operator, List<BoundExpression> left, List<BoundExpression> right) {
     if (left.size() != right.size()) {
       throw new StowageException(SqlState.SYNTAX_ERROR, "the rows differ in length");
     }
-    BiFunction<String, Integer, Term> at =
-        (test, i) -> Functions.call(test, left.get(i), right.get(i));
+    BiFunction<String, Integer, BoundExpression> at =
+        (test, i) -> ScalarFunctionResolver.call(test, left.get(i), right.get(i));
     int last = left.size() - 1;
     if (last == 0) {
       return at.apply(operator, 0);
     }
     if (!Set.of("<", "<=", ">", ">=").contains(operator)) {
-      return Functions.apply(
+      return ScalarFunctionResolver.apply(
           operator.equals("<>") ? "or" : "and",
           IntStream.rangeClosed(0, last).mapToObj(i -> at.apply(operator, i)).toList());
     }
@@ -119,24 +126,24 @@ record PredicateBinder(ExpressionBinder expressions) {
       throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP);
     }
     // The first fields that differ decide.
-    Term rest = at.apply(operator, last);
+    BoundExpression rest = at.apply(operator, last);
     for (int i = last - 1; i >= 0; i--) {
       rest =
-          Functions.call(
+          ScalarFunctionResolver.call(
               "or",
               at.apply(operator.substring(0, 1), i),
-              Functions.call("and", at.apply("=", i), rest));
+              ScalarFunctionResolver.call("and", at.apply("=", i), rest));
     }
     return rest;
   }
 
-  private static void requireWidth(BoundQuery query, int width, Token at) {
+  private static void requireWidth(BoundQuery query, int width, SqlToken at) {
     if (query.fields().size() != width) {
       throw at.error(SqlState.SYNTAX_ERROR, "the subquery has the wrong number of columns");
     }
   }
 
-  private SubqueryCalls subqueries() {
+  private SubqueryPlaceholders subqueries() {
     return expressions.context().subqueries;
   }
 }

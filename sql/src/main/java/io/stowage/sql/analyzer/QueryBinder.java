@@ -3,16 +3,16 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.table.Field;
-import io.stowage.sql.build.Constructors;
-import io.stowage.sql.build.Relation;
-import io.stowage.sql.build.SetOperations;
-import io.stowage.sql.subquery.PlanCopier;
-import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.planbuilder.SetOperationPlanner;
+import io.stowage.sql.planbuilder.ValuesAndSeriesPlanner;
+import io.stowage.sql.subquery.LogicalPlanCopier;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryBody.SetOperation;
 import io.stowage.sql.syntax.QueryExpression;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -24,14 +24,14 @@ import java.util.stream.Stream;
 /**
  * Binds queries: WITH, set operations and VALUES here, and each SELECT with a binder of its own.
  */
-record QueryBinder(StatementContext context) {
-  BoundQuery bind(QueryExpression query, Scope outer) {
+record QueryBinder(StatementBindingContext context) {
+  BoundQuery bind(QueryExpression query, NameScope outer) {
     return bind(query, outer, List.of());
   }
 
   /** If the query is a plain VALUES, each cell is converted to the field that gets it. */
-  BoundQuery bind(QueryExpression query, Scope outer, List<Field> targets) {
-    Scope scope = with(query.with(), outer);
+  BoundQuery bind(QueryExpression query, NameScope outer, List<Field> targets) {
+    NameScope scope = with(query.with(), outer);
     if (query.body() instanceof QueryBody.Select select) {
       return new SelectBinder(context, select, scope).bind(query);
     }
@@ -45,17 +45,18 @@ record QueryBinder(StatementContext context) {
 
   /** Copies a WITH query's plan for one more reference to it. */
   BoundQuery read(BoundQuery withQuery) {
-    PlanCopier.Copy copy = PlanCopier.copy(context.subqueries, withQuery.plan());
-    List<Term> fields = withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
-    return BoundQuery.of(new Relation(copy.plan(), fields), withQuery.names());
+    LogicalPlanCopier.Copy copy = LogicalPlanCopier.copy(context.subqueries, withQuery.plan());
+    List<BoundExpression> fields =
+        withQuery.fields().stream().map(f -> f.map(copy.renaming()::expr)).toList();
+    return BoundQuery.of(new RelationPlan(copy.plan(), fields), withQuery.names());
   }
 
   /** A WITH query is computed once, unless it reads the row of an enclosing query. */
-  private Scope with(List<QueryExpression.WithQuery> queries, Scope outer) {
-    Scope scope = outer;
+  private NameScope with(List<QueryExpression.WithQuery> queries, NameScope outer) {
+    NameScope scope = outer;
     Set<String> names = new HashSet<>();
     for (QueryExpression.WithQuery written : queries) {
-      Token name = written.name();
+      SqlToken name = written.name();
       if (!names.add(name.value())) {
         throw name.error(
             SqlState.DUPLICATE_ALIAS, "WITH has two queries named \"%s\"".formatted(name.value()));
@@ -67,12 +68,12 @@ record QueryBinder(StatementContext context) {
       }
       scope =
           scope.with(
-              name.value(), BoundQuery.of(new Relation(plan, query.fields()), query.names()));
+              name.value(), BoundQuery.of(new RelationPlan(plan, query.fields()), query.names()));
     }
     return scope;
   }
 
-  private BoundQuery body(QueryBody body, Scope scope) {
+  private BoundQuery body(QueryBody body, NameScope scope) {
     return switch (body) {
       case QueryExpression query -> bind(query, scope);
       case QueryBody.Select select -> bind(QueryExpression.of(select), scope);
@@ -81,7 +82,7 @@ record QueryBinder(StatementContext context) {
     };
   }
 
-  private BoundQuery setOperation(SetOperation operation, Scope scope) {
+  private BoundQuery setOperation(SetOperation operation, NameScope scope) {
     boolean isUnion = operation.kind() == SetOperation.Kind.UNION;
     List<QueryBody> written =
         isUnion ? branches(operation, operation.all()).toList() : operation.inputs();
@@ -96,18 +97,18 @@ record QueryBinder(StatementContext context) {
                 "the queries of %s differ in their number of columns".formatted(operation.kind()));
       }
     }
-    List<Relation> relations = inputs.stream().map(BoundQuery::relation).toList();
-    SetOperations operations = new SetOperations(context.ids);
-    Supplier<Relation> combined =
+    List<RelationPlan> relations = inputs.stream().map(BoundQuery::relation).toList();
+    SetOperationPlanner operations = new SetOperationPlanner(context.ids);
+    Supplier<RelationPlan> combined =
         () ->
             isUnion
                 ? operations.union(relations, operation.all())
-                : operations.compare(
+                : operations.intersectOrExcept(
                     relations.getFirst(),
                     relations.getLast(),
                     operation.kind() == SetOperation.Kind.INTERSECT,
                     operation.all());
-    return BoundQuery.of(written.get(1).token().blame(combined), inputs.getFirst().names());
+    return BoundQuery.of(written.get(1).token().locateErrors(combined), inputs.getFirst().names());
   }
 
   /**
@@ -122,17 +123,18 @@ record QueryBinder(StatementContext context) {
         : Stream.of(body);
   }
 
-  private BoundQuery values(QueryBody.ValuesList values, Scope outer, List<Field> targets) {
+  private BoundQuery values(QueryBody.ValuesList values, NameScope outer, List<Field> targets) {
     ExpressionBinder cells =
-        new ExpressionBinder(context, outer.nested(Namespace.empty(), Clause.plain("VALUES")));
+        new ExpressionBinder(
+            context, outer.nested(FromClauseNamespace.empty(), ClauseContext.plain("VALUES")));
     int width = values.rows().getFirst().fields().size();
-    List<List<Term>> rows = new ArrayList<>();
-    for (Expression.Row row : values.rows()) {
+    List<List<BoundExpression>> rows = new ArrayList<>();
+    for (ExpressionSyntax.Row row : values.rows()) {
       if (row.fields().size() != width) {
         throw row.token().error(SqlState.SYNTAX_ERROR, "the rows of VALUES differ in length");
       }
-      List<Term> terms = new ArrayList<>();
-      for (Expression cell : row.fields()) {
+      List<BoundExpression> terms = new ArrayList<>();
+      for (ExpressionSyntax cell : row.fields()) {
         terms.add(
             terms.size() < targets.size()
                 ? cells.assigned(cell, targets.get(terms.size()))
@@ -141,7 +143,7 @@ record QueryBinder(StatementContext context) {
       rows.add(terms);
     }
     return BoundQuery.of(
-        values.token().blame(() -> new Constructors(context.ids).values(rows)),
+        values.token().locateErrors(() -> new ValuesAndSeriesPlanner(context.ids).values(rows)),
         IntStream.rangeClosed(1, width).mapToObj(i -> "column" + i).toList());
   }
 }

@@ -1,24 +1,24 @@
 package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Limit;
-import io.stowage.sql.build.PlanBuilder;
-import io.stowage.sql.build.Windowing;
-import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.WindowPlanner;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.OrderByItem;
 import io.stowage.sql.syntax.QueryBody;
 import io.stowage.sql.syntax.QueryExpression;
-import io.stowage.sql.syntax.SortItem;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Literals;
-import io.stowage.sql.typing.Spans;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.LiteralTyping;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -37,15 +37,15 @@ import java.util.stream.Stream;
  * they are restated in terms of the groups. The operators follow in SQL's logical order.
  */
 final class SelectBinder {
-  private final StatementContext context;
+  private final StatementBindingContext context;
   private final QueryBody.Select select;
 
-  private final Scope scope;
-  private final PlanBuilder plan;
+  private final NameScope scope;
+  private final LogicalPlanBuilder plan;
   private final SelectList list;
-  private final Aggregation aggregation;
-  private final WindowCalls windows;
-  private final SelectedSeries series;
+  private final AggregationAnalyzer aggregation;
+  private final WindowFunctionAnalyzer windows;
+  private final SelectListGenerateSeries series;
 
   /**
    * The column computed for each expression, so that a sort key that equals an output uses the same
@@ -53,27 +53,32 @@ final class SelectBinder {
    */
   private final Map<Expr, Column> computed = new HashMap<>();
 
-  SelectBinder(StatementContext context, QueryBody.Select select, Scope outer) {
-    this(context, select, outer, new FromBinder(context, outer).bind(select.from()));
+  SelectBinder(StatementBindingContext context, QueryBody.Select select, NameScope outer) {
+    this(context, select, outer, new FromClauseBinder(context, outer).bind(select.from()));
   }
 
   private SelectBinder(
-      StatementContext context, QueryBody.Select select, Scope outer, FromBinder.BoundFrom from) {
+      StatementBindingContext context,
+      QueryBody.Select select,
+      NameScope outer,
+      FromClauseBinder.BoundFrom from) {
     this.context = context;
     this.select = select;
 
-    this.scope = outer.nested(from.names(), Clause.plain("WHERE"));
-    this.plan = new PlanBuilder(context.ids, from.plan());
+    this.scope = outer.nested(from.names(), ClauseContext.plain("WHERE"));
+    this.plan = new LogicalPlanBuilder(context.ids, from.plan());
     this.list = new SelectList(select.items(), scope);
-    this.aggregation = new Aggregation(context.subqueries, plan, from.names(), select.token());
-    this.windows = new WindowCalls(select.windows(), context.ids);
-    this.series = new SelectedSeries(plan);
+    this.aggregation =
+        new AggregationAnalyzer(context.subqueries, plan, from.names(), select.token());
+    this.windows = new WindowFunctionAnalyzer(select.windows(), context.ids);
+    this.series = new SelectListGenerateSeries(plan);
   }
 
   /** Applies ORDER BY or LIMIT to a set operation or to VALUES, as if by {@code SELECT * FROM}. */
   static BoundQuery sorted(
-      StatementContext context, BoundQuery body, QueryExpression clauses, Scope outer) {
-    FromBinder.BoundFrom from = new FromBinder(context, outer).source(body, Optional.empty());
+      StatementBindingContext context, BoundQuery body, QueryExpression clauses, NameScope outer) {
+    FromClauseBinder.BoundFrom from =
+        new FromClauseBinder(context, outer).source(body, Optional.empty());
     return new SelectBinder(
             context, QueryBody.Select.all(clauses.token(), Optional.empty()), outer, from)
         .bind(clauses);
@@ -88,41 +93,45 @@ final class SelectBinder {
         .groupBy()
         .ifPresent(
             clause ->
-                new GroupByBinder(binder(Clause.plain("GROUP BY")), list, plan)
+                new GroupByBinder(binder(ClauseContext.plain("GROUP BY")), list, plan)
                     .bind(clause, aggregation));
 
-    Clause selectList =
-        new Clause(
+    ClauseContext selectList =
+        new ClauseContext(
             "the select list",
             Optional.of(aggregation),
             Optional.of(windows),
             Optional.of(series),
             _ -> Optional.empty());
-    List<Term> outputs = list.bind(binder(selectList));
-    Function<Token, Optional<Term>> byName =
+    List<BoundExpression> outputs = list.bind(binder(selectList));
+    Function<SqlToken, Optional<BoundExpression>> byName =
         name -> list.named(name, outputs::get).map(outputs::get);
-    Clause havingClause =
-        new Clause("HAVING", Optional.of(aggregation), Optional.empty(), Optional.empty(), byName);
-    Optional<Term> having = select.having().map(binder(havingClause)::condition).map(Term::of);
-    ExpressionBinder keys = binder(selectList.seeing(byName));
-    Function<Expression, Term> key =
+    ClauseContext havingClause =
+        new ClauseContext(
+            "HAVING", Optional.of(aggregation), Optional.empty(), Optional.empty(), byName);
+    Optional<BoundExpression> having =
+        select.having().map(binder(havingClause)::condition).map(BoundExpression::of);
+    ExpressionBinder keys = binder(selectList.withSelectList(byName));
+    Function<ExpressionSyntax, BoundExpression> key =
         e -> list.referredToBy(e, outputs::get).map(outputs::get).orElseGet(() -> keys.bind(e));
-    List<Term> sortKeys = query.orderBy().stream().map(SortItem::key).map(key).toList();
-    List<Term> distinctOn = select.distinctOn().stream().map(key).toList();
+    List<BoundExpression> sortKeys =
+        query.orderBy().stream().map(OrderByItem::key).map(key).toList();
+    List<BoundExpression> distinctOn = select.distinctOn().stream().map(key).toList();
     if (select.distinct()) {
       requireSelected(query.orderBy(), sortKeys, outputs);
     }
 
-    UnaryOperator<Term> regrouped = group(having);
+    UnaryOperator<BoundExpression> regrouped = group(having);
     windows.compute(plan, regrouped);
-    List<Term> fields = project(outputs.stream().map(regrouped).toList());
+    List<BoundExpression> fields = project(outputs.stream().map(regrouped).toList());
     List<SortKey> order = order(query.orderBy(), sortKeys.stream().map(regrouped).toList());
     if (!distinctOn.isEmpty()) {
       keepFirstOfEach(distinctOn.stream().map(regrouped).toList(), order);
     }
     limit(query, order);
-    List<Term> needed =
-        Stream.concat(fields.stream(), order.stream().map(k -> Term.of(k.column()))).toList();
+    List<BoundExpression> needed =
+        Stream.concat(fields.stream(), order.stream().map(k -> BoundExpression.of(k.column())))
+            .toList();
     return new BoundQuery(plan.select(needed).plan(), list.names(), fields, order);
   }
 
@@ -130,37 +139,41 @@ final class SelectBinder {
    * Adds the grouping and HAVING if there are any. Returns the function that restates an expression
    * in terms of the resulting columns.
    */
-  private UnaryOperator<Term> group(Optional<Term> having) {
+  private UnaryOperator<BoundExpression> group(Optional<BoundExpression> having) {
     boolean grouped = having.isPresent() || aggregation.isUsed();
     if (grouped || windows.isUsed()) {
-      series.refuse();
+      series.requireAbsent();
     }
     if (!grouped) {
       return term -> term;
     }
     aggregation.finish();
     having.ifPresent(
-        condition -> plan.filter(aggregation.regrouped(condition).value().conjuncts()));
-    return aggregation::regrouped;
+        condition -> plan.filter(aggregation.afterGrouping(condition).value().conjuncts()));
+    return aggregation::afterGrouping;
   }
 
-  private List<Term> project(List<Term> outputs) {
-    List<Term> fields = new ArrayList<>();
-    for (Term output : outputs) {
+  private List<BoundExpression> project(List<BoundExpression> outputs) {
+    List<BoundExpression> fields = new ArrayList<>();
+    for (BoundExpression output : outputs) {
       String name = list.names().get(fields.size());
       fields.add(output.isConstant() ? output : output.map(value -> column(value, name)));
     }
     if (!select.distinct()) {
       return fields;
     }
-    List<Term> columns = plan.columns(fields);
+    List<BoundExpression> columns = plan.columns(fields);
     List<Column> keys =
-        columns.stream().map(field -> plan.column(Spans.groupable(field))).distinct().toList();
+        columns.stream()
+            .map(field -> plan.column(IntervalArithmetic.groupable(field)))
+            .distinct()
+            .toList();
     plan.add(Aggregate.of(keys.isEmpty() ? List.of(plan.column(Literal.TRUE)) : keys, List.of()));
     return columns;
   }
 
-  private static void requireSelected(List<SortItem> written, List<Term> keys, List<Term> outputs) {
+  private static void requireSelected(
+      List<OrderByItem> written, List<BoundExpression> keys, List<BoundExpression> outputs) {
     for (int i = 0; i < keys.size(); i++) {
       if (!keys.get(i).isConstant() && !outputs.contains(keys.get(i))) {
         throw written
@@ -174,7 +187,7 @@ final class SelectBinder {
     }
   }
 
-  private List<SortKey> order(List<SortItem> written, List<Term> keys) {
+  private List<SortKey> order(List<OrderByItem> written, List<BoundExpression> keys) {
     Map<Column, SortKey> order = new LinkedHashMap<>();
     for (int i = 0; i < keys.size(); i++) {
       if (!keys.get(i).isConstant()) {
@@ -185,11 +198,11 @@ final class SelectBinder {
     return List.copyOf(order.values());
   }
 
-  private void keepFirstOfEach(List<Term> keys, List<SortKey> order) {
+  private void keepFirstOfEach(List<BoundExpression> keys, List<SortKey> order) {
     List<Column> columns =
         keys.stream().filter(key -> !key.isConstant()).map(this::keyColumn).toList();
-    Expr number = Windowing.rowNumber(plan, columns, order);
-    plan.filter(List.of(Call.predicate(ScalarFunction.EQUAL, number, Literal.bigint(1))));
+    Expr number = WindowPlanner.rowNumber(plan, columns, order);
+    plan.filter(List.of(FunctionCall.predicate(ScalarFunction.EQUAL, number, Literal.bigint(1))));
   }
 
   private void limit(QueryExpression query, List<SortKey> order) {
@@ -201,12 +214,13 @@ final class SelectBinder {
   }
 
   /** Empty where there is no such clause, or its value is NULL. */
-  private OptionalLong rowCount(Optional<Expression> written, String clause, SqlState ifNegative) {
+  private OptionalLong rowCount(
+      Optional<ExpressionSyntax> written, String clause, SqlState ifNegative) {
     if (written.isEmpty()) {
       return OptionalLong.empty();
     }
-    Token at = written.get().token();
-    Term value = binder(Clause.plain(clause)).bind(written.get());
+    SqlToken at = written.get().token();
+    BoundExpression value = binder(ClauseContext.plain(clause)).bind(written.get());
     if (scope.names().hasAnyOf(value.columns().collect(Collectors.toSet()))) {
       throw at.error(SqlState.INVALID_COLUMN_REFERENCE, clause + " must not read a column");
     }
@@ -214,24 +228,26 @@ final class SelectBinder {
       throw at.unsupported(
           "a subquery or an outer column in " + clause, "filter on row_number() instead");
     }
-    OptionalLong count = at.blame(() -> Literals.whole(value, clause));
+    OptionalLong count = at.locateErrors(() -> LiteralTyping.whole(value, clause));
     if (count.orElse(0) < 0) {
       throw at.error(ifNegative, clause + " must not be negative");
     }
     return count;
   }
 
-  private Column keyColumn(Term key) {
-    return plan.column(Spans.sortable(key.map(value -> column(value, OutputNames.UNNAMED))));
+  private Column keyColumn(BoundExpression key) {
+    return plan.column(
+        IntervalArithmetic.sortable(key.map(value -> column(value, OutputColumnNames.UNNAMED))));
   }
 
   private Column column(Expr value, String name) {
     return computed.computeIfAbsent(
         value,
-        _ -> name.equals(OutputNames.UNNAMED) ? plan.column(value) : plan.column(value, name));
+        _ ->
+            name.equals(OutputColumnNames.UNNAMED) ? plan.column(value) : plan.column(value, name));
   }
 
-  private ExpressionBinder binder(Clause clause) {
+  private ExpressionBinder binder(ClauseContext clause) {
     return new ExpressionBinder(context, scope.in(clause));
   }
 }

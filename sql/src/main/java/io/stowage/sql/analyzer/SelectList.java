@@ -2,10 +2,10 @@ package io.stowage.sql.analyzer;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.sql.syntax.Expression;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.syntax.SelectItem;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.typing.Term;
+import io.stowage.sql.typing.BoundExpression;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -21,23 +21,23 @@ final class SelectList {
   private static final int MOST_COLUMNS = 1664;
 
   private final List<String> names = new ArrayList<>();
-  private final Map<Integer, Expression> written = new HashMap<>();
+  private final Map<Integer, ExpressionSyntax> written = new HashMap<>();
 
   /**
    * An item is bound anew for each clause that refers to it, since each allows different things.
    */
-  private final List<Function<ExpressionBinder, Term>> values = new ArrayList<>();
+  private final List<Function<ExpressionBinder, BoundExpression>> values = new ArrayList<>();
 
-  SelectList(List<SelectItem> items, Scope scope) {
+  SelectList(List<SelectItem> items, NameScope scope) {
     for (SelectItem item : items) {
       switch (item) {
         case SelectItem.OneColumn one -> {
           written.put(names.size(), one.value());
-          names.add(OutputNames.of(one));
+          names.add(OutputColumnNames.of(one));
           values.add(binder -> binder.bind(one.value()));
         }
         case SelectItem.AllColumns star -> {
-          for (Namespace.Attribute column : scope.expand(star)) {
+          for (FromClauseNamespace.VisibleColumn column : scope.expand(star)) {
             names.add(column.name());
             values.add(binder -> binder.scope().read(column, star.token()));
           }
@@ -56,28 +56,28 @@ final class SelectList {
   }
 
   /** An item's expression, unless it comes from a star. */
-  Optional<Expression> written(int index) {
+  Optional<ExpressionSyntax> written(int index) {
     return Optional.ofNullable(written.get(index));
   }
 
-  List<Term> bind(ExpressionBinder binder) {
+  List<BoundExpression> bind(ExpressionBinder binder) {
     return values.stream().map(value -> value.apply(binder)).toList();
   }
 
-  Term bind(int index, ExpressionBinder binder) {
+  BoundExpression bind(int index, ExpressionBinder binder) {
     return values.get(index).apply(binder);
   }
 
   /** From now on an item has this value. */
-  void replace(int index, Term value) {
+  void replace(int index, BoundExpression value) {
     values.set(index, _ -> value);
   }
 
   /** The index of the item that a bare integer or a bare name means, if it means one. */
-  Optional<Integer> referredToBy(Expression key, IntFunction<Term> item) {
-    Token token = key.token();
-    if (key instanceof Expression.Constant
-        && token.kind() == Token.Kind.NUMBER
+  Optional<Integer> referredToBy(ExpressionSyntax key, IntFunction<BoundExpression> item) {
+    SqlToken token = key.token();
+    if (key instanceof ExpressionSyntax.Constant
+        && token.kind() == SqlToken.Kind.NUMBER
         && token.value().matches("-?\\d{1,9}")) {
       int position = Integer.parseInt(token.value());
       if (position < 1 || position > names.size()) {
@@ -86,13 +86,13 @@ final class SelectList {
       }
       return Optional.of(position - 1);
     }
-    return key instanceof Expression.ColumnName(List<Token> parts) && parts.size() == 1
+    return key instanceof ExpressionSyntax.ColumnName(List<SqlToken> parts) && parts.size() == 1
         ? named(token, item)
         : Optional.empty();
   }
 
   /** The index of the first item with a name. Any others must have the same value. */
-  Optional<Integer> named(Token name, IntFunction<Term> item) {
+  Optional<Integer> named(SqlToken name, IntFunction<BoundExpression> item) {
     List<Integer> found =
         IntStream.range(0, names.size())
             .filter(i -> names.get(i).equals(name.value()))

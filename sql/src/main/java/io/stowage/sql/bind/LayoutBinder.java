@@ -2,18 +2,18 @@ package io.stowage.sql.bind;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Cluster;
-import io.stowage.model.layout.Point;
+import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
-import io.stowage.sql.statement.Constant;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.statement.LayoutClauses;
-import io.stowage.sql.statement.LayoutClauses.Ordered;
-import io.stowage.sql.text.Token;
+import io.stowage.sql.statement.LayoutClauses.OrderedColumn;
+import io.stowage.sql.statement.UntypedConstant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -22,29 +22,29 @@ import java.util.Set;
 import java.util.stream.IntStream;
 
 /** Resolves layout clauses against a table's fields. */
-record LayoutBinder(List<Field> fields, Cluster cluster) {
-  Spread spread(LayoutClauses.Spreading clause) {
+record LayoutBinder(List<Field> fields, ClusterShape cluster) {
+  TablePartitioning spread(LayoutClauses.Partitioning clause) {
     return switch (clause) {
-      case LayoutClauses.Replicated _ -> new Spread.Replicated();
+      case LayoutClauses.Replicated _ -> new TablePartitioning.Replicated();
       case LayoutClauses.Unpartitioned(OptionalInt partitions) ->
-          new Spread.Unpartitioned(partitions.orElse(cluster.slices()));
+          new TablePartitioning.Unpartitioned(partitions.orElse(cluster.slices()));
       case LayoutClauses.Hash hash -> hash(hash);
       case LayoutClauses.Range range -> range(range);
     };
   }
 
-  List<SortField> order(List<Ordered> sortedBy) {
-    List<Integer> positions = positions(sortedBy.stream().map(Ordered::column).toList());
+  List<SortField> order(List<OrderedColumn> sortedBy) {
+    List<Integer> positions = positions(sortedBy.stream().map(OrderedColumn::column).toList());
     return IntStream.range(0, positions.size())
         .mapToObj(i -> new SortField(positions.get(i), sortedBy.get(i).direction()))
         .toList();
   }
 
   /** The positions of the named fields, none of which may be named twice. */
-  List<Integer> positions(List<Token> names) {
+  List<Integer> positions(List<SqlToken> names) {
     List<String> known = fields.stream().map(Field::name).toList();
     Set<Integer> positions = new LinkedHashSet<>();
-    for (Token name : names) {
+    for (SqlToken name : names) {
       int position = known.indexOf(name.value());
       if (position < 0) {
         throw name.error(
@@ -58,19 +58,20 @@ record LayoutBinder(List<Field> fields, Cluster cluster) {
     return List.copyOf(positions);
   }
 
-  private Spread hash(LayoutClauses.Hash clause) {
+  private TablePartitioning hash(LayoutClauses.Hash clause) {
     List<Integer> keys = positions(clause.keys());
     Scheme scheme = Scheme.hash(types(keys), clause.partitions().orElse(cluster.slices()));
-    return new Spread.Partitioned(scheme, keys, cluster.slicesFor(types(keys)));
+    return new TablePartitioning.Partitioned(scheme, keys, cluster.slicesFor(types(keys)));
   }
 
-  private Spread range(LayoutClauses.Range clause) {
-    List<Integer> keys = positions(clause.keys().stream().map(Ordered::column).toList());
+  private TablePartitioning range(LayoutClauses.Range clause) {
+    List<Integer> keys = positions(clause.keys().stream().map(OrderedColumn::column).toList());
     Routing.Range routing =
-        new Routing.Range(types(keys), clause.keys().stream().map(Ordered::direction).toList());
-    List<Point> bounds = new ArrayList<>();
-    for (List<Constant> written : clause.bounds()) {
-      Point bound = bound(written, routing.keyTypes());
+        new Routing.Range(
+            types(keys), clause.keys().stream().map(OrderedColumn::direction).toList());
+    List<RoutingPoint> bounds = new ArrayList<>();
+    for (List<UntypedConstant> written : clause.bounds()) {
+      RoutingPoint bound = bound(written, routing.keyTypes());
       if (!bounds.isEmpty() && routing.compare(bounds.getLast(), bound) >= 0) {
         throw invalid(written.getFirst(), "each bound must come after the one before it");
       }
@@ -80,14 +81,14 @@ record LayoutBinder(List<Field> fields, Cluster cluster) {
         bounds.isEmpty()
             ? Scheme.open(routing, clause.partitions().orElse(cluster.slices()))
             : Scheme.of(routing, bounds);
-    return new Spread.Partitioned(scheme, keys, scheme);
+    return new TablePartitioning.Partitioned(scheme, keys, scheme);
   }
 
-  private static Point bound(List<Constant> written, List<DataType> types) {
+  private static RoutingPoint bound(List<UntypedConstant> written, List<DataType> types) {
     if (written.size() > types.size()) {
       throw invalid(written.get(types.size()), "a bound has more values than there are keys");
     }
-    return new Point(
+    return new RoutingPoint(
         IntStream.range(0, written.size()).mapToObj(i -> written.get(i).as(types.get(i))).toList());
   }
 
@@ -95,7 +96,7 @@ record LayoutBinder(List<Field> fields, Cluster cluster) {
     return keys.stream().map(key -> fields.get(key).type()).toList();
   }
 
-  private static StowageException invalid(Constant where, String message) {
+  private static StowageException invalid(UntypedConstant where, String message) {
     return where.token().error(SqlState.INVALID_TABLE_DEFINITION, message);
   }
 }

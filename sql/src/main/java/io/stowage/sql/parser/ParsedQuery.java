@@ -1,9 +1,9 @@
 package io.stowage.sql.parser;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.sql.lexer.SqlToken;
 import io.stowage.sql.parser.grammar.QueryGrammarParser;
 import io.stowage.sql.syntax.QueryExpression;
-import io.stowage.sql.text.Token;
 import java.util.List;
 import java.util.Set;
 import org.antlr.v4.runtime.BailErrorStrategy;
@@ -24,10 +24,10 @@ public record ParsedQuery(QueryExpression tree, Set<String> tables) {
   public static final String TOO_DEEP = "the query nests too deeply; split it into several jobs";
 
   /** Parses a query. The last token only marks its end. */
-  public static ParsedQuery parse(List<Token> query) {
-    GrammarTokens tokens = new GrammarTokens(query);
+  public static ParsedQuery parse(List<SqlToken> query) {
+    AntlrTokenAdapter tokens = new AntlrTokenAdapter(query);
     try {
-      QueryBuilder builder = new QueryBuilder(tokens);
+      QueryAstBuilder builder = new QueryAstBuilder(tokens);
       QueryExpression tree = builder.query(new StrictParser(tokens).singleQuery().query());
       return new ParsedQuery(tree, builder.tables());
     } catch (ParseCancellationException e) {
@@ -42,7 +42,7 @@ public record ParsedQuery(QueryExpression tree, Set<String> tables) {
 
   /** Stops at the first error, and never falls back to prediction with the full context. */
   private static final class StrictParser extends QueryGrammarParser {
-    StrictParser(GrammarTokens tokens) {
+    StrictParser(AntlrTokenAdapter tokens) {
       super(tokens.stream());
       removeErrorListeners();
       setErrorHandler(new BailErrorStrategy());

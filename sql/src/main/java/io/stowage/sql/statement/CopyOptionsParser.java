@@ -1,9 +1,9 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.error.SqlState;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.statement.CopyOptions.Format;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.text.Tokens;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -16,18 +16,18 @@ final class CopyOptionsParser {
   private static final Set<String> TRUTHS = Set.of("true", "on", "1", "match");
   private static final Set<String> FALSEHOODS = Set.of("false", "off", "0");
 
-  private final Tokens tokens;
-  private final Map<String, Token> values = new HashMap<>();
+  private final TokenCursor tokens;
+  private final Map<String, SqlToken> values = new HashMap<>();
   private final Map<String, List<String>> columnLists = new HashMap<>();
   private Format format = Format.TEXT;
   private boolean header;
   private boolean forceQuoteAll;
 
-  private CopyOptionsParser(Tokens tokens) {
+  private CopyOptionsParser(TokenCursor tokens) {
     this.tokens = tokens;
   }
 
-  static CopyOptions parse(Tokens tokens) {
+  static CopyOptions parse(TokenCursor tokens) {
     CopyOptionsParser parser = new CopyOptionsParser(tokens);
     tokens.accept("with");
     if (tokens.peek().is("(")) {
@@ -40,8 +40,8 @@ final class CopyOptionsParser {
     return parser.options();
   }
 
-  private Token option(boolean inParentheses) {
-    Token name = tokens.name();
+  private SqlToken option(boolean inParentheses) {
+    SqlToken name = tokens.name();
     switch (name.value()) {
       case "format" -> format = format(tokens.take());
       case "csv", "binary" -> format = format(name);
@@ -50,7 +50,7 @@ final class CopyOptionsParser {
       case "encoding" -> requireUtf8(tokens.take());
       case "delimiter", "null", "quote", "escape" -> {
         tokens.accept("as");
-        values.put(name.value(), tokens.take(Token.Kind.STRING, "a string"));
+        values.put(name.value(), tokens.take(SqlToken.Kind.STRING, "a string"));
       }
       case "force_quote", "force_not_null", "force_null" -> columns(name.value());
       case "force" ->
@@ -65,7 +65,7 @@ final class CopyOptionsParser {
     if (tokens.atEnd() || tokens.peek().is(",") || tokens.peek().is(")")) {
       return true;
     }
-    Token token = tokens.take();
+    SqlToken token = tokens.take();
     String value = token.value().toLowerCase(Locale.ROOT);
     if (!TRUTHS.contains(value) && !FALSEHOODS.contains(value)) {
       throw token.syntaxError("TRUE or FALSE");
@@ -96,7 +96,7 @@ final class CopyOptionsParser {
           .peek()
           .error(SqlState.INVALID_PARAMETER_VALUE, "COPY's delimiter and quote must differ");
     }
-    Token nullText = values.get("null");
+    SqlToken nullText = values.get("null");
     return new CopyOptions(
         format,
         delimiter,
@@ -111,7 +111,7 @@ final class CopyOptionsParser {
   }
 
   private char character(String option, char fallback) {
-    Token token = values.get(option);
+    SqlToken token = values.get(option);
     if (token == null) {
       return fallback;
     }
@@ -123,7 +123,7 @@ final class CopyOptionsParser {
     return token.value().charAt(0);
   }
 
-  private static Format format(Token name) {
+  private static Format format(SqlToken name) {
     return switch (name.value().toLowerCase(Locale.ROOT)) {
       case "csv" -> Format.CSV;
       case "text" -> Format.TEXT;
@@ -132,7 +132,7 @@ final class CopyOptionsParser {
     };
   }
 
-  private static void requireUtf8(Token encoding) {
+  private static void requireUtf8(SqlToken encoding) {
     if (!encoding.value().matches("(?i)utf-?8")) {
       throw encoding.unsupported("an encoding other than UTF8");
     }

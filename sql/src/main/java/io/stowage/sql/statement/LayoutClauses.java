@@ -1,39 +1,40 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.type.Direction;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.text.Tokens;
+import io.stowage.model.type.SortDirection;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 
 /** A layout as it was written; either part may be missing. */
-public record LayoutClauses(Optional<Spreading> spreading, List<Ordered> sortedBy) {
+public record LayoutClauses(Optional<Partitioning> partitioning, List<OrderedColumn> sortedBy) {
   public static final LayoutClauses NONE = new LayoutClauses(Optional.empty(), List.of());
 
   /** The clause that says how rows are spread. */
-  public sealed interface Spreading {}
+  public sealed interface Partitioning {}
 
   /** PARTITIONED BY HASH. */
-  public record Hash(List<Token> keys, OptionalInt partitions) implements Spreading {}
+  public record Hash(List<SqlToken> keys, OptionalInt partitions) implements Partitioning {}
 
   /** PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys. */
-  public record Range(List<Ordered> keys, OptionalInt partitions, List<List<Constant>> bounds)
-      implements Spreading {}
+  public record Range(
+      List<OrderedColumn> keys, OptionalInt partitions, List<List<UntypedConstant>> bounds)
+      implements Partitioning {}
 
   /** REPLICATED. */
-  public record Replicated() implements Spreading {}
+  public record Replicated() implements Partitioning {}
 
   /** UNPARTITIONED. */
-  public record Unpartitioned(OptionalInt partitions) implements Spreading {}
+  public record Unpartitioned(OptionalInt partitions) implements Partitioning {}
 
   /** A column's name and a direction. */
-  public record Ordered(Token column, Direction direction) {}
+  public record OrderedColumn(SqlToken column, SortDirection direction) {}
 
   /** Parses a text that holds layout clauses and nothing else. */
   public static LayoutClauses parse(String text) {
-    Tokens tokens = Tokens.of(text);
-    LayoutClauses clauses = new LayoutParser(tokens).clauses();
+    TokenCursor tokens = TokenCursor.of(text);
+    LayoutClauses clauses = new LayoutClauseParser(tokens).clauses();
     tokens.expectEnd();
     return clauses;
   }

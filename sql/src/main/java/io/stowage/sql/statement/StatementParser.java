@@ -1,12 +1,12 @@
 package io.stowage.sql.statement;
 
-import io.stowage.model.access.Decree;
+import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
-import io.stowage.sql.statement.Statement.IfExists;
-import io.stowage.sql.text.Token;
-import io.stowage.sql.text.Tokens;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.SqlStatement.IfExists;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -21,47 +21,49 @@ import java.util.Set;
 public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
-      Token.words(
+      SqlToken.words(
           "update delete merge truncate prepare execute deallocate declare fetch"
               + " savepoint release vacuum analyze call do listen lock comment");
 
-  private final Tokens tokens;
+  private final TokenCursor tokens;
   private final String text;
 
-  private StatementParser(List<Token> statement) {
-    Token first = statement.getFirst();
-    this.tokens = new Tokens(statement);
+  private StatementParser(List<SqlToken> statement) {
+    SqlToken first = statement.getFirst();
+    this.tokens = new TokenCursor(statement);
     this.text = first.source().substring(first.start(), statement.get(statement.size() - 2).end());
   }
 
   /** The statements of a text, at least one. Errors give line and column within that text. */
-  public static List<Statement> parse(String text) {
-    List<Statement> statements = skim(text);
+  public static List<SqlStatement> parse(String text) {
+    List<SqlStatement> statements = parseLazily(text);
     statements.forEach(StatementParser::check);
     return statements;
   }
 
-  /** Parses the query of a statement from {@link #skim}, and throws if it has a syntax error. */
-  public static void check(Statement statement) {
+  /**
+   * Parses the query of a statement from {@link #parseLazily}, and throws if it has a syntax error.
+   */
+  public static void check(SqlStatement statement) {
     var _ = statement.reads();
   }
 
   /** As {@link #parse}, but much cheaper: a query is left unparsed until it is first used. */
-  public static List<Statement> skim(String text) {
-    Tokens script = Tokens.of(text);
-    List<Statement> statements = new ArrayList<>();
+  public static List<SqlStatement> parseLazily(String text) {
+    TokenCursor script = TokenCursor.of(text);
+    List<SqlStatement> statements = new ArrayList<>();
     do {
-      List<Token> tokens = script.takeUntil(token -> token.is(";"));
+      List<SqlToken> tokens = script.takeUntil(token -> token.is(";"));
       if (tokens.size() > 1) {
         statements.add(new StatementParser(tokens).statement());
       }
     } while (script.accept(";"));
-    return statements.isEmpty() ? List.of(new Statement.Empty("")) : List.copyOf(statements);
+    return statements.isEmpty() ? List.of(new SqlStatement.Empty("")) : List.copyOf(statements);
   }
 
   /** The only statement of a text. */
-  public static Statement parseOne(String text) {
-    List<Statement> statements = parse(text);
+  public static SqlStatement parseOne(String text) {
+    List<SqlStatement> statements = parse(text);
     if (statements.size() > 1) {
       throw new StowageException(
           SqlState.SYNTAX_ERROR, "expected one statement, but got " + statements.size());
@@ -69,21 +71,21 @@ public final class StatementParser {
     return statements.getFirst();
   }
 
-  private Statement statement() {
+  private SqlStatement statement() {
     if (tokens.peek().isOneOf(QUERY_STARTS)) {
-      return new Statement.Select(text, query());
+      return new SqlStatement.Select(text, query());
     }
-    Token verb = tokens.take(Token.Kind.WORD, "a statement");
+    SqlToken verb = tokens.take(SqlToken.Kind.WORD, "a statement");
     if (verb.isOneOf(OTHER_VERBS)) {
       throw verb.unsupported(verb.value().toUpperCase(Locale.ROOT));
     }
-    Statement statement =
-        new DecreeParser(tokens, verb, text).statement().orElseGet(() -> after(verb));
+    SqlStatement statement =
+        new AccessCommandParser(tokens, verb, text).statement().orElseGet(() -> after(verb));
     tokens.expectEnd();
     return statement;
   }
 
-  private Statement after(Token verb) {
+  private SqlStatement after(SqlToken verb) {
     return switch (verb.value()) {
       case "create" -> create();
       case "insert" -> insert();
@@ -91,11 +93,12 @@ public final class StatementParser {
       case "drop" -> drop();
       case "alter" -> alter();
       case "explain" -> explain();
-      default -> new SessionParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
+      default ->
+          new SessionStatementParser(tokens, text).statement(verb).orElseThrow(verb::syntaxError);
     };
   }
 
-  private Statement create() {
+  private SqlStatement create() {
     IfExists ifExists = tokens.accept("or", "replace") ? IfExists.REPLACE : IfExists.FAIL;
     expectTable("CREATE");
     if (ifExists == IfExists.FAIL && tokens.accept("if", "not", "exists")) {
@@ -104,68 +107,69 @@ public final class StatementParser {
     String table = target();
     if (tokens.peek().is("(") && tokens.peek(2).isName()) {
       Set<String> taken = new HashSet<>();
-      List<Field> fields = tokens.list(() -> FieldParser.parse(tokens, () -> newName(taken)));
+      List<Field> fields =
+          tokens.list(() -> ColumnDefinitionParser.parse(tokens, () -> newName(taken)));
       Field.requireFewEnough(fields);
-      var definition = new Statement.CreateTable(text, table, ifExists, fields, layout());
+      var definition = new SqlStatement.CreateTable(text, table, ifExists, fields, layout());
       if (!tokens.accept("from")) {
         return definition;
       }
       expectClient("stdin");
-      return new Statement.CreateTableFrom(text, definition, CopyOptionsParser.parse(tokens));
+      return new SqlStatement.CreateTableFrom(text, definition, CopyOptionsParser.parse(tokens));
     }
-    List<Token> columns = columns();
+    List<SqlToken> columns = columns();
     LayoutClauses layout = layout();
     tokens.expect("as");
-    return new Statement.CreateTableAs(text, table, ifExists, columns, layout, queryWithData());
+    return new SqlStatement.CreateTableAs(text, table, ifExists, columns, layout, queryWithData());
   }
 
-  private Statement insert() {
+  private SqlStatement insert() {
     tokens.expect("into");
     String table = target();
-    List<Token> columns = tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : columns();
-    return new Statement.Insert(text, table, columns, query());
+    List<SqlToken> columns = tokens.peek(1).isOneOf(QUERY_STARTS) ? List.of() : columns();
+    return new SqlStatement.Insert(text, table, columns, query());
   }
 
-  private Statement copy() {
+  private SqlStatement copy() {
     if (tokens.accept("(")) {
-      QueryText query = new QueryText(tokens.takeBalancedUntil(Set.of()));
+      LazilyParsedQuery query = new LazilyParsedQuery(tokens.takeBalancedUntil(Set.of()));
       tokens.expect(")");
       return copyOut(query);
     }
-    List<Token> name = tokens.takeUntil(token -> token.isOneOf(Set.of("(", "from", "to")));
-    List<Token> columns = columns();
+    List<SqlToken> name = tokens.takeUntil(token -> token.isOneOf(Set.of("(", "from", "to")));
+    List<SqlToken> columns = columns();
     if (!tokens.accept("from")) {
       return copyOut(selectFrom(name, columns));
     }
     expectClient("stdin");
-    return new Statement.CopyIn(
-        text, target(new Tokens(name)), columns, CopyOptionsParser.parse(tokens));
+    return new SqlStatement.CopyIn(
+        text, target(new TokenCursor(name)), columns, CopyOptionsParser.parse(tokens));
   }
 
-  private Statement copyOut(QueryText query) {
+  private SqlStatement copyOut(LazilyParsedQuery query) {
     tokens.expect("to");
     expectClient("stdout");
-    return new Statement.CopyOut(text, query, CopyOptionsParser.parse(tokens));
+    return new SqlStatement.CopyOut(text, query, CopyOptionsParser.parse(tokens));
   }
 
-  private static QueryText selectFrom(List<Token> table, List<Token> columns) {
-    Token at = table.getFirst();
-    List<Token> query = new ArrayList<>(List.of(at.standIn(Token.Kind.WORD, "select")));
-    for (Token column : columns) {
-      query.addAll(List.of(column, at.standIn(Token.Kind.SYMBOL, ",")));
+  private static LazilyParsedQuery selectFrom(List<SqlToken> table, List<SqlToken> columns) {
+    SqlToken at = table.getFirst();
+    List<SqlToken> query = new ArrayList<>(List.of(at.synthetic(SqlToken.Kind.WORD, "select")));
+    for (SqlToken column : columns) {
+      query.addAll(List.of(column, at.synthetic(SqlToken.Kind.SYMBOL, ",")));
     }
     if (columns.isEmpty()) {
-      query.add(at.standIn(Token.Kind.SYMBOL, "*"));
+      query.add(at.synthetic(SqlToken.Kind.SYMBOL, "*"));
     } else {
       query.removeLast();
     }
-    query.add(at.standIn(Token.Kind.WORD, "from"));
+    query.add(at.synthetic(SqlToken.Kind.WORD, "from"));
     query.addAll(table);
-    return new QueryText(query);
+    return new LazilyParsedQuery(query);
   }
 
   private void expectClient(String stream) {
-    if (tokens.peek().kind() == Token.Kind.STRING || tokens.peek().is("program")) {
+    if (tokens.peek().kind() == SqlToken.Kind.STRING || tokens.peek().is("program")) {
       throw tokens
           .peek()
           .error(
@@ -175,7 +179,7 @@ public final class StatementParser {
     tokens.expect(stream);
   }
 
-  private Statement drop() {
+  private SqlStatement drop() {
     expectTable("DROP");
     boolean ifExists = tokens.accept("if", "exists");
     String table = target();
@@ -185,19 +189,19 @@ public final class StatementParser {
     if (!tokens.accept("cascade")) {
       tokens.accept("restrict");
     }
-    return new Statement.DropTable(text, table, ifExists);
+    return new SqlStatement.DropTable(text, table, ifExists);
   }
 
-  private Statement alter() {
+  private SqlStatement alter() {
     expectTable("ALTER");
     String table = target();
     if (tokens.accept("split", "partition")) {
-      return new Statement.SplitPartition(
+      return new SqlStatement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
     if (tokens.accept("owner", "to")) {
-      return new Statement.Administer(
-          text, new Decree.SetOwner(table, tokens.name().value()), Optional.empty());
+      return new SqlStatement.Administer(
+          text, new AccessCommand.SetOwner(table, tokens.name().value()), Optional.empty());
     }
     if (!tokens.accept("set")) {
       throw tokens.peek().syntaxError("SET, SPLIT PARTITION or OWNER TO");
@@ -206,18 +210,18 @@ public final class StatementParser {
     if (layout.equals(LayoutClauses.NONE)) {
       throw tokens.peek().syntaxError("a layout");
     }
-    return new Statement.SetLayout(text, table, layout);
+    return new SqlStatement.SetLayout(text, table, layout);
   }
 
-  private Statement explain() {
+  private SqlStatement explain() {
     boolean analyze = tokens.accept("analyze") || tokens.accept("(", "analyze", ")");
     tokens.accept("verbose");
-    Token first = tokens.peek();
+    SqlToken first = tokens.peek();
     if (!tokens.atEnd()
         && !first.is("explain")
         && new StatementParser(tokens.takeUntil(_ -> false)).statement()
-            instanceof Statement.Planned planned) {
-      return new Statement.Explain(text, analyze, planned);
+            instanceof SqlStatement.Planned planned) {
+      return new SqlStatement.Explain(text, analyze, planned);
     }
     throw first.syntaxError("a statement that runs a query");
   }
@@ -232,9 +236,9 @@ public final class StatementParser {
     return target(tokens);
   }
 
-  static String target(Tokens tokens) {
+  static String target(TokenCursor tokens) {
     tokens.accept("public", ".");
-    Token name = tokens.name();
+    SqlToken name = tokens.name();
     if (name.is("system") && tokens.peek().is(".")) {
       throw name.error(SqlState.INSUFFICIENT_PRIVILEGE, "system tables can only be read");
     }
@@ -244,13 +248,13 @@ public final class StatementParser {
     return name.value();
   }
 
-  private List<Token> columns() {
+  private List<SqlToken> columns() {
     Set<String> taken = new HashSet<>();
     return tokens.peek().is("(") ? tokens.list(() -> newName(taken)) : List.of();
   }
 
-  private Token newName(Set<String> taken) {
-    Token name = tokens.name();
+  private SqlToken newName(Set<String> taken) {
+    SqlToken name = tokens.name();
     if (!taken.add(name.value())) {
       throw name.error(
           SqlState.DUPLICATE_COLUMN, "column \"%s\" is named twice".formatted(name.value()));
@@ -259,15 +263,15 @@ public final class StatementParser {
   }
 
   private LayoutClauses layout() {
-    return new LayoutParser(tokens).clauses();
+    return new LayoutClauseParser(tokens).clauses();
   }
 
-  private QueryText query() {
-    return new QueryText(tokens.takeUntil(_ -> false));
+  private LazilyParsedQuery query() {
+    return new LazilyParsedQuery(tokens.takeUntil(_ -> false));
   }
 
-  private QueryText queryWithData() {
-    List<Token> query = tokens.takeUntil(_ -> false);
+  private LazilyParsedQuery queryWithData() {
+    List<SqlToken> query = tokens.takeUntil(_ -> false);
     int end = query.size() - 1;
     if (end > 2
         && query.get(end - 1).is("data")
@@ -276,6 +280,6 @@ public final class StatementParser {
       throw query.get(end - 3).unsupported("WITH NO DATA", "end the query with LIMIT 0");
     }
     boolean withData = end > 2 && query.get(end - 1).is("data") && query.get(end - 2).is("with");
-    return new QueryText(withData ? query.subList(0, end - 1) : query);
+    return new LazilyParsedQuery(withData ? query.subList(0, end - 1) : query);
   }
 }

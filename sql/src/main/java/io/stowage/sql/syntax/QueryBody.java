@@ -1,6 +1,6 @@
 package io.stowage.sql.syntax;
 
-import io.stowage.sql.text.Token;
+import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
 import java.util.Optional;
 
@@ -8,7 +8,7 @@ import java.util.Optional;
 public sealed interface QueryBody
     permits QueryExpression, QueryBody.Select, QueryBody.ValuesList, QueryBody.SetOperation {
   /** The first token. */
-  Token token();
+  SqlToken token();
 
   /**
    * SELECT.
@@ -16,18 +16,18 @@ public sealed interface QueryBody
    * @param distinct whether it is DISTINCT without ON
    */
   record Select(
-      Token token,
+      SqlToken token,
       boolean distinct,
-      List<Expression> distinctOn,
+      List<ExpressionSyntax> distinctOn,
       List<SelectItem> items,
-      Optional<FromItem> from,
-      Optional<Expression> where,
-      Optional<GroupBy> groupBy,
-      Optional<Expression> having,
+      Optional<FromClauseItem> from,
+      Optional<ExpressionSyntax> where,
+      Optional<GroupByClause> groupBy,
+      Optional<ExpressionSyntax> having,
       List<NamedWindow> windows)
       implements QueryBody {
     /** {@code SELECT *}, with no clause but FROM. */
-    public static Select all(Token at, Optional<FromItem> from) {
+    public static Select all(SqlToken at, Optional<FromClauseItem> from) {
       return new Select(
           at,
           false,
@@ -42,7 +42,7 @@ public sealed interface QueryBody
   }
 
   /** VALUES. */
-  record ValuesList(Token token, List<Expression.Row> rows) implements QueryBody {}
+  record ValuesList(SqlToken token, List<ExpressionSyntax.Row> rows) implements QueryBody {}
 
   /** UNION, INTERSECT or EXCEPT. A chain of one kind of UNION is one node; the others have two. */
   record SetOperation(Kind kind, boolean all, List<QueryBody> inputs) implements QueryBody {
@@ -54,11 +54,11 @@ public sealed interface QueryBody
     }
 
     @Override
-    public Token token() {
+    public SqlToken token() {
       return inputs.getFirst().token();
     }
   }
 
   /** A definition in the WINDOW clause. */
-  record NamedWindow(Token name, WindowSpecification window) {}
+  record NamedWindow(SqlToken name, WindowSpecification window) {}
 }

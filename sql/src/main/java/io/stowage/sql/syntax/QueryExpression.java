@@ -1,6 +1,6 @@
 package io.stowage.sql.syntax;
 
-import io.stowage.sql.text.Token;
+import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
 import java.util.Optional;
 
@@ -8,13 +8,13 @@ import java.util.Optional;
 public record QueryExpression(
     List<WithQuery> with,
     QueryBody body,
-    List<SortItem> orderBy,
-    Optional<Expression> limit,
-    Optional<Expression> offset)
+    List<OrderByItem> orderBy,
+    Optional<ExpressionSyntax> limit,
+    Optional<ExpressionSyntax> offset)
     implements QueryBody {
 
   /** One query of a WITH clause, with new names for its first columns. */
-  public record WithQuery(Token name, List<Token> columns, QueryExpression query) {}
+  public record WithQuery(SqlToken name, List<SqlToken> columns, QueryExpression query) {}
 
   public static QueryExpression of(QueryBody body) {
     return new QueryExpression(List.of(), body, List.of(), Optional.empty(), Optional.empty());
@@ -26,7 +26,7 @@ public record QueryExpression(
   }
 
   @Override
-  public Token token() {
+  public SqlToken token() {
     return body.token();
   }
 }

@@ -1,7 +1,7 @@
 package io.stowage.sql.syntax;
 
-import io.stowage.model.expr.Frame;
-import io.stowage.sql.text.Token;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.sql.lexer.SqlToken;
 import java.util.List;
 import java.util.Optional;
 
@@ -11,13 +11,14 @@ import java.util.Optional;
  * @param base the named window that this one is, or adds to
  */
 public record WindowSpecification(
-    Optional<Token> base,
-    List<Expression> partitionBy,
-    List<SortItem> orderBy,
+    Optional<SqlToken> base,
+    List<ExpressionSyntax> partitionBy,
+    List<OrderByItem> orderBy,
     Optional<FrameClause> frame) {
 
   /** ROWS or RANGE, with both bounds spelled out. */
-  public record FrameClause(Token token, Frame.Unit unit, Bound start, Bound end) {}
+  public record FrameClause(
+      SqlToken token, WindowFrame.Unit unit, FrameBound start, FrameBound end) {}
 
   /**
    * One end of a frame.
@@ -25,8 +26,8 @@ public record WindowSpecification(
    * @param sign -1 for PRECEDING, 0 for CURRENT ROW and 1 for FOLLOWING
    * @param offset empty for UNBOUNDED and for CURRENT ROW
    */
-  public record Bound(int sign, Optional<Expression> offset) {
-    public static final Bound CURRENT_ROW = new Bound(0, Optional.empty());
+  public record FrameBound(int sign, Optional<ExpressionSyntax> offset) {
+    public static final FrameBound CURRENT_ROW = new FrameBound(0, Optional.empty());
 
     public boolean isUnbounded() {
       return sign != 0 && offset.isEmpty();

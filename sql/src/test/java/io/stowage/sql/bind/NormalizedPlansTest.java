@@ -1,7 +1,7 @@
 package io.stowage.sql.bind;
 
-import io.stowage.model.notation.Notation;
-import io.stowage.sql.cases.CaseFile;
+import io.stowage.model.notation.PlanPrinter;
+import io.stowage.sql.cases.GoldenCaseFile;
 import java.io.IOException;
 import java.sql.SQLException;
 import java.util.stream.Stream;
@@ -26,10 +26,12 @@ class NormalizedPlansTest {
   }
 
   private static Stream<DynamicTest> plans(String file) throws IOException, SQLException {
-    try (Sample sample = new Sample()) {
-      Binder binder = sample.binder();
-      return CaseFile.tests(
-          NormalizedPlansTest.class, file, sql -> Notation.tree(binder.bind(Sample.parse(sql))));
+    try (SampleTables sample = new SampleTables()) {
+      StatementBinder binder = sample.binder();
+      return GoldenCaseFile.tests(
+          NormalizedPlansTest.class,
+          file,
+          sql -> PlanPrinter.tree(binder.bind(SampleTables.parse(sql))));
     }
   }
 }

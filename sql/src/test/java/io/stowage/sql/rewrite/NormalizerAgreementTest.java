@@ -3,10 +3,10 @@ package io.stowage.sql.rewrite;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.StowageException;
-import io.stowage.model.notation.Notation;
-import io.stowage.model.plan.Query;
+import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.type.Value;
-import io.stowage.sql.reference.Interpreter;
+import io.stowage.sql.reference.ReferencePlanInterpreter;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
@@ -23,32 +23,34 @@ class NormalizerAgreementTest {
   void randomPlansKeepTheirMeaning() {
     int withRows = 0;
     for (int seed = 0; seed < QUERIES; seed++) {
-      RandomQueries source = new RandomQueries(seed * 0x9E3779B97F4A7C15L);
-      Query raw = source.query(1 + seed % 9);
-      Query normal = Normalizer.normalize(raw);
+      RandomLogicalPlanGenerator source =
+          new RandomLogicalPlanGenerator(seed * 0x9E3779B97F4A7C15L);
+      LogicalQuery raw = source.query(1 + seed % 9);
+      LogicalQuery normal = PlanNormalizer.normalize(raw);
       try {
-        NormalForm.check(normal);
+        NormalFormAssertions.check(normal);
         for (int i = 0; i < DATA_SETS; i++) {
           withRows += compare(raw, normal, source.tables()) ? 1 : 0;
         }
       } catch (AssertionError | StowageException e) {
         throw new AssertionError(
             "seed %d%n%s%n%s%n%s"
-                .formatted(seed, Notation.tree(raw), Notation.tree(normal), e.getMessage()),
+                .formatted(seed, PlanPrinter.tree(raw), PlanPrinter.tree(normal), e.getMessage()),
             e);
       }
     }
     assertThat(withRows).as("comparisons of results that had rows").isGreaterThan(QUERIES);
   }
 
-  private static boolean compare(Query raw, Query normal, Map<String, List<List<Value>>> tables) {
+  private static boolean compare(
+      LogicalQuery raw, LogicalQuery normal, Map<String, List<List<Value>>> tables) {
     List<List<Value>> expected;
     try {
-      expected = Interpreter.run(raw, tables);
+      expected = ReferencePlanInterpreter.run(raw, tables);
     } catch (StowageException unguarded) {
       return false;
     }
-    assertThat(counted(Interpreter.run(normal, tables))).isEqualTo(counted(expected));
+    assertThat(counted(ReferencePlanInterpreter.run(normal, tables))).isEqualTo(counted(expected));
     return !expected.isEmpty();
   }
 

@@ -15,18 +15,18 @@ import org.junit.jupiter.api.Test;
 class StatementParserTest {
   @Test
   void semicolonsInQuotesAndCommentsEndNothing() {
-    List<Statement> statements =
+    List<SqlStatement> statements =
         parse(
             "-- a;\n SELECT ';', E'\\';', $x$;$$;$x$ AS \";\" /* ; /* ; */ ; */;; \n COMMIT -- done");
     assertThat(statements)
-        .extracting(Statement::text)
+        .extracting(SqlStatement::text)
         .containsExactly("SELECT ';', E'\\';', $x$;$$;$x$ AS \";\"", "COMMIT");
-    assertThat(parse(" ; -- nothing")).containsExactly(new Statement.Empty(""));
+    assertThat(parse(" ; -- nothing")).containsExactly(new SqlStatement.Empty(""));
   }
 
   @Test
   void knowsWhatIsReadAndWritten() {
-    Statement statement =
+    SqlStatement statement =
         parseOne(
             """
             CREATE OR REPLACE TABLE Public.Out PARTITIONED BY HASH (k) AS
@@ -44,10 +44,10 @@ class StatementParserTest {
   @Test
   void readsColumnDefinitions() {
     var create =
-        (Statement.CreateTable)
+        (SqlStatement.CreateTable)
             parseOne(
                 "CREATE TABLE IF NOT EXISTS t (a DOUBLE PRECISION, b NUMERIC(7, 2), c VARCHAR(3)) REPLICATED");
-    assertThat(create.ifExists()).isEqualTo(Statement.IfExists.SKIP);
+    assertThat(create.ifExists()).isEqualTo(SqlStatement.IfExists.SKIP);
     assertThat(create.fields())
         .extracting(Field::type)
         .containsExactly(DataType.DOUBLE, DataType.decimal(7, 2), DataType.TEXT);
@@ -73,26 +73,28 @@ class StatementParserTest {
 
   @Test
   void readsTheShortStatements() {
-    check("DROP TABLE IF EXISTS t", text -> new Statement.DropTable(text, "t", true));
-    check("ALTER TABLE t SPLIT PARTITION 3", text -> new Statement.SplitPartition(text, "t", 3));
-    check("SET job_key = 'Night 1'", text -> new Statement.SetSetting(text, "job_key", "Night 1"));
+    check("DROP TABLE IF EXISTS t", text -> new SqlStatement.DropTable(text, "t", true));
+    check("ALTER TABLE t SPLIT PARTITION 3", text -> new SqlStatement.SplitPartition(text, "t", 3));
+    check(
+        "SET job_key = 'Night 1'", text -> new SqlStatement.SetSetting(text, "job_key", "Night 1"));
     check(
         "SET SESSION DateStyle TO ISO, MDY",
-        text -> new Statement.SetSetting(text, "datestyle", "iso, mdy"));
-    check("SET TIME ZONE 'UTC'", text -> new Statement.SetSetting(text, "timezone", "UTC"));
+        text -> new SqlStatement.SetSetting(text, "datestyle", "iso, mdy"));
+    check("SET TIME ZONE 'UTC'", text -> new SqlStatement.SetSetting(text, "timezone", "UTC"));
     check(
-        "SET planner TO DEFAULT", text -> new Statement.ResetSetting(text, Optional.of("planner")));
-    check("SHOW ALL", text -> new Statement.ShowSetting(text, Optional.empty()));
-    check("START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY", Statement.Begin::new);
-    check("END WORK", Statement.Commit::new);
-    check("ABORT", Statement.Rollback::new);
+        "SET planner TO DEFAULT",
+        text -> new SqlStatement.ResetSetting(text, Optional.of("planner")));
+    check("SHOW ALL", text -> new SqlStatement.ShowSetting(text, Optional.empty()));
+    check("START TRANSACTION ISOLATION LEVEL READ COMMITTED, READ ONLY", SqlStatement.Begin::new);
+    check("END WORK", SqlStatement.Commit::new);
+    check("ABORT", SqlStatement.Rollback::new);
   }
 
-  private static void check(String text, Function<String, Statement> expected) {
+  private static void check(String text, Function<String, SqlStatement> expected) {
     assertThat(parseOne(text)).isEqualTo(expected.apply(text));
   }
 
   private static CopyOptions options(String text) {
-    return ((Statement.CopyIn) parseOne("COPY t FROM STDIN " + text)).options();
+    return ((SqlStatement.CopyIn) parseOne("COPY t FROM STDIN " + text)).options();
   }
 }

@@ -31,7 +31,7 @@ public final class BitPacking {
     for (int i = from; i < from + count; i++) {
       word |= values[i] << used;
       used += width;
-      Words.putLong(bytes, at, word);
+      LittleEndianBytes.putLong(bytes, at, word);
       at += used >>> 3;
       word >>>= used & ~7;
       used &= 7;
@@ -47,7 +47,7 @@ public final class BitPacking {
     int i = 0;
     if (width <= MAX_WIDTH / 8) {
       for (int at = start; i + 8 <= count; i += 8, at += width) {
-        long word = Words.getLong(bytes, at);
+        long word = LittleEndianBytes.getLong(bytes, at);
         for (int j = 0; j < 8; j++) {
           values[i + j] = (int) (word >>> (j * width)) & mask;
         }
@@ -74,6 +74,6 @@ public final class BitPacking {
 
   /** At least {@link #MAX_WIDTH} bits, from the {@code bit}-th after {@code start} on. */
   static long load(byte[] bytes, int start, int bit) {
-    return Words.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7);
+    return LittleEndianBytes.getLong(bytes, start + (bit >>> 3)) >>> (bit & 7);
   }
 }

@@ -59,7 +59,7 @@ public final class ByteSink {
   /** As {@link #claim}, for bulk transfers. */
   public ByteBuffer claimBuffer(int count) {
     int at = claim(count);
-    return Words.view(bytes, at, count);
+    return LittleEndianBytes.view(bytes, at, count);
   }
 
   public void putByte(int value) {
@@ -69,7 +69,7 @@ public final class ByteSink {
 
   public void putInt(int value) {
     int at = claim(Integer.BYTES);
-    Words.putInt(bytes, at, value);
+    LittleEndianBytes.putInt(bytes, at, value);
   }
 
   public void put(byte[] source, int from, int length) {

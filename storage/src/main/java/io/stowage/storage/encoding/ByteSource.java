@@ -35,7 +35,7 @@ public final class ByteSource {
 
   /** As {@link #skip}, for bulk transfers. */
   public ByteBuffer takeBuffer(int count) {
-    return Words.view(bytes, skip(count), count);
+    return LittleEndianBytes.view(bytes, skip(count), count);
   }
 
   public int takeByte() {
@@ -43,7 +43,7 @@ public final class ByteSource {
   }
 
   public int takeInt() {
-    return Words.getInt(bytes, skip(Integer.BYTES));
+    return LittleEndianBytes.getInt(bytes, skip(Integer.BYTES));
   }
 
   public long takeVarint() {

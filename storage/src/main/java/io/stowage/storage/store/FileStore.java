@@ -43,9 +43,9 @@ public final class FileStore {
   private static final int SYNC_THREADS = 8;
 
   private final Path folder;
-  private final Map<FileId, Draft> unsynced = new ConcurrentHashMap<>();
+  private final Map<FileId, UnsyncedFile> unsynced = new ConcurrentHashMap<>();
   private final AtomicLong draftNumbers = new AtomicLong();
-  private final GroupSync folderSync;
+  private final FsyncBatcher folderSync;
   private final Executor syncThreads =
       new ThreadPoolExecutor(
           0,
@@ -58,7 +58,7 @@ public final class FileStore {
 
   private FileStore(Path folder) {
     this.folder = folder;
-    this.folderSync = new GroupSync(() -> syncFolder(folder));
+    this.folderSync = new FsyncBatcher(() -> syncFolder(folder));
   }
 
   /** Opens or creates the store in a folder of its own, and deletes whatever was never synced. */
@@ -66,7 +66,8 @@ public final class FileStore {
     Path absolute = folder.toAbsolutePath();
     try {
       createDurably(absolute);
-      try (DirectoryStream<Path> drafts = Files.newDirectoryStream(absolute, "*" + Draft.SUFFIX)) {
+      try (DirectoryStream<Path> drafts =
+          Files.newDirectoryStream(absolute, "*" + UnsyncedFile.SUFFIX)) {
         for (Path draft : drafts) {
           Files.deleteIfExists(draft);
         }
@@ -79,25 +80,26 @@ public final class FileStore {
     return new FileStore(absolute);
   }
 
-  public NewFile create(FileId id) {
-    Draft draft =
-        new Draft(id, folder.resolve(id + "." + draftNumbers.incrementAndGet() + Draft.SUFFIX));
+  public StoreFileWriter create(FileId id) {
+    UnsyncedFile draft =
+        new UnsyncedFile(
+            id, folder.resolve(id + "." + draftNumbers.incrementAndGet() + UnsyncedFile.SUFFIX));
     try {
       FileChannel channel =
           FileChannel.open(draft.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-      return new NewFile(draft, channel, this::add);
+      return new StoreFileWriter(draft, channel, this::add);
     } catch (IOException e) {
       throw DiskErrors.of("create file " + id, e);
     }
   }
 
   /** Starts to receive a replica, which replaces a damaged one if there is one. */
-  public IncomingCopy receive(DataFile file) {
-    return new IncomingCopy(file, create(file.id()));
+  public ReplicaFileWriter receive(DataFile file) {
+    return new ReplicaFileWriter(file, create(file.id()));
   }
 
   /** Two unsynced replicas of one file have the same bytes, so the first is kept. */
-  private void add(Draft draft) {
+  private void add(UnsyncedFile draft) {
     if (unsynced.putIfAbsent(draft.id(), draft) != null) {
       draft.discard();
     }
@@ -105,9 +107,9 @@ public final class FileStore {
 
   /** Returns once these complete files and their names would survive a power cut. */
   public void sync(Collection<FileId> ids) {
-    List<Draft> drafts = new ArrayList<>();
+    List<UnsyncedFile> drafts = new ArrayList<>();
     for (FileId id : ids) {
-      Draft draft = unsynced.get(id);
+      UnsyncedFile draft = unsynced.get(id);
       if (draft != null) {
         drafts.add(draft);
       } else if (!Files.exists(pathOf(id))) {
@@ -115,19 +117,19 @@ public final class FileStore {
       }
     }
     if (!drafts.isEmpty()) {
-      nameAll(drafts);
+      syncAndRenameAll(drafts);
       folderSync.await();
       drafts.forEach(draft -> unsynced.remove(draft.id(), draft));
     }
   }
 
-  private void nameAll(List<Draft> drafts) {
+  private void syncAndRenameAll(List<UnsyncedFile> drafts) {
     CompletableFuture<?>[] others =
         drafts.stream()
             .skip(1)
-            .map(draft -> CompletableFuture.runAsync(() -> name(draft), syncThreads))
+            .map(draft -> CompletableFuture.runAsync(() -> syncAndRename(draft), syncThreads))
             .toArray(CompletableFuture<?>[]::new);
-    name(drafts.getFirst());
+    syncAndRename(drafts.getFirst());
     try {
       CompletableFuture.allOf(others).join();
     } catch (CompletionException e) {
@@ -135,7 +137,7 @@ public final class FileStore {
     }
   }
 
-  private void name(Draft draft) {
+  private void syncAndRename(UnsyncedFile draft) {
     try {
       draft.forceAndRename(pathOf(draft.id()));
     } catch (StowageException e) {
@@ -147,8 +149,8 @@ public final class FileStore {
   /**
    * Opens a file for reading; a {@link DamagedFileException} if it is absent or of another size.
    */
-  public OpenFile open(DataFile file) {
-    OpenFile opened = new OpenFile(file, channelOf(file.id()));
+  public StoreFileReader open(DataFile file) {
+    StoreFileReader opened = new StoreFileReader(file, channelOf(file.id()));
     try {
       opened.checkSize();
       return opened;
@@ -160,8 +162,8 @@ public final class FileStore {
 
   /** Tries the temporary name first, since a sync may rename the file at any moment. */
   private FileChannel channelOf(FileId id) {
-    Draft draft = unsynced.get(id);
-    return Stream.concat(Stream.ofNullable(draft).map(Draft::path), Stream.of(pathOf(id)))
+    UnsyncedFile draft = unsynced.get(id);
+    return Stream.concat(Stream.ofNullable(draft).map(UnsyncedFile::path), Stream.of(pathOf(id)))
         .flatMap(path -> openIfPresent(path).stream())
         .findFirst()
         .orElseThrow(() -> DamagedFileException.missing(id));
@@ -177,13 +179,13 @@ public final class FileStore {
     }
   }
 
-  public OutgoingCopy send(DataFile file) {
-    return new OutgoingCopy(open(file));
+  public ReplicaFileReader send(DataFile file) {
+    return new ReplicaFileReader(open(file));
   }
 
   /** Reads a whole file; a {@link DamagedFileException} unless its size and checksum are right. */
   public void verify(DataFile file) {
-    try (OutgoingCopy copy = send(file)) {
+    try (ReplicaFileReader copy = send(file)) {
       while (copy.hasNext()) {
         copy.next(VERIFY_BYTES);
       }
@@ -191,12 +193,13 @@ public final class FileStore {
   }
 
   /** Every complete file, in no order. One that is added or deleted meanwhile may be left out. */
-  public List<StoredFile> inventory() {
-    Map<FileId, StoredFile> found = new HashMap<>();
-    unsynced.keySet().forEach(id -> found.put(id, new StoredFile(id, false)));
+  public List<FileInventoryEntry> inventory() {
+    Map<FileId, FileInventoryEntry> found = new HashMap<>();
+    unsynced.keySet().forEach(id -> found.put(id, new FileInventoryEntry(id, false)));
     try (DirectoryStream<Path> paths = Files.newDirectoryStream(folder)) {
       for (Path path : paths) {
-        idOf(path).ifPresent(id -> found.put(id, new StoredFile(id, !unsynced.containsKey(id))));
+        idOf(path)
+            .ifPresent(id -> found.put(id, new FileInventoryEntry(id, !unsynced.containsKey(id))));
       }
     } catch (IOException e) {
       throw DiskErrors.of("list the files in " + folder, e);
@@ -206,7 +209,7 @@ public final class FileStore {
 
   /** Deletes a file if it is there. A power cut may bring it back, whole. */
   public void delete(FileId id) {
-    Draft draft = unsynced.get(id);
+    UnsyncedFile draft = unsynced.get(id);
     if (draft != null) {
       draft.discard();
     }

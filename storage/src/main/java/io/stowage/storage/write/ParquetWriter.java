@@ -2,19 +2,19 @@ package io.stowage.storage.write;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.Field;
-import io.stowage.storage.encoding.Words;
-import io.stowage.storage.format.Bounds;
-import io.stowage.storage.format.Chunk;
-import io.stowage.storage.format.Directory;
-import io.stowage.storage.format.Extent;
-import io.stowage.storage.format.FileIndex;
-import io.stowage.storage.format.ParquetMetadata;
-import io.stowage.storage.format.RowGroup;
-import io.stowage.storage.format.Stamp;
-import io.stowage.storage.statistics.FieldObserver;
+import io.stowage.storage.encoding.LittleEndianBytes;
+import io.stowage.storage.format.ChecksummedRange;
+import io.stowage.storage.format.ColumnChunkIndex;
+import io.stowage.storage.format.DataFileIndex;
+import io.stowage.storage.format.FileLayoutStamp;
+import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.ParquetMetadataWriter;
+import io.stowage.storage.format.RowGroupDescriptor;
+import io.stowage.storage.format.RowGroupDirectory;
+import io.stowage.storage.statistics.ColumnValueObserver;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -29,29 +29,29 @@ public final class ParquetWriter {
   /** The approximate heap size of the footer's and the index's entries for one column chunk. */
   private static final int CHUNK_METADATA_BYTES = 512;
 
-  private final Stamp stamp;
-  private final List<? extends FieldObserver> observers;
-  private final Scratch scratch;
-  private final Output out;
-  private final PageCutter cutter;
-  private final ParquetMetadata metadata;
-  private final List<RowGroup> groups = new ArrayList<>();
-  private final List<ChunkWriter> chunks = new ArrayList<>();
+  private final FileLayoutStamp stamp;
+  private final List<? extends ColumnValueObserver> observers;
+  private final EncodeBuffers buffers;
+  private final BufferedFileOutput out;
+  private final PageAssembler pageAssembler;
+  private final ParquetMetadataWriter metadata;
+  private final List<RowGroupDescriptor> groups = new ArrayList<>();
+  private final List<ColumnChunkWriter> chunks = new ArrayList<>();
   private int groupRows;
   private long groupBytes;
 
   ParquetWriter(
       List<Field> fields,
-      Stamp stamp,
-      List<? extends FieldObserver> observers,
-      Scratch scratch,
+      FileLayoutStamp stamp,
+      List<? extends ColumnValueObserver> observers,
+      EncodeBuffers buffers,
       Consumer<ByteBuffer> file) {
     this.stamp = stamp;
     this.observers = observers;
-    this.scratch = scratch;
-    this.out = new Output(file, scratch.output);
-    this.cutter = new PageCutter(stamp.types(), this::addPage);
-    this.metadata = new ParquetMetadata(fields);
+    this.buffers = buffers;
+    this.out = new BufferedFileOutput(file, buffers.output);
+    this.pageAssembler = new PageAssembler(stamp.types(), this::addPage);
+    this.metadata = new ParquetMetadataWriter(fields);
   }
 
   /**
@@ -60,34 +60,40 @@ public final class ParquetWriter {
    * @param file takes the file's bytes in order, and may not keep a buffer
    */
   public static ParquetWriter plain(List<Field> fields, Consumer<ByteBuffer> file) {
-    Stamp stamp =
-        Stamp.of(new Stage.Shape(fields, new Layout(new Spread.Unpartitioned(1), List.of())));
+    FileLayoutStamp stamp =
+        FileLayoutStamp.of(
+            new Stage.FieldsAndLayout(
+                fields, new Layout(new TablePartitioning.Unpartitioned(1), List.of())));
     return new ParquetWriter(
-        fields, stamp, Collections.nCopies(fields.size(), FieldObserver.NONE), new Scratch(), file);
+        fields,
+        stamp,
+        Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
+        new EncodeBuffers(),
+        file);
   }
 
   public void write(Batch batch) {
-    cutter.add(batch);
+    pageAssembler.add(batch);
   }
 
   /** Writes the rest of the rows and the footer. */
   public void finish() {
-    cutter.flush();
+    pageAssembler.flush();
     writeRowGroup();
     startFile();
-    out.write(new FileIndex(stamp, groups).tail(metadata.footer(stamp)));
+    out.write(new DataFileIndex(stamp, groups).tail(metadata.footer(stamp)));
     out.flush();
   }
 
   /** Ends the row group early, which frees all of {@link #bufferedBytes}. */
   void flush() {
-    cutter.flush();
+    pageAssembler.flush();
     writeRowGroup();
     out.flush();
   }
 
   long bufferedBytes() {
-    return groupBytes + cutter.retainedBytes();
+    return groupBytes + pageAssembler.retainedBytes();
   }
 
   /** The memory that only finishing the file frees. */
@@ -99,7 +105,7 @@ public final class ParquetWriter {
     groupBytes = 0;
     for (int field = 0; field < observers.size(); field++) {
       if (groupRows == 0) {
-        chunks.add(new ChunkWriter(stamp.types().get(field), observers.get(field), scratch));
+        chunks.add(new ColumnChunkWriter(stamp.types().get(field), observers.get(field), buffers));
       }
       chunks.get(field).addPage(page.column(field));
       groupBytes += chunks.get(field).retainedBytes();
@@ -116,21 +122,23 @@ public final class ParquetWriter {
       return;
     }
     startFile();
-    List<Chunk> written = new ArrayList<>();
-    List<Bounds> bounds = new ArrayList<>();
-    for (ChunkWriter chunk : chunks) {
+    List<ColumnChunkIndex> written = new ArrayList<>();
+    List<MinMaxStatistics> bounds = new ArrayList<>();
+    for (ColumnChunkWriter chunk : chunks) {
       long start = out.position();
       written.add(chunk.writeTo(out));
       bounds.add(written.getLast().bounds());
       metadata.addChunk(start, written.getLast(), bounds.getLast());
     }
     metadata.endRowGroup(groupRows);
-    byte[] directory = Directory.encode(stamp.types(), written);
-    Extent extent =
-        new Extent(
-            out.position(), directory.length, Extent.checksumOf(directory, 0, directory.length));
+    byte[] directory = RowGroupDirectory.encode(stamp.types(), written);
+    ChecksummedRange range =
+        new ChecksummedRange(
+            out.position(),
+            directory.length,
+            ChecksummedRange.checksumOf(directory, 0, directory.length));
     out.write(directory);
-    groups.add(new RowGroup(groupRows, bounds, extent));
+    groups.add(new RowGroupDescriptor(groupRows, bounds, range));
     chunks.clear();
     groupRows = 0;
     groupBytes = 0;
@@ -139,7 +147,7 @@ public final class ParquetWriter {
   private void startFile() {
     if (out.position() == 0) {
       byte[] magic = new byte[Integer.BYTES];
-      Words.putInt(magic, 0, FileIndex.MAGIC);
+      LittleEndianBytes.putInt(magic, 0, DataFileIndex.MAGIC);
       out.write(magic);
     }
   }

@@ -3,15 +3,15 @@ package io.stowage.storage.write;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Spread;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.WorkLimits;
-import io.stowage.model.stage.Destination;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.format.Stamp;
-import io.stowage.storage.statistics.FieldCollector;
+import io.stowage.storage.format.FileLayoutStamp;
+import io.stowage.storage.statistics.ColumnStatisticsCollector;
 import io.stowage.storage.store.FileStore;
-import io.stowage.storage.store.NewFile;
+import io.stowage.storage.store.StoreFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -34,15 +34,15 @@ public final class TableWriter implements AutoCloseable {
   private static final int MOST_FILLED_PARTITIONS = 50_000;
 
   private final FileStore store;
-  private final Stage.Shape shape;
-  private final List<Destination> destinations;
+  private final Stage.FieldsAndLayout shape;
+  private final List<WriteDestination> destinations;
   private final long attempt;
   private final int task;
-  private final Stamp stamp;
-  private final Dealer dealer;
-  private final List<FieldCollector> collectors;
-  private final Scratch scratch = new Scratch();
-  private final SortedMap<Integer, OpenRun> open = new TreeMap<>();
+  private final FileLayoutStamp stamp;
+  private final OutputRowDistributor distributor;
+  private final List<ColumnStatisticsCollector> collectors;
+  private final EncodeBuffers buffers = new EncodeBuffers();
+  private final SortedMap<Integer, SortedRunWriter> open = new TreeMap<>();
   private final SortedMap<Integer, List<WrittenFile>> complete = new TreeMap<>();
   private long memoryLimit = MEMORY_LIMIT;
   private long retainedBytes;
@@ -56,19 +56,23 @@ public final class TableWriter implements AutoCloseable {
   }
 
   public TableWriter(
-      FileStore store, Stage.Shape shape, List<Destination> destinations, long attempt, int task) {
+      FileStore store,
+      Stage.FieldsAndLayout shape,
+      List<WriteDestination> destinations,
+      long attempt,
+      int task) {
     this.store = store;
     this.shape = shape;
-    Spread spread = shape.layout().spread();
+    TablePartitioning partitioning = shape.layout().partitioning();
     this.destinations =
         destinations.size() == 1
-            ? destinations.getFirst().parts(spread)
-            : destinations.stream().flatMap(each -> each.parts(spread).stream()).toList();
+            ? destinations.getFirst().parts(partitioning)
+            : destinations.stream().flatMap(each -> each.parts(partitioning).stream()).toList();
     this.attempt = attempt;
     this.task = task;
-    this.stamp = Stamp.of(shape);
-    this.dealer = Dealer.of(spread, this.destinations);
-    this.collectors = FieldCollector.of(stamp.types());
+    this.stamp = FileLayoutStamp.of(shape);
+    this.distributor = OutputRowDistributor.of(partitioning, this.destinations);
+    this.collectors = ColumnStatisticsCollector.of(stamp.types());
   }
 
   /**
@@ -76,14 +80,14 @@ public final class TableWriter implements AutoCloseable {
    */
   public void limitMemory(long bytes) {
     memoryLimit = Math.clamp(bytes, 0, MEMORY_LIMIT);
-    guarded(this::shrink);
+    runOrMarkFailed(this::enforceMemoryLimit);
   }
 
   /** Takes rows with one column for each field. */
   public void write(Batch batch) {
     if (batch.rows() > 0) {
-      guarded(() -> RuleCheck.check(batch, shape.fields()));
-      guarded(() -> dealer.deal(batch, this::append));
+      runOrMarkFailed(() -> ColumnConstraintChecker.check(batch, shape.fields()));
+      runOrMarkFailed(() -> distributor.distribute(batch, this::append));
     }
   }
 
@@ -92,10 +96,11 @@ public final class TableWriter implements AutoCloseable {
   }
 
   /** Completes the files, which stay in the store from now on. The caller must sync them. */
-  public Written finish() {
-    guarded(() -> List.copyOf(open.keySet()).forEach(this::finishRun));
-    Written written =
-        new Written(completeFiles(), collectors.stream().map(FieldCollector::summary).toList());
+  public TableWriteResult finish() {
+    runOrMarkFailed(() -> List.copyOf(open.keySet()).forEach(this::finishRun));
+    TableWriteResult written =
+        new TableWriteResult(
+            completeFiles(), collectors.stream().map(ColumnStatisticsCollector::summary).toList());
     state = State.FINISHED;
     return written;
   }
@@ -105,13 +110,13 @@ public final class TableWriter implements AutoCloseable {
   public void close() {
     if (state != State.FINISHED) {
       state = State.FAILED;
-      open.values().forEach(OpenRun::close);
+      open.values().forEach(SortedRunWriter::close);
       completeFiles().forEach(written -> store.delete(written.file().id()));
     }
   }
 
   /** Once a step has failed, some rows may be missing, so nothing can be finished. */
-  private void guarded(Runnable step) {
+  private void runOrMarkFailed(Runnable step) {
     if (state != State.WRITING) {
       throw new IllegalStateException("the writer of task " + task + " has " + state);
     }
@@ -122,19 +127,19 @@ public final class TableWriter implements AutoCloseable {
 
   private void append(Batch rows, int destination) {
     WorkLimits.checkCancelled();
-    OpenRun run = open.computeIfAbsent(destination, this::startRun);
+    SortedRunWriter run = open.computeIfAbsent(destination, this::startRun);
     retainedBytes -= run.retainedBytes();
     run.write(rows);
     retainedBytes += run.retainedBytes();
-    shrink();
+    enforceMemoryLimit();
   }
 
-  private void shrink() {
+  private void enforceMemoryLimit() {
     while (retainedBytes > memoryLimit) {
-      Map.Entry<Integer, OpenRun> largest =
+      Map.Entry<Integer, SortedRunWriter> largest =
           Collections.max(
               open.entrySet(), Comparator.comparingLong(entry -> entry.getValue().retainedBytes()));
-      OpenRun run = largest.getValue();
+      SortedRunWriter run = largest.getValue();
       long before = run.retainedBytes();
       if (run.tryFlush()) {
         retainedBytes += run.retainedBytes() - before;
@@ -150,8 +155,10 @@ public final class TableWriter implements AutoCloseable {
    */
   private void requireFewPartitions() {
     long share =
-        (long) MOST_FILLED_PARTITIONS * destinations.size() / shape.layout().spread().partitions();
-    if (shape.layout().spread().partitions() > MOST_FILLED_PARTITIONS
+        (long) MOST_FILLED_PARTITIONS
+            * destinations.size()
+            / shape.layout().partitioning().partitions();
+    if (shape.layout().partitioning().partitions() > MOST_FILLED_PARTITIONS
         && open.size() + complete.size() > share + share / 8 + 64) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -160,20 +167,24 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
-  private OpenRun startRun(int position) {
+  private SortedRunWriter startRun(int position) {
     requireFewPartitions();
     FileId id = new FileId(attempt, task, sequence++);
-    Destination destination = destinations.get(position);
-    NewFile file = store.create(id);
+    WriteDestination destination = destinations.get(position);
+    StoreFileWriter file = store.create(id);
     ParquetWriter writer =
         new ParquetWriter(
-            shape.fields(), stamp.on(id, destination.interval()), collectors, scratch, file::write);
-    return new OpenRun(id, destination, shape.layout().order(), file, writer);
+            shape.fields(),
+            stamp.forFile(id, destination.interval()),
+            collectors,
+            buffers,
+            file::write);
+    return new SortedRunWriter(id, destination, shape.layout().order(), file, writer);
   }
 
   private void finishRun(int destination) {
     WorkLimits.checkCancelled();
-    OpenRun run = Objects.requireNonNull(open.get(destination));
+    SortedRunWriter run = Objects.requireNonNull(open.get(destination));
     retainedBytes -= run.retainedBytes();
     WrittenFile written = run.finish();
     run.tiedFields().forEach(field -> collectors.get(field).tied());

@@ -1,10 +1,10 @@
 package io.stowage.storage.write;
 
-import io.stowage.model.stage.Destination;
+import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 
 /**
  * A complete file and the destination that it should be replicated to. It is not synced yet, so it
  * has no holders.
  */
-public record WrittenFile(DataFile file, Destination destination) {}
+public record WrittenFile(DataFile file, WriteDestination destination) {}

@@ -1,21 +1,21 @@
 package io.stowage.storage.read;
 
-import static io.stowage.storage.fixture.RandomRows.TYPES;
+import static io.stowage.storage.fixture.RandomRowGenerator.TYPES;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.columns.expression.RowFilter;
+import io.stowage.columns.expression.CompiledFilter;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
-import io.stowage.model.expr.Call;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.type.DataType;
-import io.stowage.storage.fixture.RandomRows;
-import io.stowage.storage.fixture.TestStore;
+import io.stowage.storage.fixture.FileStoreFixture;
+import io.stowage.storage.fixture.RandomRowGenerator;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -39,7 +39,7 @@ class FilteredScanTest {
           ScalarFunction.GREATER_OR_EQUAL,
           ScalarFunction.NOT_DISTINCT);
   private static final List<DataType> NUMBERS = List.of(DataType.BIGINT);
-  private static final Column NUMBER = TestStore.columns(NUMBERS).getFirst();
+  private static final Column NUMBER = FileStoreFixture.columns(NUMBERS).getFirst();
   private static final Batch RISING =
       Batch.of(300_000, LongVector.of(LongStream.range(0, 300_000).toArray()));
 
@@ -49,15 +49,16 @@ class FilteredScanTest {
     Random random = new Random(seed);
     int rows = 1 + random.nextInt(25_000);
     List<DataType> types = Stream.concat(NUMBERS.stream(), TYPES.stream()).toList();
-    Batch all = RISING.slice(0, rows).beside(RandomRows.batch(random, TYPES, rows));
-    List<Column> columns = TestStore.columns(types);
-    try (TestStore store = new TestStore()) {
+    Batch all = RISING.slice(0, rows).beside(RandomRowGenerator.batch(random, TYPES, rows));
+    List<Column> columns = FileStoreFixture.columns(types);
+    try (FileStoreFixture store = new FileStoreFixture()) {
       DataFile file = store.write(types, List.of(all));
       for (int i = 0; i < 120; i++) {
         Expr filter = condition(random, columns, all, 2);
         int[] passed = new int[rows];
-        int count = RowFilter.compile(filter, columns).select(all, passed);
-        try (FileScan scan = store.scan(TestStore.spec(TestStore.shape(types), filter), file)) {
+        int count = CompiledFilter.compile(filter, columns).select(all, passed);
+        try (DataFileScanner scan =
+            store.scan(FileStoreFixture.spec(FileStoreFixture.shape(types), filter), file)) {
           assertThat(
                   Arrays.mismatch(
                       numbers(scan), Arrays.stream(passed, 0, count).asLongStream().toArray()))
@@ -70,10 +71,11 @@ class FilteredScanTest {
 
   @Test
   void aLookUpScansOnePage() throws IOException {
-    try (TestStore store = new TestStore()) {
-      Expr filter = Call.predicate(ScalarFunction.EQUAL, NUMBER, Literal.bigint(200_000));
+    try (FileStoreFixture store = new FileStoreFixture()) {
+      Expr filter = FunctionCall.predicate(ScalarFunction.EQUAL, NUMBER, Literal.bigint(200_000));
       DataFile file = store.write(NUMBERS, List.of(RISING));
-      try (FileScan scan = store.scan(TestStore.spec(TestStore.shape(NUMBERS), filter), file)) {
+      try (DataFileScanner scan =
+          store.scan(FileStoreFixture.spec(FileStoreFixture.shape(NUMBERS), filter), file)) {
         assertThat(numbers(scan)).containsExactly(200_000);
         assertThat(scan.scannedRows()).isEqualTo(Batch.TARGET_ROWS);
       }
@@ -82,10 +84,10 @@ class FilteredScanTest {
 
   @Test
   void aScanThatStopsEarlyHasReadOnePage() throws IOException {
-    try (TestStore store = new TestStore();
-        FileScan scan =
+    try (FileStoreFixture store = new FileStoreFixture();
+        DataFileScanner scan =
             store.scan(
-                TestStore.spec(TestStore.shape(NUMBERS), Literal.TRUE),
+                FileStoreFixture.spec(FileStoreFixture.shape(NUMBERS), Literal.TRUE),
                 store.write(NUMBERS, List.of(RISING)))) {
       scan.next();
       assertThat(scan.scannedRows()).isEqualTo(Batch.TARGET_ROWS);
@@ -94,21 +96,22 @@ class FilteredScanTest {
 
   @Test
   void aScanOfNoColumnsCountsRows() throws IOException {
-    try (TestStore store = new TestStore()) {
+    try (FileStoreFixture store = new FileStoreFixture()) {
       DataFile file = store.write(NUMBERS, List.of(RISING));
       for (Literal filter : List.of(Literal.TRUE, Literal.FALSE)) {
-        try (FileScan scan =
+        try (DataFileScanner scan =
             store.scan(
-                new ScanSpec(TestStore.shape(NUMBERS), new Scan("t", List.of(), List.of(), filter)),
+                new PreparedScan(
+                    FileStoreFixture.shape(NUMBERS), new Scan("t", List.of(), List.of(), filter)),
                 file)) {
-          assertThat(TestStore.drain(scan::next, List.of()).size())
+          assertThat(FileStoreFixture.drain(scan::next, List.of()).size())
               .isEqualTo(filter.equals(Literal.TRUE) ? RISING.rows() : 0);
         }
       }
     }
   }
 
-  private static long[] numbers(FileScan scan) {
+  private static long[] numbers(DataFileScanner scan) {
     LongStream.Builder numbers = LongStream.builder();
     for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
       Arrays.stream(((LongVector) batch.column(0)).values(), 0, batch.rows()).forEach(numbers);
@@ -126,17 +129,17 @@ class FilteredScanTest {
     Supplier<Expr> inner = () -> condition(random, columns, all, depth - 1);
     ScalarFunction comparison = COMPARISONS.get(random.nextInt(COMPARISONS.size()));
     return switch (random.nextInt(depth == 0 ? 7 : 11)) {
-      case 0, 1 -> Call.predicate(comparison, column, literal.get());
-      case 2 -> Call.predicate(comparison, literal.get(), column);
+      case 0, 1 -> FunctionCall.predicate(comparison, column, literal.get());
+      case 2 -> FunctionCall.predicate(comparison, literal.get(), column);
       case 3 ->
-          Call.predicate(
+          FunctionCall.predicate(
               random.nextBoolean() ? ScalarFunction.IS_NULL : ScalarFunction.IS_NOT_NULL, column);
-      case 4 -> Call.predicate(ScalarFunction.IN, column, literal.get(), literal.get());
+      case 4 -> FunctionCall.predicate(ScalarFunction.IN, column, literal.get(), literal.get());
       case 5 -> columns.get(1);
-      case 6 -> Call.predicate(comparison, columns.get(2), columns.get(3));
-      case 7, 8 -> Call.predicate(ScalarFunction.NOT, inner.get());
-      case 9 -> Call.predicate(ScalarFunction.AND, inner.get(), inner.get());
-      default -> Call.predicate(ScalarFunction.OR, inner.get(), inner.get());
+      case 6 -> FunctionCall.predicate(comparison, columns.get(2), columns.get(3));
+      case 7, 8 -> FunctionCall.predicate(ScalarFunction.NOT, inner.get());
+      case 9 -> FunctionCall.predicate(ScalarFunction.AND, inner.get(), inner.get());
+      default -> FunctionCall.predicate(ScalarFunction.OR, inner.get(), inner.get());
     };
   }
 }

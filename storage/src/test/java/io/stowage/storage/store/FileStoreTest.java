@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.model.error.SqlState;
-import io.stowage.model.layout.Interval;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import java.io.IOException;
@@ -37,16 +37,16 @@ class FileStoreTest {
     DataFile synced = write(store, ID);
     DataFile unsynced = write(store, new FileId(1, 2, 4));
     store.sync(List.of(ID));
-    try (NewFile partial = store.create(new FileId(1, 2, 5))) {
+    try (StoreFileWriter partial = store.create(new FileId(1, 2, 5))) {
       partial.write(ByteBuffer.allocate(10));
       store.verify(unsynced);
       assertThat(store.inventory())
           .containsExactlyInAnyOrder(
-              new StoredFile(ID, true), new StoredFile(unsynced.id(), false));
+              new FileInventoryEntry(ID, true), new FileInventoryEntry(unsynced.id(), false));
 
       FileStore restarted = FileStore.in(folder);
       restarted.verify(synced);
-      assertThat(restarted.inventory()).containsExactly(new StoredFile(ID, true));
+      assertThat(restarted.inventory()).containsExactly(new FileInventoryEntry(ID, true));
       assertThat(folder.toFile().list()).hasSize(1);
     }
   }
@@ -58,8 +58,8 @@ class FileStoreTest {
     DataFile file = write(source, ID);
     Files.write(target.pathOf(ID), new byte[SIZE]);
     assertThatThrownBy(() -> target.verify(file)).isInstanceOf(DamagedFileException.class);
-    try (OutgoingCopy from = source.send(file);
-        IncomingCopy to = target.receive(file)) {
+    try (ReplicaFileReader from = source.send(file);
+        ReplicaFileWriter to = target.receive(file)) {
       while (from.hasNext()) {
         to.write(from.next(3000));
       }
@@ -76,7 +76,7 @@ class FileStoreTest {
     for (int size : List.of(SIZE - 1, SIZE, SIZE + 1)) {
       assertThatThrownBy(
               () -> {
-                try (IncomingCopy copy = target.receive(file)) {
+                try (ReplicaFileWriter copy = target.receive(file)) {
                   copy.write(ByteBuffer.allocate(size));
                   copy.complete();
                 }
@@ -112,17 +112,18 @@ class FileStoreTest {
       }
       syncs.join();
     }
-    assertThat(store.inventory()).hasSize(40).allMatch(StoredFile::synced);
+    assertThat(store.inventory()).hasSize(40).allMatch(FileInventoryEntry::synced);
   }
 
   @Test
   void aFullDiskSaysSoAndLeavesNothing() throws IOException {
     Path full = Path.of("/dev/full");
     assumeTrue(Files.isWritable(full));
-    Draft draft = new Draft(ID, Files.createFile(folder.resolve("draft")));
-    List<Draft> completed = new ArrayList<>();
-    try (NewFile file =
-        new NewFile(draft, FileChannel.open(full, StandardOpenOption.WRITE), completed::add)) {
+    UnsyncedFile draft = new UnsyncedFile(ID, Files.createFile(folder.resolve("draft")));
+    List<UnsyncedFile> completed = new ArrayList<>();
+    try (StoreFileWriter file =
+        new StoreFileWriter(
+            draft, FileChannel.open(full, StandardOpenOption.WRITE), completed::add)) {
       assertThatThrownBy(() -> file.write(ByteBuffer.allocate(10)))
           .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
       assertThatThrownBy(file::complete).isInstanceOf(IllegalStateException.class);
@@ -134,10 +135,10 @@ class FileStoreTest {
   private static DataFile write(FileStore store, FileId id) {
     byte[] bytes = new byte[SIZE];
     new Random(id.sequence()).nextBytes(bytes);
-    try (NewFile file = store.create(id)) {
+    try (StoreFileWriter file = store.create(id)) {
       file.write(ByteBuffer.wrap(bytes));
       file.complete();
-      return new DataFile(id, Interval.ALL, 0, 1, file.size(), file.checksum(), List.of());
+      return new DataFile(id, RoutingInterval.ALL, 0, 1, file.size(), file.checksum(), List.of());
     }
   }
 }

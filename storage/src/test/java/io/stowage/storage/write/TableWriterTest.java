@@ -1,6 +1,6 @@
 package io.stowage.storage.write;
 
-import static io.stowage.storage.fixture.TestStore.destination;
+import static io.stowage.storage.fixture.FileStoreFixture.destination;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -8,20 +8,20 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Interval;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.Point;
 import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
-import io.stowage.model.layout.Spread;
-import io.stowage.model.stage.Destination;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.type.DataType;
-import io.stowage.model.type.Direction;
+import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
-import io.stowage.storage.fixture.RandomRows;
-import io.stowage.storage.fixture.TestStore;
+import io.stowage.storage.fixture.FileStoreFixture;
+import io.stowage.storage.fixture.RandomRowGenerator;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -38,10 +38,10 @@ class TableWriterTest {
   private static final Scheme HASH = Scheme.hash(TYPES, 16);
   private static final Scheme RANGE =
       Scheme.of(
-          new Routing.Range(TYPES, List.of(Direction.ASC)),
-          List.of(Point.of(new Value.Whole(10)), Point.of(new Value.Whole(20))));
+          new Routing.Range(TYPES, List.of(SortDirection.ASC)),
+          List.of(RoutingPoint.of(new Value.Whole(10)), RoutingPoint.of(new Value.Whole(20))));
 
-  private final TestStore store = new TestStore();
+  private final FileStoreFixture store = new FileStoreFixture();
 
   @AfterEach
   void deleteStore() throws IOException {
@@ -59,12 +59,12 @@ class TableWriterTest {
       }
       files = writer.finish().files();
     }
-    Map<Interval, List<List<Value>>> expected =
+    Map<RoutingInterval, List<List<Value>>> expected =
         numbers(LongStream.range(0, 200_000).toArray()).toRows(TYPES).stream()
             .collect(
                 Collectors.groupingBy(
                     row -> HASH.interval(HASH.partitionOf(HASH.routing().pointOf(row)))));
-    Map<Interval, List<List<Value>>> actual = new HashMap<>();
+    Map<RoutingInterval, List<List<Value>>> actual = new HashMap<>();
     for (WrittenFile written : files) {
       actual
           .computeIfAbsent(written.file().interval(), _ -> new ArrayList<>())
@@ -76,7 +76,8 @@ class TableWriterTest {
 
   @Test
   void aDestinationWithoutRowsGetsNoFile() {
-    Written written = store.writeAll(sorted(RANGE), all(RANGE), List.of(numbers(20, 9), numbers()));
+    TableWriteResult written =
+        store.writeAll(sorted(RANGE), all(RANGE), List.of(numbers(20, 9), numbers()));
     assertThat(written.files())
         .extracting(file -> file.file().interval())
         .containsExactly(RANGE.interval(0), RANGE.interval(2));
@@ -105,10 +106,10 @@ class TableWriterTest {
 
   @Test
   void batchesOfAnUnpartitionedTableAreSpreadEvenly() {
-    Written written =
+    TableWriteResult written =
         store.writeAll(
-            TestStore.shape(TYPES),
-            List.of(destination(Interval.ALL, 3), destination(Interval.ALL, 5)),
+            FileStoreFixture.shape(TYPES),
+            List.of(destination(RoutingInterval.ALL, 3), destination(RoutingInterval.ALL, 5)),
             List.of(numbers(1, 2, 3), numbers(4), numbers(5, 6)));
     assertThat(written.files()).extracting(file -> file.file().partition()).containsExactly(3, 5);
     assertThat(written.files()).extracting(file -> file.file().rows()).containsExactly(3L, 3L);
@@ -116,18 +117,19 @@ class TableWriterTest {
 
   @Test
   void aSingleBatchFillsEveryPartitionOfAnUnpartitionedTable() {
-    Written written =
+    TableWriteResult written =
         store.writeAll(
-            TestStore.shape(TYPES),
+            FileStoreFixture.shape(TYPES),
             List.of(
-                destination(Interval.ALL, 0),
-                destination(Interval.ALL, 1),
-                destination(Interval.ALL, 2)),
+                destination(RoutingInterval.ALL, 0),
+                destination(RoutingInterval.ALL, 1),
+                destination(RoutingInterval.ALL, 2)),
             List.of(numbers(1, 2, 3, 4)));
     assertThat(written.files()).extracting(file -> file.file().rows()).containsExactly(2L, 1L, 1L);
   }
 
-  private void assertRefused(List<Destination> destinations, String problem, Batch... batches) {
+  private void assertRefused(
+      List<WriteDestination> destinations, String problem, Batch... batches) {
     assertThatThrownBy(() -> store.writeAll(sorted(RANGE), destinations, List.of(batches)))
         .hasMessageContaining(problem)
         .hasFieldOrPropertyWithValue("state", SqlState.INTERNAL_ERROR);
@@ -138,17 +140,17 @@ class TableWriterTest {
     return Batch.of(values.length, LongVector.of(values));
   }
 
-  private static List<Destination> all(Scheme scheme) {
+  private static List<WriteDestination> all(Scheme scheme) {
     return IntStream.range(0, scheme.partitions())
         .mapToObj(p -> destination(scheme.interval(p), 0))
         .toList();
   }
 
-  private static Stage.Shape sorted(Scheme scheme) {
-    return new Stage.Shape(
-        RandomRows.fields(TYPES),
+  private static Stage.FieldsAndLayout sorted(Scheme scheme) {
+    return new Stage.FieldsAndLayout(
+        RandomRowGenerator.fields(TYPES),
         new Layout(
-            new Spread.Partitioned(scheme, List.of(0), scheme),
-            List.of(new SortField(0, Direction.ASC))));
+            new TablePartitioning.Partitioned(scheme, List.of(0), scheme),
+            List.of(new SortField(0, SortDirection.ASC))));
   }
 }

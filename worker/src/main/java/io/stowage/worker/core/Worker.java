@@ -1,11 +1,11 @@
 package io.stowage.worker.core;
 
 import io.stowage.execution.memory.MemoryPool;
-import io.stowage.execution.task.Facilities;
+import io.stowage.execution.task.TaskResources;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.TempSpace;
+import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -14,32 +14,32 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.disk.DiskCapacity;
-import io.stowage.protocol.engine.Fault;
-import io.stowage.protocol.engine.InputChunk;
-import io.stowage.protocol.engine.RowForm;
+import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.link.BlockRange;
-import io.stowage.protocol.link.Opening;
-import io.stowage.protocol.link.Parcel;
-import io.stowage.protocol.link.Pending;
-import io.stowage.protocol.link.Portion;
-import io.stowage.protocol.link.Priority;
-import io.stowage.protocol.link.TextPage;
-import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.OpenShuffleRequest;
+import io.stowage.protocol.link.PendingFutures;
+import io.stowage.protocol.link.ResultPage;
+import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
-import io.stowage.protocol.link.Workers;
-import io.stowage.protocol.rpc.Causes;
+import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.FileStore;
-import io.stowage.worker.held.HoldingSpace;
-import io.stowage.worker.held.Holdings;
-import io.stowage.worker.replica.Arrivals;
-import io.stowage.worker.replica.Courier;
-import io.stowage.worker.replica.Replicator;
-import io.stowage.worker.slot.Slots;
-import io.stowage.worker.text.ChunkLoad;
-import io.stowage.worker.text.RowText;
-import io.stowage.worker.text.WaitingChunk;
+import io.stowage.worker.output.TaskOutputMemoryBudget;
+import io.stowage.worker.output.TaskOutputStore;
+import io.stowage.worker.replica.OutputFileReplicator;
+import io.stowage.worker.replica.ReplicaReceiver;
+import io.stowage.worker.replica.ReplicaSender;
+import io.stowage.worker.slot.TaskSlotPool;
+import io.stowage.worker.text.CopyChunkLoader;
+import io.stowage.worker.text.QueuedCopyChunk;
+import io.stowage.worker.text.ResultRowFormatter;
 import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.TransferScheduler;
 import java.nio.ByteBuffer;
@@ -57,10 +57,10 @@ import java.util.function.Supplier;
 
 /**
  * A worker without its sockets: it owns the files, memory and threads, and implements every call of
- * {@link WorkerLink}. Only {@link #run} and {@link #load} wait for an execution slot, so tasks that
+ * {@link WorkerApi}. Only {@link #run} and {@link #load} wait for an execution slot, so tasks that
  * wait for other workers cannot deadlock.
  */
-public final class Worker implements WorkerLink, AutoCloseable {
+public final class Worker implements WorkerApi, AutoCloseable {
   /** New work is declined while so many tasks are unfinished. One message may bring more. */
   static final int MAX_UNFINISHED_TASKS = 16_384;
 
@@ -72,55 +72,62 @@ public final class Worker implements WorkerLink, AutoCloseable {
   private final InstantSource clock;
   private final int cores;
   private final FileStore store;
-  private final Slots arrangers;
+  private final TaskSlotPool partitioningThreads;
 
   /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
-  private final Slots verifier;
+  private final TaskSlotPool verifier;
 
-  private final Courier courier;
-  private final Arrivals arrivals;
-  private final Workshop shop;
-  private final Attempts attempts;
-  private final Pending calls = new Pending();
+  private final ReplicaSender sender;
+  private final ReplicaReceiver replicaReceiver;
+  private final WorkerServices services;
+  private final WorkerAttemptRegistry attempts;
+  private final PendingFutures calls = new PendingFutures();
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(Thread.ofVirtual().name("sweeper").factory());
   private volatile boolean closed;
 
-  public Worker(Equipment equipment, Workers peers, InstantSource clock, Observers observers) {
-    WorkerId self = equipment.id();
-    Path scratch = equipment.folder().resolve("scratch");
-    MemoryPool memory = new MemoryPool(equipment.memory());
-    HoldingSpace space = new HoldingSpace(memory, scratch);
+  public Worker(
+      WorkerResourceSpec spec,
+      WorkerApiProvider peers,
+      InstantSource clock,
+      OperatorObserverFactory observers) {
+    WorkerId self = spec.id();
+    Path scratch = spec.folder().resolve("scratch");
+    MemoryPool memory = new MemoryPool(spec.memory());
+    TaskOutputMemoryBudget space = new TaskOutputMemoryBudget(memory, scratch);
     this.clock = clock;
-    cores = equipment.cores();
-    store = FileStore.in(equipment.folder().resolve("files"));
-    arrangers = new Slots(self + "-arrange", equipment.cores());
-    verifier = new Slots(self + "-verify", 1);
+    cores = spec.cores();
+    store = FileStore.in(spec.folder().resolve("files"));
+    partitioningThreads = new TaskSlotPool(self + "-arrange", spec.cores());
+    verifier = new TaskSlotPool(self + "-verify", 1);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
-    Slots slots = new Slots(self + "-task", equipment.cores());
-    courier =
-        new Courier(
+    TaskSlotPool slots = new TaskSlotPool(self + "-task", spec.cores());
+    sender =
+        new ReplicaSender(
             store, peers, transfers, () -> transfers.compressionPays() && !slots.hasQueue());
-    arrivals = new Arrivals(store, clock);
+    replicaReceiver = new ReplicaReceiver(store, clock);
     attempts =
-        new Attempts(
+        new WorkerAttemptRegistry(
             self,
             clock,
             number ->
-                new Attempt(
-                    number, new Holdings(self, arrangers.of(number)), store, clock.instant()));
-    shop =
-        new Workshop(
+                new WorkerAttemptState(
+                    number,
+                    new TaskOutputStore(self, partitioningThreads.of(number)),
+                    store,
+                    clock.instant()));
+    services =
+        new WorkerServices(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
-            new Facilities(memory, scratch, store, equipment.cores()),
+            new TaskResources(memory, scratch, store, spec.cores()),
             space,
-            new TempSpace(DiskCapacity.bytesOf(equipment.folder())),
+            new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
             transfers,
             slots,
-            new Replicator(self, store, courier, clock),
-            new Pending(),
+            new OutputFileReplicator(self, store, sender, clock),
+            new PendingFutures(),
             observers);
     var _ =
         sweeper.scheduleWithFixedDelay(
@@ -137,15 +144,15 @@ public final class Worker implements WorkerLink, AutoCloseable {
   public WorkerLoad currentLoad() {
 
     return new WorkerLoad(
-        shop.transfers().load(),
+        services.transfers().load(),
         (double) unfinishedTasks.get() / cores,
-        shop.slots().isBusy(),
-        !shop.awaitedTransfers().isEmpty(),
-        shop.replicator().copyingAttempts());
+        services.slots().isBusy(),
+        !services.awaitedTransfers().isEmpty(),
+        services.replicator().copyingAttempts());
   }
 
   public MemoryPool memory() {
-    return shop.facilities().memory();
+    return services.facilities().memory();
   }
 
   @Override
@@ -153,54 +160,62 @@ public final class Worker implements WorkerLink, AutoCloseable {
     return admit(
         tasks.size(),
         () ->
-            new StageRun(
-                    shop.under(stage.tempQuota()), attempts.join(stage.attempt()), stage, tasks)
+            new WorkerStageExecution(
+                    services.withTempQuota(stage.tempQuota()),
+                    attempts.join(stage.attempt()),
+                    stage,
+                    tasks)
                 .start());
   }
 
   @Override
   public CompletableFuture<TaskOutcome> load(
-      long number, int task, List<Field> fields, InputChunk chunk) {
+      long number, int task, List<Field> fields, CopyInputChunk chunk) {
     return admit(
         1 + chunk.bytes().size() / LOAD_BYTES_PER_TASK,
         () -> {
-          Attempt attempt = attempts.join(number);
-          WaitingChunk waiting = new WaitingChunk(chunk, shop.space());
+          WorkerAttemptState attempt = attempts.join(number);
+          QueuedCopyChunk waiting = new QueuedCopyChunk(chunk, services.space());
           return CompletableFuture.supplyAsync(
                   () -> keep(attempt, parse(attempt, number, task, fields, waiting)),
-                  shop.slots().of(number))
-              .exceptionally(failure -> new TaskOutcome.Failed(shop.faultOf(failure)));
+                  services.slots().of(number))
+              .exceptionally(failure -> new TaskOutcome.Failed(services.faultOf(failure)));
         });
   }
 
   private TaskReport parse(
-      Attempt attempt, long number, int task, List<Field> fields, WaitingChunk chunk) {
+      WorkerAttemptState attempt,
+      long number,
+      int task,
+      List<Field> fields,
+      QueuedCopyChunk chunk) {
     try (chunk) {
-      return shop.facilities()
+      return services
+          .facilities()
           .limits(attempt.cancellation())
-          .apply(() -> ChunkLoad.run(store, number, task, fields, chunk.read()));
+          .apply(() -> CopyChunkLoader.run(store, number, task, fields, chunk.read()));
     }
   }
 
-  private TaskOutcome keep(Attempt attempt, TaskReport report) {
+  private TaskOutcome keep(WorkerAttemptState attempt, TaskReport report) {
     attempt.keep(report.files());
     List<DataFile> held =
-        report.files().stream().map(file -> file.heldBy(List.of(shop.self()))).toList();
+        report.files().stream().map(file -> file.heldBy(List.of(services.self()))).toList();
     return new TaskOutcome.Done(new TaskResult(report, List.of()).reportWith(held, 0));
   }
 
   @Override
-  public CompletableFuture<List<Portion>> open(Opening opening) {
-    return answer(() -> attempts.holdings(opening.attempt()).open(opening));
+  public CompletableFuture<List<ShufflePartitionData>> open(OpenShuffleRequest request) {
+    return answer(() -> attempts.outputs(request.attempt()).open(request));
   }
 
   @Override
-  public CompletableFuture<List<ByteBuffer>> fetch(BlockRange range) {
-    boolean compress = range.compress() && !shop.slots().hasQueue();
+  public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
+    boolean compress = range.compress() && !services.slots().hasQueue();
     return answer(
         () ->
             attempts
-                .holdings(range.attempt())
+                .outputs(range.attempt())
                 .fetch(range)
                 .thenApply(
                     blocks ->
@@ -210,26 +225,28 @@ public final class Worker implements WorkerLink, AutoCloseable {
   }
 
   @Override
-  public CompletableFuture<TextPage> read(long attempt, int task, int page, RowForm form) {
+  public CompletableFuture<ResultPage> read(
+      long attempt, int task, int page, ResultRowFormat form) {
     return answer(
         () ->
             CompletableFuture.completedFuture(
-                RowText.page(attempts.holdings(attempt).piece(task), page, form)));
+                ResultRowFormatter.page(attempts.outputs(attempt).output(task), page, form)));
   }
 
   @Override
-  public CompletableFuture<Void> store(Parcel parcel) {
-    return answerNow(() -> arrivals.take(parcel));
+  public CompletableFuture<Void> store(FileTransferChunk fileTransferChunk) {
+    return answerNow(() -> replicaReceiver.take(fileTransferChunk));
   }
 
   @Override
-  public CompletableFuture<Optional<Fault>> copy(
-      List<DataFile> files, WorkerId to, Priority priority) {
+  public CompletableFuture<Optional<TaskFault>> copy(
+      List<DataFile> files, WorkerId to, TransferPriority priority) {
     return answer(
         () -> {
-          CompletableFuture<Double> sent = courier.send(files, new Courier.Route(to, priority));
-          CompletableFuture<Optional<Fault>> outcome =
-              sent.handle((_, failure) -> Optional.ofNullable(failure).map(shop::faultOf));
+          CompletableFuture<Double> sent =
+              sender.send(files, new ReplicaSender.Route(to, priority));
+          CompletableFuture<Optional<TaskFault>> outcome =
+              sent.handle((_, failure) -> Optional.ofNullable(failure).map(services::faultOf));
           var _ = outcome.whenComplete((_, _) -> sent.cancel(false));
           return outcome;
         });
@@ -255,13 +272,14 @@ public final class Worker implements WorkerLink, AutoCloseable {
 
   @Override
   public CompletableFuture<List<DataFile>> finishCopies(long attempt, List<Integer> tasks) {
-    return end(attempt).thenCompose(_ -> answer(() -> shop.replicator().finish(attempt, tasks)));
+    return end(attempt)
+        .thenCompose(_ -> answer(() -> services.replicator().finish(attempt, tasks)));
   }
 
   @Override
   public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
     return answerNow(
-        () -> attempts.find(attempt).ifPresent(found -> tasks.forEach(found.holdings()::release)));
+        () -> attempts.find(attempt).ifPresent(found -> tasks.forEach(found.outputs()::release)));
   }
 
   @Override
@@ -279,8 +297,8 @@ public final class Worker implements WorkerLink, AutoCloseable {
   public void sweep() {
     Instant cutoff = clock.instant().minus(LEASE);
     attempts.expire(cutoff);
-    arrivals.expire(cutoff);
-    shop.replicator().expire(cutoff);
+    replicaReceiver.expire(cutoff);
+    services.replicator().expire(cutoff);
   }
 
   /** Stops as if killed: calls under way and later ones get no answer. Synced files stay. */
@@ -289,12 +307,12 @@ public final class Worker implements WorkerLink, AutoCloseable {
     closed = true;
     calls.failAll(stopped());
     sweeper.shutdown();
-    courier.close();
+    sender.close();
     attempts.expire(Instant.MAX);
-    shop.slots().close();
-    arrangers.close();
+    services.slots().close();
+    partitioningThreads.close();
     verifier.close();
-    arrivals.close();
+    replicaReceiver.close();
   }
 
   private <R> CompletableFuture<R> admit(int tasks, Supplier<CompletableFuture<R>> work) {
@@ -305,7 +323,7 @@ public final class Worker implements WorkerLink, AutoCloseable {
                 new StowageException(
                     SqlState.INSUFFICIENT_RESOURCES,
                     "worker %s has too many tasks waiting; try again later"
-                        .formatted(shop.self())));
+                        .formatted(services.self())));
     var _ = result.whenComplete((_, _) -> unfinishedTasks.addAndGet(-tasks));
     return result;
   }
@@ -322,12 +340,12 @@ public final class Worker implements WorkerLink, AutoCloseable {
       }
       return result;
     } catch (RuntimeException e) {
-      return CompletableFuture.failedFuture(closed ? stopped() : Causes.explain(e));
+      return CompletableFuture.failedFuture(closed ? stopped() : FailureUnwrapper.unwrap(e));
     }
   }
 
   private StowageException stopped() {
     return new StowageException(
-        SqlState.CONNECTION_FAILURE, "worker " + shop.self() + " has stopped");
+        SqlState.CONNECTION_FAILURE, "worker " + services.self() + " has stopped");
   }
 }

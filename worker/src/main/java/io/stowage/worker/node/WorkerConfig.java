@@ -1,7 +1,7 @@
 package io.stowage.worker.node;
 
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Secrets;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -17,16 +17,16 @@ import java.util.List;
  */
 public record WorkerConfig(
     String name,
-    Address listen,
-    Address advertise,
-    List<Address> coordinators,
-    List<Address> catalog,
+    NodeAddress listen,
+    NodeAddress advertise,
+    List<NodeAddress> coordinators,
+    List<NodeAddress> catalog,
     String machine,
     String rack,
     int cores,
     long memory,
     Path data,
-    Secrets secrets) {
+    ClusterSecrets secrets) {
   public WorkerConfig {
     coordinators = List.copyOf(coordinators);
     catalog = List.copyOf(catalog);

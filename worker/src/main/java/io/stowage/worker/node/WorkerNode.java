@@ -1,16 +1,16 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.origin.OriginFile;
-import io.stowage.protocol.remote.AddressBook;
-import io.stowage.protocol.remote.RemoteWorkers;
-import io.stowage.protocol.remote.WorkerService;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Transport;
-import io.stowage.worker.core.Equipment;
-import io.stowage.worker.core.Observers;
+import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.remote.PeerAddressCache;
+import io.stowage.protocol.remote.WorkerRpcClientPool;
+import io.stowage.protocol.remote.WorkerRpcService;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.core.Worker;
-import io.stowage.worker.member.Shelf;
+import io.stowage.worker.core.WorkerResourceSpec;
+import io.stowage.worker.membership.WorkerFileInventory;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.concurrent.TimeUnit;
@@ -30,46 +30,48 @@ public final class WorkerNode implements AutoCloseable {
    */
   private static final long ADMISSION_MILLIS = 1000;
 
-  private final Transport transport;
-  private final RemoteWorkers peers;
+  private final RpcTransport transport;
+  private final WorkerRpcClientPool peers;
   private final Worker worker;
-  private final Presence presence;
-  private final Address address;
+  private final WorkerMembershipService membershipService;
+  private final NodeAddress address;
 
-  private WorkerNode(WorkerConfig config, Transport transport) {
+  private WorkerNode(WorkerConfig config, RpcTransport transport) {
     WorkerId id = new WorkerId(config.name());
-    AddressBook book = new AddressBook();
+    PeerAddressCache book = new PeerAddressCache();
     this.transport = transport;
-    OriginFile joined = OriginFile.in(config.data(), config.secrets().clusterId());
+    CatalogOriginFile joined = CatalogOriginFile.in(config.data(), config.secrets().clusterId());
 
-    peers = new RemoteWorkers(transport, book);
+    peers = new WorkerRpcClientPool(transport, book);
     worker =
         new Worker(
-            new Equipment(id, config.data(), config.cores(), config.memory()),
+            new WorkerResourceSpec(id, config.data(), config.cores(), config.memory()),
             peers,
             MONOTONIC_CLOCK,
-            Observers.NONE);
-    presence =
-        new Presence(
+            OperatorObserverFactory.NONE);
+    membershipService =
+        new WorkerMembershipService(
             config,
             transport,
             joined,
-            Shelf.of(worker.store()),
+            WorkerFileInventory.of(worker.store()),
             worker::currentLoad,
             book,
             Thread.ofPlatform().daemon(false));
-    Address bound =
-        transport.serve(config.listen(), WorkerService.of(id, worker, book, this::awaitAdmission));
-    Address advertised = config.advertise();
-    address = advertised.port() == 0 ? new Address(advertised.host(), bound.port()) : advertised;
+    NodeAddress bound =
+        transport.serve(
+            config.listen(), WorkerRpcService.of(id, worker, book, this::awaitAdmission));
+    NodeAddress advertised = config.advertise();
+    address =
+        advertised.port() == 0 ? new NodeAddress(advertised.host(), bound.port()) : advertised;
   }
 
   /** Returns once the worker listens. It joins the cluster as soon as a coordinator answers. */
   public static WorkerNode start(WorkerConfig config) {
-    Transport transport = new Transport(config.secrets());
+    RpcTransport transport = new RpcTransport(config.secrets());
     try {
       WorkerNode node = new WorkerNode(config, transport);
-      node.presence.start(node.address);
+      node.membershipService.start(node.address);
       return node;
     } catch (RuntimeException e) {
       transport.close();
@@ -78,18 +80,18 @@ public final class WorkerNode implements AutoCloseable {
   }
 
   /** Where others reach it. */
-  public Address address() {
+  public NodeAddress address() {
     return address;
   }
 
   /** Whether it has reported its inventory, and has not been declared dead since. */
   public boolean isUp() {
-    return presence.admitted().isDone();
+    return membershipService.admitted().isDone();
   }
 
   private boolean awaitAdmission() {
     return isUp()
-        || presence
+        || membershipService
             .admitted()
             .thenApply(_ -> true)
             .completeOnTimeout(false, ADMISSION_MILLIS, TimeUnit.MILLISECONDS)
@@ -98,7 +100,7 @@ public final class WorkerNode implements AutoCloseable {
 
   @Override
   public void close() {
-    presence.close();
+    membershipService.close();
     transport.close();
     peers.close();
     worker.close();

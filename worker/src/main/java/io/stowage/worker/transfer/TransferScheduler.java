@@ -1,10 +1,10 @@
 package io.stowage.worker.transfer;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.Futures;
-import io.stowage.protocol.link.LinkLoad;
-import io.stowage.protocol.link.Priority;
-import io.stowage.protocol.link.WorkerLink;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.NetworkLinkLoad;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.protocol.link.WorkerApi;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,8 +15,8 @@ import java.util.function.Supplier;
 /**
  * Decides when each of a worker's transfers may make its next request: a fetch of exchange blocks,
  * or a chunk of a file's copy. A transfer makes one request at a time. A link carries both
- * directions at once, so downloads and uploads each have a {@link RequestQueue} with its own
- * window.
+ * directions at once, so downloads and uploads each have a {@link TransferRequestQueue} with its
+ * own window.
  *
  * <p>Waiting requests go in the order of their {@link Rank}. Each transfer is due when a link of 10
  * MB/s would have carried it. Suppose that a download of 100 MB starts at 0 s: it is due at 10 s.
@@ -28,7 +28,7 @@ import java.util.function.Supplier;
  */
 public final class TransferScheduler {
   /** A peer discards the start of a file whose sender seems gone, so a chunk never waits longer. */
-  private static final Duration LONGEST_PARCEL_WAIT = WorkerLink.LEASE.dividedBy(4);
+  private static final Duration LONGEST_CHUNK_WAIT = WorkerApi.LEASE.dividedBy(4);
 
   /** With fewer requests in flight, too many peers' links would be idle by chance. */
   private static final int DOWNLOADS_PER_WINDOW = 16;
@@ -47,14 +47,14 @@ public final class TransferScheduler {
 
   private final LongSupplier nanoClock;
   private final int largestRequest;
-  private final RequestQueue downloads;
-  private final RequestQueue uploads;
+  private final TransferRequestQueue downloads;
+  private final TransferRequestQueue uploads;
   private long unscheduledBytes;
   private double pressure;
   private long pressureAt;
 
   /** A transfer's place in the order. Transfers that are useful only together share one. */
-  public record Rank(Priority priority, long dueNanos) {}
+  public record Rank(TransferPriority priority, long dueNanos) {}
 
   /**
    * One step of a transfer.
@@ -63,7 +63,7 @@ public final class TransferScheduler {
    */
   public record Request(Rank rank, WorkerId peer, long bytes, long bytesLeft) {
     long foregroundBytes() {
-      return rank.priority() == Priority.FOREGROUND ? bytesLeft : 0;
+      return rank.priority() == TransferPriority.FOREGROUND ? bytesLeft : 0;
     }
   }
 
@@ -72,13 +72,13 @@ public final class TransferScheduler {
     long largestWindow = (long) DOWNLOADS_PER_WINDOW * largestRequest;
     this.largestRequest = largestRequest;
     this.nanoClock = nanoClock;
-    this.downloads = new RequestQueue(new CongestionWindow(largestWindow));
-    this.uploads = new RequestQueue(new CongestionWindow(largestWindow));
+    this.downloads = new TransferRequestQueue(new CongestionWindow(largestWindow));
+    this.uploads = new TransferRequestQueue(new CongestionWindow(largestWindow));
     this.pressureAt = nanoClock.getAsLong();
   }
 
   /** The rank of a transfer of about so many bytes that starts now. */
-  public Rank rank(Priority priority, long bytes) {
+  public Rank rank(TransferPriority priority, long bytes) {
     return new Rank(priority, nanoClock.getAsLong() + bytes * NOMINAL_NANOS_PER_BYTE);
   }
 
@@ -88,13 +88,13 @@ public final class TransferScheduler {
   }
 
   /** How much one chunk should carry. */
-  public synchronized int uploadBytes(Priority priority) {
-    return priority == Priority.BACKGROUND && isBacklogged()
+  public synchronized int uploadBytes(TransferPriority priority) {
+    return priority == TransferPriority.BACKGROUND && isBacklogged()
         ? SMALLEST_REQUEST_BYTES
         : requestBytes(uploads, UPLOADS_PER_WINDOW);
   }
 
-  private int requestBytes(RequestQueue queue, int perWindow) {
+  private int requestBytes(TransferRequestQueue queue, int perWindow) {
     return Math.clamp(queue.window().bytes() / perWindow, SMALLEST_REQUEST_BYTES, largestRequest);
   }
 
@@ -109,9 +109,9 @@ public final class TransferScheduler {
     return bytes;
   }
 
-  public synchronized LinkLoad load() {
+  public synchronized NetworkLinkLoad load() {
     updatePressure();
-    return new LinkLoad(pressure);
+    return new NetworkLinkLoad(pressure);
   }
 
   /** Whether the link is slow and busy enough that compressing costs less time than it saves. */
@@ -129,19 +129,20 @@ public final class TransferScheduler {
 
   /** As {@link #download}, for a chunk. */
   public <R> CompletableFuture<R> upload(Request request, Supplier<CompletableFuture<R>> call) {
-    RequestQueue.Entry entry = enqueue(uploads, request);
+    TransferRequestQueue.Entry entry = enqueue(uploads, request);
     var _ =
-        entry.turn.completeOnTimeout(true, LONGEST_PARCEL_WAIT.toMillis(), TimeUnit.MILLISECONDS);
+        entry.turn.completeOnTimeout(true, LONGEST_CHUNK_WAIT.toMillis(), TimeUnit.MILLISECONDS);
     return run(entry, call);
   }
 
-  private synchronized RequestQueue.Entry enqueue(RequestQueue queue, Request request) {
+  private synchronized TransferRequestQueue.Entry enqueue(
+      TransferRequestQueue queue, Request request) {
     updatePressure();
     return queue.add(request);
   }
 
   private <R> CompletableFuture<R> run(
-      RequestQueue.Entry entry, Supplier<CompletableFuture<R>> call) {
+      TransferRequestQueue.Entry entry, Supplier<CompletableFuture<R>> call) {
     CompletableFuture<R> result = new CompletableFuture<>();
     var _ =
         result.whenComplete(
@@ -156,7 +157,9 @@ public final class TransferScheduler {
   }
 
   private <R> void start(
-      RequestQueue.Entry entry, Supplier<CompletableFuture<R>> call, CompletableFuture<R> result) {
+      TransferRequestQueue.Entry entry,
+      Supplier<CompletableFuture<R>> call,
+      CompletableFuture<R> result) {
     if (result.isDone()) {
       return;
     }
@@ -165,7 +168,7 @@ public final class TransferScheduler {
     try {
       CompletableFuture<R> answer = call.get();
       var _ = result.whenComplete((_, _) -> answer.cancel(false));
-      Futures.forward(
+      FutureCombinators.forward(
           answer.thenApply(
               value -> {
                 update(() -> entry.succeeded(nanoClock.getAsLong() - startedAt));
@@ -183,7 +186,7 @@ public final class TransferScheduler {
     }
   }
 
-  private synchronized Optional<RequestQueue.Entry> startNext() {
+  private synchronized Optional<TransferRequestQueue.Entry> startNext() {
     return downloads.startNext(false).or(() -> uploads.startNext(!isBacklogged()));
   }
 

@@ -4,21 +4,21 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.layout.Interval;
-import io.stowage.model.plan.Movement;
-import io.stowage.model.stage.Destination;
-import io.stowage.model.stage.Source;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskReport;
+import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.link.BlockRange;
-import io.stowage.protocol.link.Parcel;
-import io.stowage.protocol.link.WorkerLink;
-import io.stowage.worker.core.Stages.Ran;
+import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.worker.core.TestStageRunner.Ran;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.InstantSource;
@@ -45,7 +45,7 @@ class SlowLinkTest {
 
   private final Map<WorkerId, Worker> workers = new HashMap<>();
   private final NativeEngine engine = new NativeEngine(this::worker);
-  private final Stages stages = new Stages(engine, 7, ALL);
+  private final TestStageRunner stages = new TestStageRunner(engine, 7, ALL);
   private final Map<WorkerId, CompletableFuture<Void>> gates = new ConcurrentHashMap<>();
   private final Map<WorkerId, AtomicLong> fetchedBlocks = new ConcurrentHashMap<>();
   @TempDir Path folder;
@@ -53,8 +53,9 @@ class SlowLinkTest {
   @BeforeEach
   void start() {
     for (WorkerId id : ALL) {
-      Equipment equipment = new Equipment(id, folder.resolve(id.name()), 1, 64 << 20);
-      workers.put(id, new Worker(equipment, this::gated, InstantSource.system(), Observers.NONE));
+      WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(
+          id, new Worker(spec, this::gated, InstantSource.system(), OperatorObserverFactory.NONE));
     }
   }
 
@@ -69,7 +70,7 @@ class SlowLinkTest {
     CompletableFuture<Void> gate = close(B);
     var gathering = gather(gatherStage(stages.generate(ROWS, 3)));
 
-    assertThat(new Stages(engine, 8, ALL).generate(10, 1).reports()).hasSize(1);
+    assertThat(new TestStageRunner(engine, 8, ALL).generate(10, 1).reports()).hasSize(1);
     assertThat(gathering).isNotDone();
     gate.complete(null);
     assertThat(gathering.join().reports().getFirst().output().rows()).isEqualTo(ROWS);
@@ -110,7 +111,7 @@ class SlowLinkTest {
     }
     gate.completeExceptionally(new StowageException(SqlState.CONNECTION_FAILURE, "cut off"));
     assertThat(failing.join().outcomes())
-        .containsExactly(new TaskOutcome.Failed(new Fault.WorkerLost(C)));
+        .containsExactly(new TaskOutcome.Failed(new TaskFault.WorkerLost(C)));
     gates.clear();
 
     assertThat(gather(gather).join().reports().getFirst().output().rows()).isEqualTo(ROWS);
@@ -120,7 +121,7 @@ class SlowLinkTest {
   @Test
   void aWriteWaitsForTheCopyInAnotherRack() throws InterruptedException {
     CompletableFuture<Void> gate = close(B);
-    var policy = new Destination.CopyPolicy(false, List.of(C));
+    var policy = new WriteDestination.CopyPolicy(false, List.of(C));
     var writing =
         CompletableFuture.supplyAsync(
             () -> stages.write(10, 1, destination(policy)), Thread::startVirtualThread);
@@ -135,20 +136,22 @@ class SlowLinkTest {
   }
 
   private List<WorkerId> holdersAfterWriting(long attempt, boolean thirdMayWait) {
-    Stages writer = new Stages(engine, attempt, ALL);
-    writer.write(1000, 1, destination(new Destination.CopyPolicy(thirdMayWait, List.of())));
+    TestStageRunner writer = new TestStageRunner(engine, attempt, ALL);
+    writer.write(1000, 1, destination(new WriteDestination.CopyPolicy(thirdMayWait, List.of())));
     DataFile file = writer.execution().finishCopies().join().getFirst();
     file.holders().forEach(holder -> worker(holder).store().verify(file));
     return file.holders();
   }
 
-  private static Destination destination(Destination.CopyPolicy policy) {
-    return new Destination(Interval.ALL, 0, 1, List.of(B, C), List.of(), policy);
+  private static WriteDestination destination(WriteDestination.CopyPolicy policy) {
+    return new WriteDestination(RoutingInterval.ALL, 0, 1, List.of(B, C), List.of(), policy);
   }
 
   private Stage gatherStage(Ran input) {
     return stages.stage(
-        Stages.exchange(new Movement.Gather()), Optional.empty(), Map.of(0, input.pieces()));
+        TestStageRunner.exchange(new ExchangeKind.Gather()),
+        Optional.empty(),
+        Map.of(0, input.pieces()));
   }
 
   private CompletableFuture<Ran> gather(Stage stage) {
@@ -161,7 +164,7 @@ class SlowLinkTest {
             stages.run(
                 stage,
                 1,
-                _ -> stages.task(receiver, 0, Map.of(0, Source.Senders.OF_STAGE), List.of())),
+                _ -> stages.task(receiver, 0, Map.of(0, TaskInput.Senders.OF_STAGE), List.of())),
         Thread::startVirtualThread);
   }
 
@@ -177,16 +180,16 @@ class SlowLinkTest {
     return Objects.requireNonNull(workers.get(id));
   }
 
-  private WorkerLink gated(WorkerId peer) {
-    return (WorkerLink)
+  private WorkerApi gated(WorkerId peer) {
+    return (WorkerApi)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {WorkerLink.class},
+            new Class<?>[] {WorkerApi.class},
             (_, method, arguments) -> {
               var gate = gates.getOrDefault(peer, CompletableFuture.completedFuture(null));
               return switch (arguments[0]) {
-                case Parcel parcel -> gate.thenCompose(_ -> worker(peer).store(parcel));
-                case BlockRange range ->
+                case FileTransferChunk chunk -> gate.thenCompose(_ -> worker(peer).store(chunk));
+                case ShuffleBlockRange range ->
                     gate.thenCompose(_ -> worker(peer).fetch(range))
                         .whenComplete(
                             (_, _) -> fetchedFrom(peer).addAndGet(range.to() - range.from()));

@@ -1,19 +1,19 @@
 package io.stowage.worker.core;
 
-import static io.stowage.worker.core.EngineContract.faultOf;
-import static io.stowage.worker.core.EngineContract.holdersOf;
+import static io.stowage.worker.core.EngineContractSuite.faultOf;
+import static io.stowage.worker.core.EngineContractSuite.holdersOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Sort;
-import io.stowage.model.stage.Source;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.worker.core.Stages.Ran;
+import io.stowage.worker.core.TestStageRunner.Ran;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -42,10 +42,16 @@ class WorkerLimitsTest {
   private static final int ROWS = 200_000;
 
   private final Map<WorkerId, Worker> workers = new HashMap<>();
-  private final Map<WorkerId, SmallDisk> disks =
-      Map.of(A, new SmallDisk(), B, new SmallDisk(), C, new SmallDisk());
+  private final Map<WorkerId, LimitedSpaceFileSystem> disks =
+      Map.of(
+          A,
+          new LimitedSpaceFileSystem(),
+          B,
+          new LimitedSpaceFileSystem(),
+          C,
+          new LimitedSpaceFileSystem());
   private final NativeEngine engine = new NativeEngine(this::worker);
-  private final Stages stages = new Stages(engine, 7, List.of(A));
+  private final TestStageRunner stages = new TestStageRunner(engine, 7, List.of(A));
   private volatile CompletableFuture<Boolean> mayRun = CompletableFuture.completedFuture(true);
   @TempDir Path folder;
 
@@ -59,16 +65,17 @@ class WorkerLimitsTest {
 
   @BeforeEach
   void start() {
-    Observers held =
+    OperatorObserverFactory held =
         (stage, task) -> {
           mayRun.join();
-          return Observers.NONE.of(stage, task);
+          return OperatorObserverFactory.NONE.of(stage, task);
         };
     disks.forEach(
         (id, disk) -> {
-          Equipment equipment =
-              new Equipment(id, disk.at(folder.resolve(id.name())), 1, EngineContract.MEMORY);
-          workers.put(id, new Worker(equipment, this::worker, InstantSource.system(), held));
+          WorkerResourceSpec spec =
+              new WorkerResourceSpec(
+                  id, disk.at(folder.resolve(id.name())), 1, EngineContractSuite.MEMORY);
+          workers.put(id, new Worker(spec, this::worker, InstantSource.system(), held));
         });
   }
 
@@ -88,7 +95,7 @@ class WorkerLimitsTest {
   private static void assertDeclined(Ran ran, SqlState state, String reason) {
     assertThat(faultOf(ran))
         .isInstanceOfSatisfying(
-            Fault.Declined.class,
+            TaskFault.Declined.class,
             declined -> {
               assertThat(declined.state()).isEqualTo(state);
               assertThat(declined.reason()).contains(reason);
@@ -97,7 +104,8 @@ class WorkerLimitsTest {
 
   private void assertWhole(WorkerId holder, Ran written) {
     Ran scanned = stages.scan(holder, written.reports().getFirst().files());
-    assertThat(stages.numbersOf(scanned.pieces().getFirst())).isEqualTo(Stages.range(ROWS));
+    assertThat(stages.numbersOf(scanned.pieces().getFirst()))
+        .isEqualTo(TestStageRunner.range(ROWS));
   }
 
   @ParameterizedTest
@@ -138,15 +146,16 @@ class WorkerLimitsTest {
 
     leaveRoom(A, Long.MAX_VALUE);
     assertThat(stages.numbersOf(sortByDigest().pieces().getFirst()).stream().sorted())
-        .isEqualTo(Stages.range(ROWS));
+        .isEqualTo(TestStageRunner.range(ROWS));
   }
 
   private Ran sortByDigest() {
-    Sort sort = new Sort(List.of(SortKey.ascending(Stages.TEXT)), 0);
+    Sort sort = new Sort(List.of(SortKey.ascending(TestStageRunner.TEXT)), 0);
     return stages.run(
-        stages.stage(Stages.node(sort, Stages.numbers(ROWS)), Optional.empty(), Map.of()),
+        stages.stage(
+            TestStageRunner.node(sort, TestStageRunner.numbers(ROWS)), Optional.empty(), Map.of()),
         1,
-        _ -> stages.task(A, 0, Map.of(2, new Source.Stretch(0, 1)), List.of()));
+        _ -> stages.task(A, 0, Map.of(2, new TaskInput.Portion(0, 1)), List.of()));
   }
 
   @Test
@@ -159,13 +168,13 @@ class WorkerLimitsTest {
   @Test
   void aFullQueueDeclinesMoreTasksUntilItHasDrained() {
     mayRun = new CompletableFuture<>();
-    Stage stage = stages.stage(Stages.numbers(0), Optional.empty(), Map.of());
+    Stage stage = stages.stage(TestStageRunner.numbers(0), Optional.empty(), Map.of());
     var waiting =
         worker(A)
             .run(
                 stage,
                 Stream.generate(
-                        () -> stages.task(A, 0, Map.of(1, new Source.Stretch(0, 1)), List.of()))
+                        () -> stages.task(A, 0, Map.of(1, new TaskInput.Portion(0, 1)), List.of()))
                     .limit(Worker.MAX_UNFINISHED_TASKS)
                     .toList());
     assertDeclined(stages.generate(1, 1), SqlState.INSUFFICIENT_RESOURCES, "too many tasks");

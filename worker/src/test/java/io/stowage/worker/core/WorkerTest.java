@@ -1,34 +1,34 @@
 package io.stowage.worker.core;
 
-import static io.stowage.worker.core.Stages.N;
-import static io.stowage.worker.core.Stages.hash;
+import static io.stowage.worker.core.TestStageRunner.N;
+import static io.stowage.worker.core.TestStageRunner.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.plan.Exchange;
-import io.stowage.model.plan.HeldScan;
-import io.stowage.model.plan.Movement;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Values;
-import io.stowage.model.property.Delivered;
+import io.stowage.model.property.DeliveredProperties;
 import io.stowage.model.property.Distribution;
-import io.stowage.model.stage.Bytes;
-import io.stowage.model.stage.Piece;
-import io.stowage.model.stage.Source;
+import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.Fault;
-import io.stowage.protocol.engine.InputChunk;
-import io.stowage.protocol.engine.RowForm;
+import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.link.FaultException;
-import io.stowage.protocol.link.Opening;
-import io.stowage.protocol.link.Portion;
-import io.stowage.protocol.link.WorkerLink;
-import io.stowage.worker.core.Stages.Ran;
-import io.stowage.worker.slot.Slots;
+import io.stowage.protocol.link.OpenShuffleRequest;
+import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.worker.core.TestStageRunner.Ran;
+import io.stowage.worker.slot.TaskSlotPool;
 import java.lang.reflect.Proxy;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -57,9 +57,9 @@ class WorkerTest {
   private final Map<WorkerId, Worker> workers = new HashMap<>();
   private final NativeEngine engine = new NativeEngine(this::worker);
   private final List<String> calls = new CopyOnWriteArrayList<>();
-  private final Stages stages = new Stages(engine, 7, List.of(A, B));
+  private final TestStageRunner stages = new TestStageRunner(engine, 7, List.of(A, B));
   private volatile Instant now = Instant.EPOCH;
-  private volatile UnaryOperator<Portion> tampering = portion -> portion;
+  private volatile UnaryOperator<ShufflePartitionData> tampering = partitionData -> partitionData;
   @TempDir Path folder;
 
   private Worker worker(WorkerId id) {
@@ -69,8 +69,8 @@ class WorkerTest {
   @BeforeEach
   void start() {
     for (WorkerId id : List.of(A, B)) {
-      Equipment equipment = new Equipment(id, folder.resolve(id.name()), 1, 64 << 20);
-      workers.put(id, new Worker(equipment, this::tapped, () -> now, Observers.NONE));
+      WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(id, new Worker(spec, this::tapped, () -> now, OperatorObserverFactory.NONE));
     }
   }
 
@@ -80,15 +80,15 @@ class WorkerTest {
     workers.values().forEach(Worker::close);
   }
 
-  private WorkerLink tapped(WorkerId id) {
-    return (WorkerLink)
+  private WorkerApi tapped(WorkerId id) {
+    return (WorkerApi)
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {WorkerLink.class},
+            new Class<?>[] {WorkerApi.class},
             (_, method, arguments) -> {
               calls.add(method.getName());
-              return arguments[0] instanceof Opening opening
-                  ? worker(id).open(opening).thenApply(all -> all.stream().map(tampering).toList())
+              return arguments[0] instanceof OpenShuffleRequest request
+                  ? worker(id).open(request).thenApply(all -> all.stream().map(tampering).toList())
                   : method.invoke(worker(id), arguments);
             });
   }
@@ -104,7 +104,7 @@ class WorkerTest {
   @Test
   void aLargeBroadcastIsFetchedOnceHoweverManyTasksReadIt() {
     Ran input = stages.generate(200_000, 1);
-    PhysicalPlan broadcast = Stages.exchange(new Movement.Broadcast());
+    PhysicalPlan broadcast = TestStageRunner.exchange(new ExchangeKind.Broadcast());
     stages.execution().release(stages.receive(broadcast, input, Optional.empty(), 2).pieces());
     List<String> forOneTask = List.copyOf(calls);
     calls.clear();
@@ -119,7 +119,8 @@ class WorkerTest {
   void aShufflePartitionThatEndsShortIsAFault() {
     tampering =
         whole ->
-            new Portion(whole.measure(), whole.sizes().subList(0, 1), whole.blocks().subList(0, 1));
+            new ShufflePartitionData(
+                whole.measure(), whole.sizes().subList(0, 1), whole.blocks().subList(0, 1));
     assertGatherBlamesB();
   }
 
@@ -129,7 +130,8 @@ class WorkerTest {
         whole -> {
           byte[] block = whole.blocks().getFirst().array().clone();
           block[block.length / 2] ^= 1;
-          return new Portion(whole.measure(), whole.sizes(), List.of(ByteBuffer.wrap(block)));
+          return new ShufflePartitionData(
+              whole.measure(), whole.sizes(), List.of(ByteBuffer.wrap(block)));
         };
     assertGatherBlamesB();
   }
@@ -138,9 +140,10 @@ class WorkerTest {
     Ran input = stages.generate(30_000, 2);
     assertThat(
             stages
-                .receive(Stages.exchange(new Movement.Gather()), input, Optional.empty(), 1)
+                .receive(
+                    TestStageRunner.exchange(new ExchangeKind.Gather()), input, Optional.empty(), 1)
                 .outcomes())
-        .containsExactly(new TaskOutcome.Failed(new Fault.WorkerLost(B)));
+        .containsExactly(new TaskOutcome.Failed(new TaskFault.WorkerLost(B)));
   }
 
   @Test
@@ -148,23 +151,28 @@ class WorkerTest {
     List<List<Value>> padded = List.of(List.of(Value.NULL, new Value.Text("padded")));
     Stage source =
         stages.stage(
-            Stages.node(new Values(Stages.COLUMNS, padded)), Optional.of(hash(2)), Map.of());
-    Delivered routed =
-        Delivered.unordered(new Distribution.Partitioned(hash(2), List.of(N), false));
-    PhysicalPlan held = Stages.claiming(routed, Stages.node(HeldScan.whole(0, Stages.COLUMNS)));
+            TestStageRunner.node(new Values(TestStageRunner.COLUMNS, padded)),
+            Optional.of(hash(2)),
+            Map.of());
+    DeliveredProperties routed =
+        DeliveredProperties.unordered(new Distribution.Partitioned(hash(2), List.of(N), false));
+    PhysicalPlan held =
+        TestStageRunner.claiming(
+            routed, TestStageRunner.node(MaterializedScan.whole(0, TestStageRunner.COLUMNS)));
     Stage align =
         stages.stage(
-            Stages.claiming(routed, Stages.node(new Exchange(new Movement.Align()), held)),
+            TestStageRunner.claiming(
+                routed, TestStageRunner.node(new Exchange(new ExchangeKind.Align()), held)),
             Optional.of(hash(4)),
             Map.of());
     for (int half : List.of(0, 1)) {
-      Source piece =
-          new Source.Pieces(
+      TaskInput piece =
+          new TaskInput.TaskOutputs(
               stages
                   .run(
                       source,
                       1,
-                      _ -> stages.task(A, half, Map.of(0, new Source.Stretch(0, 1)), List.of()))
+                      _ -> stages.task(A, half, Map.of(0, new TaskInput.Portion(0, 1)), List.of()))
                   .pieces());
       Ran quarters =
           stages.run(align, 2, i -> stages.task(B, 2 * half + i, Map.of(0, piece), List.of()));
@@ -176,8 +184,8 @@ class WorkerTest {
 
   @Test
   void anAttemptLivesWhileItsLeaseIsRenewed() {
-    Piece piece = stages.generate(100, 1).pieces().getFirst();
-    Duration most = WorkerLink.LEASE.multipliedBy(2).dividedBy(3);
+    TaskOutput piece = stages.generate(100, 1).pieces().getFirst();
+    Duration most = WorkerApi.LEASE.multipliedBy(2).dividedBy(3);
     now = now.plus(most);
     worker(A).renew(List.of(7L)).join();
     now = now.plus(most);
@@ -187,31 +195,33 @@ class WorkerTest {
     now = now.plus(most);
     worker(A).sweep();
     assertThat(worker(A).memory().used()).isZero();
-    assertThatThrownBy(() -> stages.rows(piece)).isInstanceOf(FaultException.class);
+    assertThatThrownBy(() -> stages.rows(piece)).isInstanceOf(TaskFaultException.class);
   }
 
   @Test
   void anEndedAttemptLosesItsLoadedFilesAndRefusesLateWork() {
-    Bytes csv = Bytes.copyOf("1\ta\n".getBytes(StandardCharsets.UTF_8));
+    ImmutableBytes csv = ImmutableBytes.copyOf("1\ta\n".getBytes(StandardCharsets.UTF_8));
     stages
         .execution()
         .load(
             A,
             1,
-            Stages.FIELDS,
-            new InputChunk(csv, 1, new RowForm.Lines(false, '\t', '"', '"', "\\N", List.of())))
+            TestStageRunner.FIELDS,
+            new CopyInputChunk(
+                csv, 1, new ResultRowFormat.Lines(false, '\t', '"', '"', "\\N", List.of())))
         .join();
     assertThat(worker(A).store().inventory()).hasSize(1);
     worker(A).end(7).join();
     assertThat(worker(A).store().inventory()).isEmpty();
-    assertThat(EngineContract.faultOf(stages.generate(1, 1))).isInstanceOf(Fault.Declined.class);
+    assertThat(EngineContractSuite.faultOf(stages.generate(1, 1)))
+        .isInstanceOf(TaskFault.Declined.class);
   }
 
   @Test
   void theOldestAttemptGoesFirst() {
     List<Long> order = new CopyOnWriteArrayList<>();
     CompletableFuture<Void> gate = new CompletableFuture<>();
-    try (Slots slots = new Slots("test", 1)) {
+    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
       slots.of(0).execute(gate::join);
       List.of(9L, 3L, 5L).forEach(attempt -> slots.of(attempt).execute(() -> order.add(attempt)));
       gate.complete(null);

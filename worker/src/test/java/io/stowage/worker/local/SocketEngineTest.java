@@ -1,33 +1,33 @@
 package io.stowage.worker.local;
 
-import static io.stowage.worker.core.Stages.N;
-import static io.stowage.worker.core.Stages.hash;
+import static io.stowage.worker.core.TestStageRunner.N;
+import static io.stowage.worker.core.TestStageRunner.hash;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.model.expr.Call;
+import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.plan.Series;
-import io.stowage.model.stage.Source;
 import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.dispatch.NativeEngine;
-import io.stowage.protocol.engine.Engine;
-import io.stowage.protocol.engine.Fault;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.engine.TaskFault;
 import io.stowage.protocol.engine.TaskOutcome;
-import io.stowage.protocol.link.WorkerLink;
-import io.stowage.protocol.remote.AddressBook;
-import io.stowage.protocol.remote.RemoteWorkers;
-import io.stowage.protocol.remote.WorkerService;
-import io.stowage.protocol.rpc.Address;
-import io.stowage.protocol.rpc.Secrets;
-import io.stowage.protocol.rpc.Transport;
-import io.stowage.worker.core.EngineContract;
-import io.stowage.worker.core.Equipment;
-import io.stowage.worker.core.Observers;
-import io.stowage.worker.core.Stages;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.protocol.remote.PeerAddressCache;
+import io.stowage.protocol.remote.WorkerRpcClientPool;
+import io.stowage.protocol.remote.WorkerRpcService;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.core.EngineContractSuite;
+import io.stowage.worker.core.OperatorObserverFactory;
+import io.stowage.worker.core.TestStageRunner;
 import io.stowage.worker.core.Worker;
+import io.stowage.worker.core.WorkerResourceSpec;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -42,18 +42,19 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.junit.jupiter.api.Test;
 
 /** The same contract over sockets, and the failures that only sockets have. */
-class SocketEngineTest extends EngineContract {
-  private final Secrets secrets = Secrets.generate();
-  private final Map<WorkerId, Address> addresses = new ConcurrentHashMap<>();
+class SocketEngineTest extends EngineContractSuite {
+  private final ClusterSecrets secrets = ClusterSecrets.generate();
+  private final Map<WorkerId, NodeAddress> addresses = new ConcurrentHashMap<>();
   private final Map<WorkerId, Served> served = new HashMap<>();
-  private final Transport transport = new Transport(secrets);
-  private final RemoteWorkers workers =
-      new RemoteWorkers(transport, id -> Optional.ofNullable(addresses.get(id)));
+  private final RpcTransport transport = new RpcTransport(secrets);
+  private final WorkerRpcClientPool workers =
+      new WorkerRpcClientPool(transport, id -> Optional.ofNullable(addresses.get(id)));
   private final NativeEngine engine = new NativeEngine(workers);
 
   private volatile Duration skipped = Duration.ZERO;
 
-  private record Served(Worker worker, Transport transport, RemoteWorkers peers, AddressBook book) {
+  private record Served(
+      Worker worker, RpcTransport transport, WorkerRpcClientPool peers, PeerAddressCache book) {
     void close() {
       transport.close();
       peers.close();
@@ -62,24 +63,24 @@ class SocketEngineTest extends EngineContract {
   }
 
   @Override
-  protected Engine start() {
+  protected ExecutionEngine start() {
     WORKERS.forEach(this::serve);
     return engine;
   }
 
   private void serve(WorkerId id) {
-    Transport own = new Transport(secrets);
-    AddressBook book = new AddressBook();
-    RemoteWorkers peers = new RemoteWorkers(own, book);
-    Equipment equipment = new Equipment(id, folder.resolve(id.name()), 2, MEMORY);
+    RpcTransport own = new RpcTransport(secrets);
+    PeerAddressCache book = new PeerAddressCache();
+    WorkerRpcClientPool peers = new WorkerRpcClientPool(own, book);
+    WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 2, MEMORY);
     Worker worker =
         new Worker(
-            equipment,
+            spec,
             peers,
             () -> Instant.now().plus(id.equals(WORKERS.get(2)) ? skipped : Duration.ZERO),
-            Observers.NONE);
+            OperatorObserverFactory.NONE);
     addresses.put(
-        id, own.serve(Address.loopback(0), WorkerService.of(id, worker, book, () -> true)));
+        id, own.serve(NodeAddress.loopback(0), WorkerRpcService.of(id, worker, book, () -> true)));
     served.put(id, new Served(worker, own, peers, book));
   }
 
@@ -110,38 +111,38 @@ class SocketEngineTest extends EngineContract {
   /** As a paused process does, this port lets callers connect and then says nothing. */
   private ServerSocket silence(WorkerId id) throws IOException {
     ServerSocket socket = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
-    addresses.put(id, Address.loopback(socket.getLocalPort()));
+    addresses.put(id, NodeAddress.loopback(socket.getLocalPort()));
     return socket;
   }
 
   @Test
   void aSilentWorkerIsLostToCoordinatorAndPeersWhileALongTaskIsNot() throws IOException {
     PhysicalPlan endless =
-        Stages.node(
-            new Filter(Call.predicate(ScalarFunction.IS_NULL, N)),
-            Stages.node(new Series(N, 0, 1, 1L << 50)));
-    Task task = stages.task(WORKERS.get(3), 0, Map.of(1, new Source.Stretch(0, 1)), List.of());
+        TestStageRunner.node(
+            new Filter(FunctionCall.predicate(ScalarFunction.IS_NULL, N)),
+            TestStageRunner.node(new GenerateSeries(N, 0, 1, 1L << 50)));
+    Task task = stages.task(WORKERS.get(3), 0, Map.of(1, new TaskInput.Portion(0, 1)), List.of());
     var running =
         stages.execution().run(stages.stage(endless, Optional.empty(), Map.of()), List.of(task));
-    Stages.Ran input = stages.generate(1000, 3);
+    TestStageRunner.Ran input = stages.generate(1000, 3);
     try (ServerSocket _ = silence(WORKERS.get(2))) {
       assertThat(stages.repartition(input, hash(3), N).outcomes())
-          .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(2))));
+          .containsOnly(new TaskOutcome.Failed(new TaskFault.WorkerLost(WORKERS.get(2))));
     }
     // No message reaches it any more, so only the lease can free its output.
-    skipped = WorkerLink.LEASE;
+    skipped = WorkerApi.LEASE;
     worker(WORKERS.get(2)).sweep();
     assertThat(running).isNotDone();
     addresses.remove(WORKERS.get(3));
     assertThat(running.join())
-        .containsOnly(new TaskOutcome.Failed(new Fault.WorkerLost(WORKERS.get(3))));
+        .containsOnly(new TaskOutcome.Failed(new TaskFault.WorkerLost(WORKERS.get(3))));
   }
 
   /** As on a lossy link, or with a process that is very busy, connections open and then stall. */
   @Test
   void aWorkerWhoseConnectionsStallIsNotLost() throws IOException {
-    Stages.Ran input = stages.generate(1000, 3);
-    Address real = Objects.requireNonNull(addresses.get(WORKERS.get(2)));
+    TestStageRunner.Ran input = stages.generate(1000, 3);
+    NodeAddress real = Objects.requireNonNull(addresses.get(WORKERS.get(2)));
     try (StallingProxy proxy = new StallingProxy(real, Duration.ofSeconds(9))) {
       addresses.put(WORKERS.get(2), proxy.address());
       assertThat(stages.repartition(input, hash(2), N).bytes()).isEqualTo(input.bytes());
@@ -157,7 +158,7 @@ class SocketEngineTest extends EngineContract {
     try (ServerSocket _ = silence(silent)) {
       assertThat(faultOf(stages.write(10, List.of(silent), List.of())))
           .isInstanceOfSatisfying(
-              Fault.Declined.class,
+              TaskFault.Declined.class,
               fault -> assertThat(fault.reason()).contains("has been declared dead"));
     }
   }
@@ -174,6 +175,6 @@ class SocketEngineTest extends EngineContract {
   void aCopyIsNeverCreditedToAWorkerWhoseAddressAnotherHasTaken() {
     addresses.put(WORKERS.get(1), Objects.requireNonNull(addresses.get(WORKERS.get(2))));
     assertThat(faultOf(stages.write(10, List.of(WORKERS.get(1)), List.of())))
-        .isInstanceOf(Fault.Declined.class);
+        .isInstanceOf(TaskFault.Declined.class);
   }
 }

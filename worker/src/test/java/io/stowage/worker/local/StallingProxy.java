@@ -1,6 +1,6 @@
 package io.stowage.worker.local;
 
-import io.stowage.protocol.rpc.Address;
+import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -13,7 +13,7 @@ import java.time.Duration;
 final class StallingProxy implements AutoCloseable {
   private final ServerSocket listener = new ServerSocket(0, 50, InetAddress.getLoopbackAddress());
 
-  StallingProxy(Address target, Duration stall) throws IOException {
+  StallingProxy(NodeAddress target, Duration stall) throws IOException {
     Thread.startVirtualThread(
         () -> {
           try {
@@ -29,8 +29,8 @@ final class StallingProxy implements AutoCloseable {
         });
   }
 
-  Address address() {
-    return Address.loopback(listener.getLocalPort());
+  NodeAddress address() {
+    return NodeAddress.loopback(listener.getLocalPort());
   }
 
   private static void forward(Socket from, Socket to, Duration delay) {

@@ -3,7 +3,7 @@ package io.stowage.worker.transfer;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.link.Priority;
+import io.stowage.protocol.link.TransferPriority;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
@@ -59,11 +59,11 @@ class TransferSchedulerTest {
   @Test
   void aSmallTransferOvertakesALargeOneUntilThatIsDue() throws InterruptedException {
     List<Started> filling = fillWindow();
-    submit("large", Priority.FOREGROUND, new WorkerId("c"), 100 * MB);
+    submit("large", TransferPriority.FOREGROUND, new WorkerId("c"), 100 * MB);
     clock.set(TimeUnit.SECONDS.toNanos(1));
-    submit("early", Priority.FOREGROUND, new WorkerId("d"), MB);
+    submit("early", TransferPriority.FOREGROUND, new WorkerId("d"), MB);
     clock.set(TimeUnit.SECONDS.toNanos(11));
-    submit("late", Priority.FOREGROUND, new WorkerId("e"), MB);
+    submit("late", TransferPriority.FOREGROUND, new WorkerId("e"), MB);
 
     List<String> order = new ArrayList<>();
     for (Started request : filling.subList(0, 3)) {
@@ -76,9 +76,9 @@ class TransferSchedulerTest {
   @Test
   void aPeerThatHangsTakesOnlyHalfTheWindow() throws InterruptedException {
     for (int i = 0; i < 10; i++) {
-      submit("a", Priority.FOREGROUND, A, MB);
+      submit("a", TransferPriority.FOREGROUND, A, MB);
     }
-    submit("b", Priority.FOREGROUND, B, MB);
+    submit("b", TransferPriority.FOREGROUND, B, MB);
 
     assertThat(List.of(started.take(), started.take(), started.take()))
         .extracting(Started::name)
@@ -88,8 +88,8 @@ class TransferSchedulerTest {
 
   @Test
   void theBackgroundWaitsForABacklogWhichAlsoRaisesThePressure() throws InterruptedException {
-    submit("job", Priority.FOREGROUND, A, 100 * MB);
-    submit("third copy", Priority.BACKGROUND, B, MB);
+    submit("job", TransferPriority.FOREGROUND, A, 100 * MB);
+    submit("third copy", TransferPriority.BACKGROUND, B, MB);
     Started job = started.take();
     assertThat(started.poll(100, TimeUnit.MILLISECONDS)).isNull();
     assertThat(scheduler.reserveUnscheduled(new CompletableFuture<>())).isZero();
@@ -117,14 +117,14 @@ class TransferSchedulerTest {
   private List<Started> fillWindow() throws InterruptedException {
     List<Started> requests = new ArrayList<>();
     for (WorkerId peer : List.of(A, A, B, B)) {
-      submit("filler", Priority.FOREGROUND, peer, MB);
+      submit("filler", TransferPriority.FOREGROUND, peer, MB);
       requests.add(started.take());
     }
     return requests;
   }
 
   /** The first request, of one megabyte, of a download or of a background upload. */
-  private void submit(String name, Priority priority, WorkerId peer, long bytes) {
+  private void submit(String name, TransferPriority priority, WorkerId peer, long bytes) {
     Supplier<CompletableFuture<Void>> call =
         () -> {
           CompletableFuture<Void> answer = new CompletableFuture<>();
@@ -132,7 +132,7 @@ class TransferSchedulerTest {
           return answer;
         };
     var _ =
-        priority == Priority.FOREGROUND
+        priority == TransferPriority.FOREGROUND
             ? scheduler.download(
                 new TransferScheduler.Request(scheduler.rank(priority, bytes), peer, MB, bytes),
                 call)

@@ -1,7 +1,7 @@
 package io.stowage.acceptance.fuzz.generate;
 
-import static io.stowage.acceptance.fuzz.generate.Relation.concat;
-import static io.stowage.acceptance.fuzz.generate.Relation.list;
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
 import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
@@ -27,13 +27,14 @@ public record RandomJob(String statement, String query, boolean ordered, Optiona
    * @param counter counts a query's rows, so that no join runs away
    */
   public static RandomJob draw(
-      Dice dice, List<Table> tables, String name, ToLongFunction<String> counter) {
-    RandomQuery queries = new RandomQuery(dice, tables, counter);
-    Relation rows = queries.draw(dice.between(2, dice.oneOf(5, 8, 12, MOST_OPERATORS)));
-    int choice = dice.between(0, 9);
+      SeededRandom random, List<Table> tables, String name, ToLongFunction<String> counter) {
+    RandomQueryBuilder queries = new RandomQueryBuilder(random, tables, counter);
+    GeneratedRelation rows =
+        queries.draw(random.between(2, random.oneOf(5, 8, 12, MOST_OPERATORS)));
+    int choice = random.between(0, 9);
     if (choice == 0) {
-      Table table = dice.among(tables);
-      String query = queries.text(fitting(dice, rows, table));
+      Table table = random.among(tables);
+      String query = queries.text(fitting(random, rows, table));
       return new RandomJob(
           "INSERT INTO %s %s".formatted(table.name(), query),
           query,
@@ -41,15 +42,18 @@ public record RandomJob(String statement, String query, boolean ordered, Optiona
           Optional.of(table.name()));
     }
     boolean ordered = choice == 1 || choice >= 8;
-    String query = queries.text(ordered ? sorted(dice, rows) : rows.keeping(rows.columns()).sql());
+    String query =
+        queries.text(ordered ? sorted(random, rows) : rows.keeping(rows.columns()).sql());
     if (choice >= 6) {
       return new RandomJob(query, query, ordered, Optional.empty());
     }
     String layout =
         switch (choice) {
-          case 2 -> RandomLayout.clauses(dice, rows.keys(dice), rows.columns());
+          case 2 -> RandomLayoutClauses.clauses(random, rows.keys(random), rows.columns());
           case 3 ->
-              dice.percent(50) ? RandomLayout.sortedBy(dice, rows.order(dice), rows.columns()) : "";
+              random.percent(50)
+                  ? RandomLayoutClauses.sortedBy(random, rows.order(random), rows.columns())
+                  : "";
           default -> "";
         };
     return new RandomJob(
@@ -59,29 +63,30 @@ public record RandomJob(String statement, String query, boolean ordered, Optiona
         Optional.of(name));
   }
 
-  private static String sorted(Dice dice, Relation rows) {
-    List<Ordered> order = rows.order(dice);
-    List<Attribute> keys = order.stream().map(Ordered::column).toList();
-    Relation narrow = rows.keeping(concat(keys, dice.some(rows.columns(), dice.oneOf(0, 0, 1, 5))));
-    List<Attribute> shown =
-        dice.percent(85) ? narrow.columns() : narrow.columns().reversed().subList(0, 1);
+  private static String sorted(SeededRandom random, GeneratedRelation rows) {
+    List<GeneratedSortKey> order = rows.order(random);
+    List<GeneratedColumn> keys = order.stream().map(GeneratedSortKey::column).toList();
+    GeneratedRelation narrow =
+        rows.keeping(concat(keys, random.some(rows.columns(), random.oneOf(0, 0, 1, 5))));
+    List<GeneratedColumn> shown =
+        random.percent(85) ? narrow.columns() : narrow.columns().reversed().subList(0, 1);
     return "%s ORDER BY %s".formatted(rows.keeping(shown).sql(), list(narrow.total(order)));
   }
 
   /** A value for each of a table's fields, small enough for its type. */
-  private static String fitting(Dice dice, Relation rows, Table table) {
+  private static String fitting(SeededRandom random, GeneratedRelation rows, Table table) {
     List<String> values = new ArrayList<>();
     for (Field field : table.fields()) {
-      Family family = Family.of(field.type());
-      List<Attribute> keys =
-          rows.keys(dice).stream().filter(key -> key.family() == family).toList();
-      List<Attribute> sources = keys.isEmpty() ? rows.columnsOf(family) : keys;
-      String value = sources.isEmpty() ? "NULL" : dice.among(sources).name();
+      TypeFamily family = TypeFamily.of(field.type());
+      List<GeneratedColumn> keys =
+          rows.keys(random).stream().filter(key -> key.family() == family).toList();
+      List<GeneratedColumn> sources = keys.isEmpty() ? rows.columnsOf(family) : keys;
+      String value = sources.isEmpty() ? "NULL" : random.among(sources).name();
       boolean narrows =
-          family == Family.DECIMAL
-              || (family == Family.WHOLE && !field.type().equals(DataType.BIGINT));
+          family == TypeFamily.DECIMAL
+              || (family == TypeFamily.WHOLE && !field.type().equals(DataType.BIGINT));
       boolean fits =
-          family != Family.DECIMAL || field.type().precision() - field.type().scale() >= 4;
+          family != TypeFamily.DECIMAL || field.type().precision() - field.type().scale() >= 4;
       values.add(
           "CAST(%s AS %s)"
               .formatted(

@@ -20,53 +20,54 @@ public record RandomTable(List<Field> fields, List<String> loads, List<List<Inte
   private static final String WIDE_NUMBER = Long.toString((1L << 32) + 1);
 
   /** A table with a column of the {@code common} family, which the others have too. */
-  public static RandomTable draw(Dice dice, Family common) {
+  public static RandomTable draw(SeededRandom random, TypeFamily common) {
     List<Field> fields =
         List.of(
-            new Field("id", Family.WHOLE.anyType(dice)),
-            new Field("a", Family.WHOLE.anyType(dice)),
-            new Field("b", Family.WHOLE.anyType(dice)),
-            new Field("c", common.anyType(dice)),
-            new Field("d", dice.among(List.of(Family.values())).anyType(dice)));
-    int rows = dice.between(0, dice.oneOf(0, 3, 10, 10, 40, 40, 150, 150, 150, 600, 600, 2500));
-    List<List<String>> columns = new ArrayList<>(List.of(uniqueValues(dice, rows)));
-    fields.stream().skip(1).forEach(field -> columns.add(values(dice, field.type(), rows)));
-    boolean unique = dice.percent(70);
+            new Field("id", TypeFamily.WHOLE.anyType(random)),
+            new Field("a", TypeFamily.WHOLE.anyType(random)),
+            new Field("b", TypeFamily.WHOLE.anyType(random)),
+            new Field("c", common.anyType(random)),
+            new Field("d", random.among(List.of(TypeFamily.values())).anyType(random)));
+    int rows = random.between(0, random.oneOf(0, 3, 10, 10, 40, 40, 150, 150, 150, 600, 600, 2500));
+    List<List<String>> columns = new ArrayList<>(List.of(uniqueValues(random, rows)));
+    fields.stream().skip(1).forEach(field -> columns.add(values(random, field.type(), rows)));
+    boolean unique = random.percent(70);
     List<StringBuilder> loads =
-        Stream.generate(StringBuilder::new).limit(dice.oneOf(1, 1, 2, 3)).toList();
+        Stream.generate(StringBuilder::new).limit(random.oneOf(1, 1, 2, 3)).toList();
     for (int row = 0; row < rows; row++) {
       int index = row;
       String line =
           columns.stream().map(column -> column.get(index)).collect(joining(",", "", "\n"));
-      dice.among(loads).append(line.repeat(!unique && dice.percent(20) ? 2 : 1));
+      random.among(loads).append(line.repeat(!unique && random.percent(20) ? 2 : 1));
     }
     return new RandomTable(
         fields,
         loads.stream().map(StringBuilder::toString).toList(),
-        unique ? List.of(dice.percent(80) ? List.of(0) : List.of(0, 1)) : List.of());
+        unique ? List.of(random.percent(80) ? List.of(0) : List.of(0, 1)) : List.of());
   }
 
   /** One NULL is still unique, but looks like an outer join's padding. */
-  private static List<String> uniqueValues(Dice dice, int rows) {
-    boolean oneNull = dice.percent(40);
-    return dice.shuffled(
+  private static List<String> uniqueValues(SeededRandom random, int rows) {
+    boolean oneNull = random.percent(40);
+    return random.shuffled(
         IntStream.range(0, rows)
-            .mapToObj(n -> oneNull && n == 0 ? "" : Family.WHOLE.text(n))
+            .mapToObj(n -> oneNull && n == 0 ? "" : TypeFamily.WHOLE.text(n))
             .toList());
   }
 
-  private static List<String> values(Dice dice, DataType type, int rows) {
-    int distinct = dice.oneOf(2, 5, 10, 10, 30, 30, rows + 1);
-    int nulls = dice.oneOf(0, 0, 5, 5, 20, 20, 60, dice.percent(20) ? 100 : 0);
-    int hot = dice.oneOf(0, 0, 0, 50, 85);
-    int hotValue = dice.between(0, 6);
+  private static List<String> values(SeededRandom random, DataType type, int rows) {
+    int distinct = random.oneOf(2, 5, 10, 10, 30, 30, rows + 1);
+    int nulls = random.oneOf(0, 0, 5, 5, 20, 20, 60, random.percent(20) ? 100 : 0);
+    int hot = random.oneOf(0, 0, 0, 50, 85);
+    int hotValue = random.between(0, 6);
     List<String> values = new ArrayList<>();
     for (int row = 0; row < rows; row++) {
       String text =
-          type.equals(DataType.BIGINT) && dice.percent(1)
+          type.equals(DataType.BIGINT) && random.percent(1)
               ? WIDE_NUMBER
-              : Family.of(type).text(dice.percent(hot) ? hotValue : dice.between(0, distinct - 1));
-      values.add(dice.percent(nulls) ? "" : '"' + text.replace("\"", "\"\"") + '"');
+              : TypeFamily.of(type)
+                  .text(random.percent(hot) ? hotValue : random.between(0, distinct - 1));
+      values.add(random.percent(nulls) ? "" : '"' + text.replace("\"", "\"\"") + '"');
     }
     return values;
   }

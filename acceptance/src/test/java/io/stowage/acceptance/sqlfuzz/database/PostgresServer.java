@@ -1,7 +1,7 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
 import com.google.common.io.Resources;
-import io.stowage.bench.reference.Scratch;
+import io.stowage.bench.reference.TemporaryFolder;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
@@ -51,7 +51,8 @@ public final class PostgresServer implements AutoCloseable {
       """;
 
   private final Path programs;
-  private final Scratch scratch = Scratch.in(Path.of(System.getProperty("java.io.tmpdir")));
+  private final TemporaryFolder scratch =
+      TemporaryFolder.in(Path.of(System.getProperty("java.io.tmpdir")));
   private final Path data = scratch.folder().resolve("data");
   private final boolean isRoot = System.getProperty("user.name").equals("root");
   private final String password = UUID.randomUUID().toString();

@@ -22,7 +22,7 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
     }
   }
 
-  public Answer ask(String sql) {
+  public QueryAnswer ask(String sql) {
     try (Statement statement = connection.createStatement();
         ResultSet result = statement.executeQuery(sql)) {
       int width = result.getMetaData().getColumnCount();
@@ -34,29 +34,29 @@ public record ReferenceDatabase(Connection connection) implements AutoCloseable 
         }
         rows.add(row.toString());
       }
-      return new Answer.Rows(rows);
+      return new QueryAnswer.Rows(rows);
     } catch (SQLException e) {
-      return Answer.Failure.of(e);
+      return QueryAnswer.Failure.of(e);
     }
   }
 
   /** Asks in a transaction of its own that starts with another statement, such as a SET LOCAL. */
-  public Answer askAfter(String preparation, String sql) {
+  public QueryAnswer askAfter(String preparation, String sql) {
     try (Statement statement = connection.createStatement()) {
       statement.execute("BEGIN; " + preparation);
-      Answer answer = ask(sql);
+      QueryAnswer answer = ask(sql);
       statement.execute("ROLLBACK");
       return answer;
     } catch (SQLException e) {
-      return Answer.Failure.of(e);
+      return QueryAnswer.Failure.of(e);
     }
   }
 
   private static String cell(@Nullable Object value) {
     return switch (value) {
-      case null -> Answer.cell(null, false);
-      case Boolean truth -> Answer.cell(truth ? "t" : "f", false);
-      default -> Answer.cell(value.toString(), value instanceof Number);
+      case null -> QueryAnswer.cell(null, false);
+      case Boolean truth -> QueryAnswer.cell(truth ? "t" : "f", false);
+      default -> QueryAnswer.cell(value.toString(), value instanceof Number);
     };
   }
 

@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.network.SharedLink;
+import io.stowage.bench.network.SharedCappedLink;
 import java.io.IOException;
 
 /**
@@ -11,12 +11,12 @@ public final class CongestedLink implements AutoCloseable {
   private static final double MEGABITS = 10;
   private static final int COMPETING_STREAMS = 32;
 
-  private final SharedLink link = new SharedLink(MEGABITS);
-  private final CompetingTraffic traffic;
+  private final SharedCappedLink link = new SharedCappedLink(MEGABITS);
+  private final CompetingTcpTraffic traffic;
 
   public CongestedLink() throws IOException {
     link.cap();
-    traffic = new CompetingTraffic(COMPETING_STREAMS);
+    traffic = new CompetingTcpTraffic(COMPETING_STREAMS);
   }
 
   /** Evidence that the link has been congested so far, or the empty string if there is none. */

@@ -1,4 +1,4 @@
-// The queries of PostgreSQL. Tokens come from io.stowage.sql.text.Lexer, by way of GrammarTokens.
+// The queries of PostgreSQL. Tokens come from io.stowage.sql.lexer.SqlLexer, by way of GrammarTokens.
 //
 // A few tokens of lookahead decide every choice, so that parsing takes linear time. To keep it so, a
 // parenthesis around a query is a token of its own, and a word with a syntax of its own, such as

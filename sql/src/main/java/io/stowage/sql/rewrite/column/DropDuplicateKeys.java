@@ -5,18 +5,18 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.DraftPlan;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -25,28 +25,35 @@ import java.util.Set;
 public final class DropDuplicateKeys {
   private DropDuplicateKeys() {}
 
-  public static Node apply(Node node) {
+  public static DraftPlan apply(DraftPlan node) {
     return switch (node.operator()) {
       case Join join ->
-          Node.join(join.kind(), distinct(join.keys()), join.residual(), node.inputs());
+          DraftPlan.join(join.kind(), distinct(join.keys()), join.residual(), node.inputs());
       case Aggregate aggregate ->
           node.with(Aggregate.of(aggregate.keys().stream().distinct().toList(), aggregate.calls()));
       case Window window -> node.with(window(window));
       case Limit limit ->
           node.with(new Limit(after(List.of(), limit.order()), limit.offset(), limit.count()));
-      case Result result ->
+      case ResultSink result ->
           node.with(
-              new Result(result.fields(), result.columns(), after(List.of(), result.order())));
-      case Write write ->
+              new ResultSink(result.fields(), result.columns(), after(List.of(), result.order())));
+      case LogicalWrite write ->
           node.with(
-              new Write(
+              new LogicalWrite(
                   write.table(),
                   write.fields(),
                   write.columns(),
-                  write.spread(),
+                  write.partitioning(),
                   write.sortedBy(),
                   after(List.of(), write.orderBy())));
-      case Scan _, HeldScan _, Values _, Series _, Filter _, Project _, Expand _, UnionAll _ ->
+      case Scan _,
+          MaterializedScan _,
+          Values _,
+          GenerateSeries _,
+          Filter _,
+          Project _,
+          Expand _,
+          UnionAll _ ->
           node;
     };
   }

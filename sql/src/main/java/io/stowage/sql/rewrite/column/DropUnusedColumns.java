@@ -6,23 +6,23 @@ import io.stowage.model.expr.WindowCall;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.sql.rewrite.draft.Node;
-import io.stowage.sql.rewrite.draft.Reads;
-import io.stowage.sql.rewrite.join.MakeAntiJoin;
-import io.stowage.sql.rewrite.scalar.ColumnSet;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.draft.OperatorExpressions;
+import io.stowage.sql.rewrite.join.ConvertLeftJoinToAntiJoin;
+import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -31,34 +31,36 @@ import java.util.function.Function;
 public final class DropUnusedColumns {
   private DropUnusedColumns() {}
 
-  public static Node apply(Node root) {
-    return prune(root, ColumnSet.EMPTY);
+  public static DraftPlan apply(DraftPlan root) {
+    return prune(root, ColumnIdSet.EMPTY);
   }
 
-  private static Node prune(Node original, ColumnSet wanted) {
-    Node node = MakeAntiJoin.apply(original, wanted);
+  private static DraftPlan prune(DraftPlan original, ColumnIdSet wanted) {
+    DraftPlan node = ConvertLeftJoinToAntiJoin.apply(original, wanted);
     LogicalOperator operator = narrow(node.operator(), wanted);
     if ((operator instanceof Project project && project.assignments().isEmpty())
         || (operator instanceof Window window && window.calls().isEmpty())) {
       return prune(node.input(), wanted);
     }
     if (operator.equals(Aggregate.of(List.of(), List.of()))) {
-      return Node.of(new Values(List.of(), List.of(List.of())), List.of());
+      return DraftPlan.of(new Values(List.of(), List.of(List.of())), List.of());
     }
-    ColumnSet below = wanted.plus(Reads.of(operator));
-    return Node.of(operator, node.inputs().stream().map(input -> prune(input, below)).toList());
+    ColumnIdSet below = wanted.plus(OperatorExpressions.of(operator));
+    return DraftPlan.of(
+        operator, node.inputs().stream().map(input -> prune(input, below)).toList());
   }
 
-  private static LogicalOperator narrow(LogicalOperator operator, ColumnSet wanted) {
+  private static LogicalOperator narrow(LogicalOperator operator, ColumnIdSet wanted) {
     return switch (operator) {
       case Scan scan -> {
         Selection kept = new Selection(scan.columns(), wanted.plus(List.of(scan.filter())));
         yield new Scan(
             scan.table(), kept.of(scan.columns()), kept.of(scan.fields()), scan.filter());
       }
-      case HeldScan scan -> {
+      case MaterializedScan scan -> {
         Selection kept = new Selection(scan.columns(), wanted);
-        yield new HeldScan(scan.held(), kept.of(scan.columns()), kept.of(scan.positions()));
+        yield new MaterializedScan(
+            scan.outputId(), kept.of(scan.columns()), kept.of(scan.positions()));
       }
       case Values values -> {
         Selection kept = new Selection(values.columns(), wanted);
@@ -81,16 +83,16 @@ public final class DropUnusedColumns {
               window.order(),
               those(window.calls(), WindowCall::output, wanted),
               window.rankLimit());
-      case Series _, Filter _, Join _, Limit _, Result _, Write _ -> operator;
+      case GenerateSeries _, Filter _, Join _, Limit _, ResultSink _, LogicalWrite _ -> operator;
     };
   }
 
-  private static <T> List<T> those(List<T> items, Function<T, Column> output, ColumnSet wanted) {
+  private static <T> List<T> those(List<T> items, Function<T, Column> output, ColumnIdSet wanted) {
     return items.stream().filter(item -> wanted.contains(output.apply(item))).toList();
   }
 
   /** Picks, from lists that run parallel to {@code columns}, the entries of the wanted ones. */
-  private record Selection(List<Column> columns, ColumnSet wanted) {
+  private record Selection(List<Column> columns, ColumnIdSet wanted) {
     <T> List<T> of(List<T> parallel) {
       List<T> kept = new ArrayList<>();
       for (int i = 0; i < columns.size(); i++) {

@@ -4,9 +4,9 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.UnionAll;
-import io.stowage.sql.rewrite.draft.FreshColumns;
-import io.stowage.sql.rewrite.draft.Node;
-import io.stowage.sql.rewrite.draft.Renaming;
+import io.stowage.sql.rewrite.draft.ColumnRenaming;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.draft.UnusedColumnIds;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,13 +17,13 @@ import java.util.stream.Stream;
  * nested unions are merged.
  */
 public final class FlattenUnions {
-  private final FreshColumns fresh;
+  private final UnusedColumnIds fresh;
 
-  public FlattenUnions(FreshColumns fresh) {
+  public FlattenUnions(UnusedColumnIds fresh) {
     this.fresh = fresh;
   }
 
-  public Node apply(Node node) {
+  public DraftPlan apply(DraftPlan node) {
     if (node.operator() instanceof Project project
         && node.input().operator() instanceof UnionAll union) {
       return computeInInputs(project, union, node.input().inputs());
@@ -31,11 +31,11 @@ public final class FlattenUnions {
     return node.operator() instanceof UnionAll union ? flatten(union, node.inputs()) : node;
   }
 
-  private Node computeInInputs(Project project, UnionAll union, List<Node> inputs) {
-    List<Node> extended = new ArrayList<>();
+  private DraftPlan computeInInputs(Project project, UnionAll union, List<DraftPlan> inputs) {
+    List<DraftPlan> extended = new ArrayList<>();
     List<List<Column>> sources = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
-      Renaming toInput = Renaming.between(union.columns(), union.sources().get(i));
+      ColumnRenaming toInput = ColumnRenaming.between(union.columns(), union.sources().get(i));
       List<Assignment> copies =
           project.assignments().stream()
               .map(
@@ -47,7 +47,7 @@ public final class FlattenUnions {
       extended.add(inputs.get(i).extended(copies));
       sources.add(plusAssigned(union.sources().get(i), copies));
     }
-    return Node.of(
+    return DraftPlan.of(
         new UnionAll(plusAssigned(union.columns(), project.assignments()), sources), extended);
   }
 
@@ -55,8 +55,8 @@ public final class FlattenUnions {
     return Stream.concat(columns.stream(), assignments.stream().map(Assignment::column)).toList();
   }
 
-  private static Node flatten(UnionAll union, List<Node> inputs) {
-    List<Node> flat = new ArrayList<>();
+  private static DraftPlan flatten(UnionAll union, List<DraftPlan> inputs) {
+    List<DraftPlan> flat = new ArrayList<>();
     List<List<Column>> sources = new ArrayList<>();
     for (int i = 0; i < inputs.size(); i++) {
       List<Column> outer = union.sources().get(i);
@@ -65,12 +65,13 @@ public final class FlattenUnions {
         nested
             .sources()
             .forEach(
-                inner -> sources.add(Renaming.between(nested.columns(), inner).columns(outer)));
+                inner ->
+                    sources.add(ColumnRenaming.between(nested.columns(), inner).columns(outer)));
       } else {
         flat.add(inputs.get(i));
         sources.add(outer);
       }
     }
-    return Node.of(new UnionAll(union.columns(), sources), flat);
+    return DraftPlan.of(new UnionAll(union.columns(), sources), flat);
   }
 }

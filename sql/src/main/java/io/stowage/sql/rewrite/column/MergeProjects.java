@@ -3,10 +3,10 @@ package io.stowage.sql.rewrite.column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.sql.rewrite.draft.Node;
-import io.stowage.sql.rewrite.draft.Reads;
-import io.stowage.sql.rewrite.scalar.Definitions;
-import io.stowage.sql.rewrite.scalar.Simplifier;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.draft.OperatorExpressions;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import io.stowage.sql.rewrite.scalar.ProjectionInliner;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -17,13 +17,13 @@ import java.util.Optional;
 public final class MergeProjects {
   private MergeProjects() {}
 
-  public static Node apply(Node node) {
+  public static DraftPlan apply(DraftPlan node) {
     if (!(node.operator() instanceof Project upper)
         || !(node.input().operator() instanceof Project lower)) {
       return node;
     }
-    Definitions definitions = new Definitions(lower.assignments());
-    if (definitions.repeatsWork(Reads.of(upper))) {
+    ProjectionInliner definitions = new ProjectionInliner(lower.assignments());
+    if (definitions.repeatsWork(OperatorExpressions.of(upper))) {
       return node;
     }
     List<Assignment> merged = new ArrayList<>(lower.assignments());
@@ -32,7 +32,7 @@ public final class MergeProjects {
       if (inlined.isEmpty()) {
         return node;
       }
-      merged.add(new Assignment(assignment.column(), Simplifier.value(inlined.get())));
+      merged.add(new Assignment(assignment.column(), ExpressionSimplifier.value(inlined.get())));
     }
     return node.input().input().extended(merged);
   }

@@ -6,20 +6,20 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.DraftPlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,13 +33,13 @@ import java.util.function.UnaryOperator;
 public final class PropagateConstants {
   private PropagateConstants() {}
 
-  public static Node apply(Node root) {
+  public static DraftPlan apply(DraftPlan root) {
     return propagate(root, new HashMap<>());
   }
 
   /** Adds to {@code constants} the columns that have one value in all the rows of the node. */
-  private static Node propagate(Node original, Map<Column, Literal> constants) {
-    Node node = original.mapInputs(input -> propagate(input, constants));
+  private static DraftPlan propagate(DraftPlan original, Map<Column, Literal> constants) {
+    DraftPlan node = original.mapInputs(input -> propagate(input, constants));
     UnaryOperator<Expr> inlined =
         expr ->
             constants.isEmpty()
@@ -64,24 +64,24 @@ public final class PropagateConstants {
       }
       case Join join -> {
         Expr residual = inlined.apply(join.residual());
-        for (Side side : Side.values()) {
+        for (JoinSide side : JoinSide.values()) {
           if (join.kind().pads(side)) {
             constants.keySet().removeIf(node.input(side).visible()::contains);
           }
         }
-        yield Node.join(join.kind(), join.keys(), residual, node.inputs());
+        yield DraftPlan.join(join.kind(), join.keys(), residual, node.inputs());
       }
       case Scan _,
-          HeldScan _,
+          MaterializedScan _,
           Values _,
-          Series _,
+          GenerateSeries _,
           Expand _,
           Aggregate _,
           Window _,
           Limit _,
           UnionAll _,
-          Result _,
-          Write _ ->
+          ResultSink _,
+          LogicalWrite _ ->
           node;
     };
   }

@@ -5,21 +5,21 @@ import io.stowage.model.expr.Literal;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
-import io.stowage.model.plan.Side;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.DraftPlan;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -27,10 +27,10 @@ import java.util.stream.IntStream;
 public final class PropagateEmptyInputs {
   private PropagateEmptyInputs() {}
 
-  public static Node apply(Node node) {
+  public static DraftPlan apply(DraftPlan node) {
     return switch (node.operator()) {
-      case Scan _, HeldScan _, Values _, Result _, Write _ -> node;
-      case Series series -> emptiedIf(series.count() == 0, node);
+      case Scan _, MaterializedScan _, Values _, ResultSink _, LogicalWrite _ -> node;
+      case GenerateSeries series -> emptiedIf(series.count() == 0, node);
       case Filter _, Project _, Expand _, Window _ -> emptiedIf(node.input().isEmpty(), node);
       case Limit limit -> emptiedIf(limit.count() == 0 || node.input().isEmpty(), node);
       case Aggregate aggregate ->
@@ -40,13 +40,13 @@ public final class PropagateEmptyInputs {
     };
   }
 
-  private static Node emptiedIf(boolean empty, Node node) {
+  private static DraftPlan emptiedIf(boolean empty, DraftPlan node) {
     return empty ? node.emptied() : node;
   }
 
-  private static Node join(JoinKind kind, Node node) {
-    for (Side side : Side.values()) {
-      Node other = node.input(side.other());
+  private static DraftPlan join(JoinKind kind, DraftPlan node) {
+    for (JoinSide side : JoinSide.values()) {
+      DraftPlan other = node.input(side.other());
       if (node.input(side).isEmpty()) {
         if (!kind.keepsUnmatched(side.other()) || other.isEmpty()) {
           return node.emptied();
@@ -59,13 +59,13 @@ public final class PropagateEmptyInputs {
     return node;
   }
 
-  private static Node union(UnionAll union, Node node) {
+  private static DraftPlan union(UnionAll union, DraftPlan node) {
     List<Integer> live =
         IntStream.range(0, node.inputs().size())
             .filter(i -> !node.inputs().get(i).isEmpty())
             .boxed()
             .toList();
-    List<Node> inputs = live.stream().map(node.inputs()::get).toList();
+    List<DraftPlan> inputs = live.stream().map(node.inputs()::get).toList();
     List<List<Column>> sources = live.stream().map(union.sources()::get).toList();
     List<Column> columns = union.columns();
     return switch (live.size()) {
@@ -77,7 +77,7 @@ public final class PropagateEmptyInputs {
                   IntStream.range(0, columns.size())
                       .mapToObj(i -> new Assignment(columns.get(i), sources.getFirst().get(i)))
                       .toList());
-      default -> Node.of(new UnionAll(columns, sources), inputs);
+      default -> DraftPlan.of(new UnionAll(columns, sources), inputs);
     };
   }
 }

@@ -3,26 +3,26 @@ package io.stowage.sql.rewrite.filter;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
-import io.stowage.model.plan.HeldScan;
+import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Project.Assignment;
-import io.stowage.model.plan.Result;
+import io.stowage.model.plan.ResultSink;
 import io.stowage.model.plan.Scan;
-import io.stowage.model.plan.Series;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
-import io.stowage.model.plan.Write;
-import io.stowage.sql.rewrite.draft.Node;
-import io.stowage.sql.rewrite.scalar.Simplifier;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 
 /** Folds constants and simplifies conditions in one operator. */
 public final class SimplifyExpressions {
   private SimplifyExpressions() {}
 
-  public static Node apply(Node node) {
+  public static DraftPlan apply(DraftPlan node) {
     return switch (node.operator()) {
       case Scan scan ->
           node.with(
@@ -30,27 +30,33 @@ public final class SimplifyExpressions {
                   scan.table(),
                   scan.columns(),
                   scan.fields(),
-                  Simplifier.condition(scan.filter())));
+                  ExpressionSimplifier.condition(scan.filter())));
       case Filter filter ->
-          node.input().filtered(Simplifier.condition(filter.condition()).conjuncts());
+          node.input().filtered(ExpressionSimplifier.condition(filter.condition()).conjuncts());
       case Join join ->
-          Node.join(join.kind(), join.keys(), Simplifier.condition(join.residual()), node.inputs());
+          DraftPlan.join(
+              join.kind(),
+              join.keys(),
+              ExpressionSimplifier.condition(join.residual()),
+              node.inputs());
       case Project project ->
           node.input()
               .extended(
                   project.assignments().stream()
-                      .map(one -> new Assignment(one.column(), Simplifier.value(one.value())))
+                      .map(
+                          one ->
+                              new Assignment(one.column(), ExpressionSimplifier.value(one.value())))
                       .toList());
-      case HeldScan _,
+      case MaterializedScan _,
           Values _,
-          Series _,
+          GenerateSeries _,
           Expand _,
           Aggregate _,
           Window _,
           Limit _,
           UnionAll _,
-          Result _,
-          Write _ ->
+          ResultSink _,
+          LogicalWrite _ ->
           node;
     };
   }

@@ -2,7 +2,7 @@ package io.stowage.sql.rewrite.order;
 
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.Project;
-import io.stowage.sql.rewrite.draft.Node;
+import io.stowage.sql.rewrite.draft.DraftPlan;
 import java.util.Collections;
 import java.util.Optional;
 
@@ -12,7 +12,7 @@ import java.util.Optional;
 public final class MergeLimits {
   private MergeLimits() {}
 
-  public static Node apply(Node node) {
+  public static DraftPlan apply(DraftPlan node) {
     if (!(node.operator() instanceof Limit limit)) {
       return node;
     }
@@ -20,7 +20,7 @@ public final class MergeLimits {
     return idle ? node.input() : into(node.input(), limit).orElse(node);
   }
 
-  private static Optional<Node> into(Node node, Limit upper) {
+  private static Optional<DraftPlan> into(DraftPlan node, Limit upper) {
     if (node.operator() instanceof Project) {
       return into(node.input(), upper).map(node::withInput);
     }

@@ -1,0 +1,108 @@
+package io.stowage.acceptance.fuzz;
+
+import static java.util.stream.Collectors.joining;
+
+import io.stowage.acceptance.fuzz.check.PlanAdaptationDetector;
+import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
+import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TopNPerGroup;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.stream.Stream;
+
+/**
+ * Counts how often a run of the fuzzer exercised each operator and adaptation, so that it cannot
+ * pass by testing nothing.
+ */
+final class FuzzCoverageCounts {
+  static final String JOBS = "jobs";
+  static final String WITH_ROWS = "runs that gave rows";
+  static final String TASKS_REPEATED = "runs that repeated tasks after a crash";
+  static final String NEW_ATTEMPTS = "runs that needed a new attempt";
+  static final String DEPENDENT_KEYS = "plans with dependent keys";
+  static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
+  static final String PICKED_ROWS = "plans that pick rows in place of a sort";
+
+  private static final int JOBS_PER_REPORT = 2500;
+
+  private final Map<String, Long> counts = new ConcurrentSkipListMap<>();
+
+  static String nameOf(PlanAdaptationKind adaptation, boolean belowSkippedExchange) {
+    return "runs with " + adaptation + (belowSkippedExchange ? " below a skipped exchange" : "");
+  }
+
+  void countJob() {
+    long jobs = counts.merge(JOBS, 1L, Long::sum);
+    if (jobs % JOBS_PER_REPORT == 0) {
+      System.out.printf("%,d jobs have passed%n", jobs);
+    }
+  }
+
+  void count(FuzzJobOutcome outcome) {
+    add("runs", true);
+    add(WITH_ROWS, outcome.run().metrics().outputRows() > 0);
+    add(TASKS_REPEATED, outcome.crashed() && outcome.run().metrics().retries() > 0);
+    add(NEW_ATTEMPTS, outcome.attempts() > 1);
+    add(
+        DEPENDENT_KEYS,
+        outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::hasDependentKeys));
+    add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
+    add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
+    PlanAdaptationDetector.of(outcome)
+        .forEach(
+            observed -> add(nameOf(observed.adaptation(), observed.belowSkippedExchange()), true));
+    outcome
+        .run()
+        .plan()
+        .nodes()
+        .map(node -> node.operator().getClass().getSimpleName())
+        .distinct()
+        .forEach(operator -> add("plans with " + operator, true));
+  }
+
+  private static boolean hasDependentKeys(PhysicalPlan node) {
+    return node.operator() instanceof HashAggregate(Aggregate hashed)
+        ? !hashed.dependent().isEmpty()
+        : node.operator() instanceof StreamAggregate stream
+            && !stream.aggregate().dependent().isEmpty();
+  }
+
+  private static List<Scan> scans(JobPlan plan) {
+    return plan.nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof TableScan table
+                    ? Stream.of(table.scan())
+                    : Stream.empty())
+        .toList();
+  }
+
+  private static boolean picksRows(PhysicalPlan node) {
+    return node.operator() instanceof TopNPerGroup && !node.delivered().order().isEmpty();
+  }
+
+  long of(String name) {
+    return counts.getOrDefault(name, 0L);
+  }
+
+  private void add(String name, boolean happened) {
+    if (happened) {
+      counts.merge(name, 1L, Long::sum);
+    }
+  }
+
+  @Override
+  public String toString() {
+    return counts.entrySet().stream()
+        .map(count -> "%,9d %s".formatted(count.getValue(), count.getKey()))
+        .collect(joining("\n"));
+  }
+}

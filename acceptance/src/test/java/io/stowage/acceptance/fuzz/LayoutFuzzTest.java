@@ -1,0 +1,39 @@
+package io.stowage.acceptance.fuzz;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The short run of the fuzzer. For a long one: {@code scripts/fuzz FIRST_SEED JOBS}. */
+class LayoutFuzzTest {
+  private static final int JOBS = 2000;
+
+  @Test
+  void randomJobsAgreeWithDuckDbAndKeepEveryPromise() {
+    LayoutFuzzer fuzzer = new LayoutFuzzer(3);
+    fuzzer.run(0, JOBS, Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
+
+    assertThat(fuzzer.failures()).isEmpty();
+    FuzzCoverageCounts coverage = fuzzer.coverage();
+    assertThat(coverage.of(FuzzCoverageCounts.JOBS)).isEqualTo(JOBS);
+    assertThat(coverage.of(FuzzCoverageCounts.WITH_ROWS)).isGreaterThan(2L * JOBS);
+    List<String> events =
+        new ArrayList<>(
+            List.of(
+                FuzzCoverageCounts.TASKS_REPEATED,
+                FuzzCoverageCounts.NEW_ATTEMPTS,
+                FuzzCoverageCounts.DEPENDENT_KEYS,
+                FuzzCoverageCounts.PICKED_ROWS,
+                FuzzCoverageCounts.NARROWED_SCANS));
+    for (PlanAdaptationKind adaptation : PlanAdaptationKind.values()) {
+      events.add(FuzzCoverageCounts.nameOf(adaptation, false));
+      events.add(FuzzCoverageCounts.nameOf(adaptation, true));
+    }
+    assertThat(events)
+        .as("what must have happened, in%n%s", coverage)
+        .allMatch(event -> coverage.of(event) > 0);
+  }
+}

@@ -1,0 +1,125 @@
+package io.stowage.acceptance.fuzz.generate;
+
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.definitions;
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+
+/**
+ * Puts a random operator with one input, such as a filter, an aggregate or a window, on top of a
+ * relation.
+ */
+record UnaryOperatorGenerator(SeededRandom random, ScalarExpressionGenerator scalars) {
+  GeneratedRelation any(GeneratedRelation input) {
+    return switch (random.between(0, 16)) {
+      case 0, 1, 2 -> input.where(scalars.condition(input));
+      case 3, 4, 5, 6 -> project(input);
+      case 7, 8, 9, 10 -> aggregate(input);
+      case 11 -> distinct(input);
+      case 12 -> groupingSets(input);
+      case 13, 14, 15 -> new WindowOperatorGenerator(random, scalars).over(input);
+      default -> limit(input);
+    };
+  }
+
+  /**
+   * Adds a computed column. The key hints move to it, whether or not the expression preserves the
+   * layout.
+   */
+  private GeneratedRelation project(GeneratedRelation input) {
+    GeneratedColumn key = random.among(input.keys(random));
+    ScalarExpressionGenerator.TypedExpression value = scalars.variation(key, input);
+    GeneratedColumn column = scalars.fresh(value.family());
+    GeneratedRelation extended =
+        input.extended(
+            new LinkedHashMap<>(Map.of(column, value.sql())),
+            random.percent(75) ? input.keyHints().renamed(Map.of(key, column)) : input.keyHints());
+    List<GeneratedColumn> others =
+        extended.columns().stream().filter(other -> !other.equals(key)).toList();
+    return random.percent(40) ? extended : extended.keeping(others);
+  }
+
+  private GeneratedRelation aggregate(GeneratedRelation input) {
+    List<GeneratedColumn> keys = random.percent(8) ? List.of() : input.keys(random);
+    SequencedMap<GeneratedColumn, String> calls = calls(input);
+    String sql =
+        keys.isEmpty()
+            ? "SELECT %s FROM %s".formatted(definitions(calls), input.from())
+            : "SELECT %1$s, %2$s FROM %3$s GROUP BY %1$s"
+                .formatted(list(keys), definitions(calls), input.from());
+    return new GeneratedRelation(
+        sql + (random.percent(12) ? " HAVING count(*) %s 2".formatted(scalars.inequality()) : ""),
+        concat(keys, calls.keySet()),
+        random.percent(70) ? input.keyHints().routedBy(keys) : input.keyHints(),
+        keys.isEmpty() ? 1 : input.rows());
+  }
+
+  private GeneratedRelation groupingSets(GeneratedRelation input) {
+    List<GeneratedColumn> keys =
+        concat(input.keys(random), random.some(input.columns(), 1)).stream().limit(3).toList();
+    String sets =
+        switch (random.between(0, 3)) {
+          case 0 -> "ROLLUP (%s)".formatted(list(keys));
+          case 1 -> "CUBE (%s)".formatted(list(keys));
+          default ->
+              "GROUPING SETS ((%s), (%s))"
+                  .formatted(list(keys), list(random.some(keys, random.between(0, 2))));
+        };
+    SequencedMap<GeneratedColumn, String> calls = calls(input);
+    if (random.percent(40)) {
+      calls.put(scalars.fresh(TypeFamily.WHOLE), "grouping(%s)".formatted(random.among(keys)));
+    }
+    return new GeneratedRelation(
+        "SELECT %s, %s FROM %s GROUP BY %s"
+            .formatted(list(keys), definitions(calls), input.from(), sets),
+        concat(keys, calls.keySet()),
+        input.keyHints(),
+        (input.rows() + 1) << keys.size());
+  }
+
+  private SequencedMap<GeneratedColumn, String> calls(GeneratedRelation input) {
+    SequencedMap<GeneratedColumn, String> calls = new LinkedHashMap<>();
+    for (GeneratedColumn argument : random.some(input.columns(), random.between(1, 3))) {
+      String filter =
+          random.percent(12) ? " FILTER (WHERE %s)".formatted(scalars.condition(input)) : "";
+      ScalarExpressionGenerator.TypedExpression call =
+          scalars.aggregate(argument, random.percent(12), filter);
+      calls.put(scalars.fresh(call.family()), call.sql());
+    }
+    return calls;
+  }
+
+  private GeneratedRelation distinct(GeneratedRelation input) {
+    List<GeneratedColumn> columns =
+        concat(input.keys(random), random.some(input.columns(), random.between(0, 2)));
+    return new GeneratedRelation(
+        "SELECT DISTINCT %s FROM %s".formatted(list(columns), input.from()),
+        columns,
+        input.keyHints(),
+        input.rows());
+  }
+
+  private GeneratedRelation limit(GeneratedRelation input) {
+    List<GeneratedSortKey> order = input.order(random);
+    GeneratedRelation narrow =
+        input.keeping(
+            concat(
+                order.stream().map(GeneratedSortKey::column).toList(),
+                random.some(input.columns(), random.between(0, 3))));
+    String cut =
+        random.percent(8)
+            ? "OFFSET 3"
+            : "LIMIT %d OFFSET %d"
+                .formatted(
+                    random.oneOf(0, 1, 1, 2, 2, 5, 30, 30, 200), random.oneOf(0, 0, 0, 1, 7));
+    return new GeneratedRelation(
+        "%s ORDER BY %s %s".formatted(narrow.sql(), list(narrow.total(order)), cut),
+        narrow.columns(),
+        new LayoutKeyHints(input.keyHints().routed(), order),
+        input.rows());
+  }
+}

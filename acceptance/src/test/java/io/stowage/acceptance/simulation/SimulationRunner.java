@@ -1,0 +1,55 @@
+package io.stowage.acceptance.simulation;
+
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+
+/**
+ * Runs the simulation for a range of seeds, one at a time in this JVM. {@code scripts/simulate}
+ * starts several JVMs.
+ */
+public final class SimulationRunner {
+  private static final BiFunction<Long, Boolean, SimulationResult> SCENARIO = load();
+
+  private SimulationRunner() {}
+
+  static synchronized SimulationResult run(long seed, boolean verbose) {
+    return SCENARIO.apply(seed, verbose);
+  }
+
+  /**
+   * The arguments are the first seed, the end of the range, and the step. With a single seed, every
+   * event is printed.
+   */
+  public static void main(String[] arguments) {
+    long first = Long.parseLong(arguments[0]);
+    long end = Long.parseLong(arguments[1]);
+    SortedMap<String, Long> counts = new TreeMap<>();
+    for (long seed = first; seed < end; seed += Long.parseLong(arguments[2])) {
+      SimulationResult result = run(seed, end == first + 1);
+      result.counts().forEach((what, count) -> counts.merge(what, count, Long::sum));
+      counts.merge(result.violation().isPresent() ? "seeds failed" : "seeds passed", 1L, Long::sum);
+      System.out.printf(
+          "seed %d trace %016x %s%n",
+          seed, result.trace(), result.violation().map(broken -> "FAILED " + broken).orElse("ok"));
+      if (end == first + 1) {
+        result.violation().ifPresent(broken -> broken.printStackTrace(System.out));
+      }
+    }
+    counts.forEach((what, count) -> System.out.printf("count %d %s%n", count, what));
+    System.exit(counts.containsKey("seeds failed") ? 1 : 0);
+  }
+
+  @SuppressWarnings("unchecked") // The class is the other loader's, so only the JDK's types fit.
+  private static BiFunction<Long, Boolean, SimulationResult> load() {
+    try {
+      return (BiFunction<Long, Boolean, SimulationResult>)
+          new ShimmingClassLoader()
+              .loadClass(SimulationRunner.class.getPackageName() + ".scenario.SimulationScenario")
+              .getConstructor()
+              .newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot load the simulation", e);
+    }
+  }
+}

@@ -1,0 +1,163 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
+import io.stowage.acceptance.simulation.machine.SimulatedDisk;
+import io.stowage.acceptance.simulation.machine.SimulatedNetwork;
+import io.stowage.acceptance.simulation.machine.SimulatedProcess;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.coordinator.node.CoordinatorConfig;
+import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.node.WorkerConfig;
+import io.stowage.worker.node.WorkerNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Three or five catalog members, two or three coordinators, and workers on four or five machines.
+ */
+final class SimulatedCluster {
+  private static final ClusterSecrets SECRETS =
+      new ClusterSecrets(
+          new UUID(0, 0),
+          "admin",
+          () -> {
+            throw new AssertionError("the simulated network uses no certificates");
+          });
+  private static final long WORKER_MEMORY = 256 << 20;
+  private static final int MAX_QUEUED = 100;
+
+  /** A worker's identity, machine and disk, which outlast its processes. */
+  record WorkerHost(WorkerId id, String machine, SimulatedDisk disk) {}
+
+  /** A coordinator's process, and the coordinator in it once it has started. */
+  record CoordinatorProcess(
+      SimulatedProcess node, CompletableFuture<CoordinatorNode> coordinator) {}
+
+  final SimulatedNetwork network;
+  final SimulatedCatalogGroup catalog;
+  final List<WorkerHost> hosts = new ArrayList<>();
+  final List<String> coordinators;
+  private final SimulationEventLoop simulation;
+  private final Map<String, CoordinatorProcess> coordinatorProcesses = new TreeMap<>();
+  private final Map<String, SimulatedDisk> coordinatorDisks = new TreeMap<>();
+  private final Map<WorkerId, SimulatedProcess> workers = new TreeMap<>();
+
+  SimulatedCluster(SimulationEventLoop simulation) {
+    this.simulation = simulation;
+    network = new SimulatedNetwork(simulation);
+    catalog = new SimulatedCatalogGroup(simulation, network, simulation.anyOf(List.of(3, 3, 5)));
+    coordinators =
+        IntStream.range(0, simulation.random().nextInt(2, 4)).mapToObj(i -> "coord" + i).toList();
+    int machines = simulation.random().nextInt(4, 6);
+    for (int i = 0, count = machines + simulation.random().nextInt(2); i < count; i++) {
+      hosts.add(
+          new WorkerHost(new WorkerId("w" + i), "m" + i % machines, new SimulatedDisk(simulation)));
+    }
+  }
+
+  void startCoordinator(String name) {
+    SimulatedDisk disk = coordinatorDisks.computeIfAbsent(name, _ -> new SimulatedDisk(simulation));
+    CoordinatorProcess target =
+        new CoordinatorProcess(
+            new SimulatedProcess(simulation, network, name, Optional.of(disk)),
+            new CompletableFuture<>());
+    List<NodeAddress> seeds =
+        catalog.nodes().stream().map(process -> address(process.name())).toList();
+    var config =
+        new CoordinatorConfig(
+            name,
+            address(name),
+            address(name),
+            seeds,
+            name,
+            disk.root(),
+            SECRETS,
+            MAX_QUEUED,
+            Duration.ofHours(1));
+    coordinatorProcesses.put(name, target);
+    target.node().start(() -> target.coordinator().complete(CoordinatorNode.start(config)));
+  }
+
+  /** Does nothing if the worker is running. */
+  void startWorker(WorkerHost host) {
+    if (worker(host).isEmpty()) {
+      String name = host.id().name();
+      SimulatedProcess process =
+          new SimulatedProcess(simulation, network, name, Optional.of(host.disk()));
+      var config =
+          new WorkerConfig(
+              name,
+              address(name),
+              address(name),
+              coordinators.stream().map(SimulatedCluster::address).toList(),
+              List.of(),
+              host.machine(),
+              "",
+              1,
+              WORKER_MEMORY,
+              host.disk().root(),
+              SECRETS);
+      workers.put(host.id(), process);
+      process.start(() -> WorkerNode.start(config));
+    }
+  }
+
+  CoordinatorProcess coordinator(String coordinator) {
+    return Objects.requireNonNull(coordinatorProcesses.get(coordinator));
+  }
+
+  Optional<SimulatedProcess> worker(WorkerHost host) {
+    return Optional.ofNullable(workers.get(host.id())).filter(SimulatedProcess::isAlive);
+  }
+
+  WorkerHost host(WorkerId id) {
+    return hosts.stream().filter(host -> host.id().equals(id)).findAny().orElseThrow();
+  }
+
+  /**
+   * Whether the host is on the one machine whose disks may be emptied, rolled back or damaged, and
+   * which may never return.
+   */
+  boolean mayLoseData(WorkerHost host) {
+    return host.machine().equals(hosts.getFirst().machine());
+  }
+
+  List<SimulatedProcess> nodes() {
+    return Stream.of(
+            catalog.nodes().stream(),
+            coordinatorProcesses.values().stream().map(CoordinatorProcess::node),
+            workers.values().stream())
+        .flatMap(role -> role)
+        .toList();
+  }
+
+  /** Sends a command to the catalog as an operator would, and retries until it is answered. */
+  void command(CatalogCommand<?> command) {
+    List<NodeAddress> seeds =
+        catalog.nodes().stream().map(process -> address(process.name())).toList();
+    new SimulatedProcess(simulation, network, "operator", Optional.empty())
+        .start(
+            () ->
+                new RemoteCatalog(new RpcTransport(SECRETS), seeds, Duration.ofHours(1))
+                    .call(command));
+  }
+
+  private static NodeAddress address(String name) {
+    return new NodeAddress(name, 1);
+  }
+}

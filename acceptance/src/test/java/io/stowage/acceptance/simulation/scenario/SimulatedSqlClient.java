@@ -1,0 +1,180 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.acceptance.simulation.shim.ClockShims;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.Value;
+import io.stowage.optimizer.PlannerMode;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/** Sends statements through any coordinator. Its calls block. */
+final class SimulatedSqlClient {
+  private static final Duration SHORTEST_PAUSE = Duration.ofMillis(50);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(4);
+  private static final Duration LONGEST_PATIENCE = Duration.ofSeconds(20);
+
+  /**
+   * The errors that faults and races may cause at any time. Almost any other error fails the run.
+   */
+  private static final Set<SqlState> EXPECTED_ERRORS =
+      EnumSet.of(
+          SqlState.IO_ERROR,
+          SqlState.DISK_FULL,
+          SqlState.DATA_CORRUPTED,
+          SqlState.SERIALIZATION_FAILURE,
+          SqlState.QUERY_CANCELED);
+
+  /** The workload splits only first partitions, and every other layout has room in those. */
+  private static final String UNSPLITTABLE = "cannot be split: a replicated table";
+
+  /**
+   * How long a job must wait for the workers that hold a file before it may report the file as
+   * unreadable.
+   */
+  private static final Duration WAIT_FOR_HOLDERS = Duration.ofSeconds(15);
+
+  private final SimulationEventLoop simulation;
+  private final SimulatedCluster cluster;
+  private final String user;
+  private int keys;
+
+  SimulatedSqlClient(SimulationEventLoop simulation, SimulatedCluster cluster, String user) {
+    this.simulation = simulation;
+    this.cluster = cluster;
+    this.user = user;
+  }
+
+  /**
+   * Sends a write under one job key until its outcome is known, and returns whether it succeeded.
+   * Sometimes it sends the write to a second coordinator without waiting for the first, or sends it
+   * again after it has the outcome.
+   */
+  boolean write(String sql) throws InterruptedException {
+    Optional<String> key = Optional.of(user + "-" + keys++);
+    long since = simulation.nanos();
+    SimulatedClientAnswer outcome = sendUntilDecided(key, sql, since);
+    if (simulation.chance(0.2)) {
+      SimulatedClientAnswer again = sendUntilDecided(key, sql, since);
+      simulation.check(
+          again.getClass().equals(outcome.getClass()),
+          "a key had two outcomes",
+          List.of(key, outcome, again));
+    }
+    return outcome instanceof SimulatedClientAnswer.Done;
+  }
+
+  /** Sends a statement once, without a key. */
+  SimulatedClientAnswer ask(String sql) throws InterruptedException {
+    long since = simulation.nanos();
+    return await(send(Optional.empty(), sql), since);
+  }
+
+  void pause() throws InterruptedException {
+    ClockShims.sleep(simulation.between(SHORTEST_PAUSE, LONGEST_PAUSE));
+  }
+
+  private SimulatedClientAnswer sendUntilDecided(Optional<String> key, String sql, long since)
+      throws InterruptedException {
+    while (true) {
+      CompletableFuture<SimulatedClientAnswer> answer = send(key, sql);
+      if (!simulation.faultsHaveEnded() && simulation.chance(0.15)) {
+        long patience = simulation.between(SHORTEST_PAUSE, LONGEST_PATIENCE).toNanos();
+        var _ =
+            ClockShims.completeOnTimeout(
+                answer, new SimulatedClientAnswer.Unknown(), patience, TimeUnit.NANOSECONDS);
+      }
+      switch (await(answer, since)) {
+        case SimulatedClientAnswer.Done _, SimulatedClientAnswer.Failed _ -> {
+          return answer.resultNow();
+        }
+        case SimulatedClientAnswer.Refused _, SimulatedClientAnswer.Unknown _ -> pause();
+      }
+    }
+  }
+
+  private SimulatedClientAnswer await(
+      CompletableFuture<SimulatedClientAnswer> pending, long since) {
+    SimulatedClientAnswer answer = pending.join();
+    simulation.note(() -> user + " is told " + answer);
+    simulation.count("answer " + answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
+    if (answer instanceof SimulatedClientAnswer.Failed failed) {
+      simulation.check(
+          isExpected(failed, Duration.ofNanos(simulation.nanos() - since)),
+          "a job failed without an excuse",
+          failed);
+    }
+    return answer;
+  }
+
+  private static boolean isExpected(SimulatedClientAnswer.Failed failed, Duration waited) {
+    return EXPECTED_ERRORS.contains(failed.state())
+        || failed.message().contains(UNSPLITTABLE)
+        || (failed.state() == SqlState.UNDEFINED_FILE && waited.compareTo(WAIT_FOR_HOLDERS) >= 0);
+  }
+
+  private CompletableFuture<SimulatedClientAnswer> send(Optional<String> key, String sql) {
+    SimulatedCluster.CoordinatorProcess target =
+        cluster.coordinator(simulation.anyOf(cluster.coordinators));
+    simulation.note(
+        () -> "%s sends %s to %s: %s".formatted(user, key.orElse("-"), target.node(), sql));
+    CompletableFuture<SimulatedClientAnswer> answer = new CompletableFuture<>();
+    Runnable stopWatching =
+        target.node().watch(() -> answer.complete(new SimulatedClientAnswer.Unknown()));
+    target
+        .node()
+        .start(
+            () -> {
+              answer.complete(execute(target.coordinator().join(), key, sql));
+              stopWatching.run();
+            });
+    return answer;
+  }
+
+  private SimulatedClientAnswer execute(
+      CoordinatorNode coordinator, Optional<String> key, String sql) {
+    UserIdentity principal =
+        cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
+    try (ClientSession session = coordinator.session(principal)) {
+      key.ifPresent(value -> session.set("job_key", value));
+      session.set(
+          "planner",
+          simulation.anyOf(List.of(PlannerMode.values())).name().toLowerCase(Locale.ROOT));
+      if (!simulation.faultsHaveEnded() && simulation.chance(0.1)) {
+        session.set(
+            "statement_timeout",
+            "" + simulation.between(Duration.ofMillis(2), LONGEST_PAUSE).toMillis());
+      }
+      StatementReply reply = session.execute(session.parse(sql).getFirst(), List.of());
+      return new SimulatedClientAnswer.Done(
+          reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
+    } catch (StowageException e) {
+      return SimulatedClientAnswer.of(e);
+    }
+  }
+
+  private static List<List<Long>> read(ResultRowStream stream) {
+    try (stream) {
+      return Stream.generate(stream::next)
+          .takeWhile(Optional::isPresent)
+          .flatMap(page -> RowPageCodec.decode(stream.fields(), page.orElseThrow()).stream())
+          .map(row -> row.stream().map(value -> ((Value.Whole) value).value()).toList())
+          .toList();
+    }
+  }
+}

@@ -1,0 +1,275 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import com.google.common.hash.Hashing;
+import io.stowage.acceptance.simulation.catalog.SimulatedCatalogGroup;
+import io.stowage.acceptance.simulation.machine.SimulatedDisk;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.WorkerId;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Checks each decision of the catalog, and each deletion of a file, against what is really on the
+ * simulated disks.
+ */
+final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandObserver {
+  private final SimulationEventLoop simulation;
+  private final SimulatedCluster cluster;
+
+  /** By job: the attempt that was begun last, and the attempt that was published. */
+  private final Map<Long, Long> begun = new HashMap<>();
+
+  private final Map<Long, Long> published = new HashMap<>();
+  private final Map<String, Long> jobOfKey = new HashMap<>();
+
+  /** By job, the files that it may still read or publish. */
+  private final Map<Long, List<DataFile>> pinned = new HashMap<>();
+
+  SimulationInvariantChecker(SimulationEventLoop simulation, SimulatedCluster cluster) {
+    this.simulation = simulation;
+    this.cluster = cluster;
+    cluster.catalog.observe(this);
+    cluster.hosts.forEach(host -> host.disk().onDelete(name -> deleting(host, name)));
+  }
+
+  @Override
+  public void applied(CatalogCommand<?> command, Object reply) {
+    simulation.note(() -> CatalogCommandSummary.of(command, reply));
+    checkNoFallback(command);
+    switch (command) {
+      case JobCommand.Submit submit when reply instanceof SubmitReply.Recorded recorded -> {
+        checkKey(recorded.job());
+        recorded
+            .beginReply()
+            .ifPresent(
+                beginReply ->
+                    began(recorded.job().id(), submit.readWriteSet().orElseThrow(), beginReply));
+      }
+      case JobCommand.NewJobBatch(List<JobCommand.NewJob> arrivals) -> {
+        for (int i = 0; i < arrivals.size(); i++) {
+          JobCommand.NewJob newJob = arrivals.get(i);
+          ((Optional<?>) ((List<?>) reply).get(i)).ifPresent(own -> applied(newJob, own));
+        }
+      }
+      case JobCommand.Begin begin -> began(begin.job(), begin.readWriteSet(), (BeginReply) reply);
+      case JobCommand.Commit commit when reply instanceof CommitReply.Published _ ->
+          published(commit);
+      case JobCommand.Commit _ ->
+          simulation.count("commit answered with " + reply.getClass().getSimpleName());
+      case JobCommand.TakeOver _ -> ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
+      case ReplicaCommand.AddReplicas _, NodeCommand.ReportInventory _ ->
+          currentFiles().forEach(this::checkHolders);
+      default -> {}
+    }
+  }
+
+  /**
+   * Describes something that has not yet healed after the faults have ended, if there is anything.
+   */
+  Optional<String> remainingProblem() {
+    List<JobRecord> unfinished =
+        cluster.catalog.peek(
+            new CatalogQuery.ListJobs(
+                JobFilter.inStates(JobState.QUEUED, JobState.RUNNING),
+                false,
+                true,
+                CatalogQuery.MAX_PAGE));
+    if (!unfinished.isEmpty()) {
+      return Optional.of("a job never ended: " + unfinished.getFirst());
+    }
+    if (!cluster.catalog.allMembersVote()) {
+      return Optional.of("a catalog member never rejoined");
+    }
+    ClusterTopology topology = cluster.catalog.peek(new CatalogQuery.ReadTopology(0)).orElseThrow();
+    List<DataFile> files = currentFiles();
+    return Stream.concat(
+            cluster.hosts.stream()
+                .flatMap(host -> remainingProblem(host, topology, files).stream()),
+            files.stream()
+                .filter(file -> topology.liveMachines(file.holders()).size() < Copyset.COPIES)
+                .map(file -> "a file never got its third copy: " + file.id() + file.holders()))
+        .findFirst();
+  }
+
+  private Optional<String> remainingProblem(
+      SimulatedCluster.WorkerHost host, ClusterTopology topology, List<DataFile> files) {
+    if (cluster.worker(host).isPresent() != topology.serves(host.id())) {
+      return Optional.of("the catalog is wrong about whether a worker is up: " + host.id());
+    }
+    if (!topology.serves(host.id())) {
+      return Optional.empty();
+    }
+    List<DataFile> own = files.stream().filter(file -> file.holders().contains(host.id())).toList();
+    List<String> names = own.stream().map(SimulationInvariantChecker::nameOf).sorted().toList();
+    if (!names.equals(host.disk().names())) {
+      return Optional.of(
+          "a disk has garbage, or lacks a file: %s has %s in place of %s"
+              .formatted(host.id(), host.disk().names(), names));
+    }
+    if (topology.worker(host.id()).orElseThrow().leaving() && !own.isEmpty()) {
+      return Optional.of("a drained worker was never emptied: " + host.id() + names);
+    }
+    return own.stream()
+        .filter(
+            file ->
+                Hashing.crc32c().hashBytes(host.disk().read(nameOf(file))).asInt()
+                    != file.checksum())
+        .map(file -> "a damaged copy was never replaced: " + file.id() + " on " + host.id())
+        .findFirst();
+  }
+
+  private void checkNoFallback(CatalogCommand<?> command) {
+    JobMetrics metrics =
+        switch (command) {
+          case JobCommand.Commit commit -> commit.metrics();
+          case JobCommand.Finish finish -> finish.metrics();
+          case JobCommand.Abort abort -> abort.metrics();
+          default -> JobMetrics.NONE;
+        };
+    simulation.check(
+        metrics.fallback().isEmpty(), "a job fell back to the naive plan", metrics.fallback());
+  }
+
+  private void checkKey(JobRecord job) {
+    job.submission()
+        .key()
+        .map(key -> jobOfKey.merge(key, job.id(), (first, next) -> isRefused(first) ? next : first))
+        .ifPresent(
+            first ->
+                simulation.check(first == job.id() || isRefused(job.id()), "a key ran twice", job));
+  }
+
+  private void began(long job, JobReadWriteSet readWriteSet, BeginReply beginReply) {
+    if (beginReply instanceof BeginReply.Begun attempt) {
+      for (TableVersionAssumption assumed : readWriteSet.assumptions()) {
+        TableManifest input = Objects.requireNonNull(attempt.inputs().get(assumed.table()));
+        simulation.check(
+            input.table().layoutVersion() == assumed.layoutVersion(),
+            "a plan began on another layout than it relies on",
+            assumed);
+      }
+      begun.merge(job, attempt.attempt(), Math::max);
+      pinned.put(
+          job,
+          attempt.inputs().values().stream().flatMap(input -> input.files().stream()).toList());
+    } else if (beginReply instanceof BeginReply.Stale) {
+      simulation.count("plan stale");
+    }
+  }
+
+  private void tookOver(JobRecord job) {
+    if (job.attempt().filter(attempt -> !attempt.owner().equals(job.owner())).isPresent()
+        && begun.remove(job.id()) != null) {
+      simulation.count("running job taken over");
+    }
+  }
+
+  private void published(JobCommand.Commit commit) {
+    if (published.put(commit.job(), commit.attempt()) == null) {
+      simulation.count("job published");
+    }
+    simulation.check(
+        Objects.equals(begun.get(commit.job()), commit.attempt()),
+        "a stale attempt published",
+        commit.attempt());
+    for (DataFile file : commit.change().files()) {
+      simulation.check(
+          machines(disk -> disk.wasEverSafe(nameOf(file))) >= Copyset.SAFE_COPIES,
+          "a file was published before two machines had synced it",
+          file.id());
+    }
+  }
+
+  /**
+   * Checks a deletion. A worker may not delete a replica that the catalog lists, nor the last
+   * replica of a file that a table or a running job needs.
+   */
+  private void deleting(SimulatedCluster.WorkerHost host, String name) {
+    for (DataFile file : currentFiles()) {
+      if (nameOf(file).equals(name)) {
+        simulation.count("surplus or damaged copy deleted");
+        simulation.check(
+            !file.holders().contains(host.id()),
+            "a listed copy was deleted",
+            name + " on " + host.id());
+      }
+    }
+    pinned.keySet().removeIf(job -> job(job).liveAttempt().isEmpty());
+    boolean last = machines(disk -> !disk.equals(host.disk()) && disk.has(name)) == 0;
+    simulation.check(
+        !last
+            || Stream.concat(
+                    currentFiles().stream(), pinned.values().stream().flatMap(List::stream))
+                .noneMatch(file -> nameOf(file).equals(name)),
+        "the last copy of a needed file was deleted",
+        name);
+  }
+
+  /**
+   * Only the one machine whose disks may lose data can lack a file that the catalog lists for it.
+   */
+  private void checkHolders(DataFile file) {
+    for (WorkerId holder : file.holders()) {
+      SimulatedCluster.WorkerHost host = cluster.host(holder);
+      simulation.check(
+          cluster.mayLoseData(host) || host.disk().has(nameOf(file)),
+          "the catalog counts a copy that does not exist",
+          file.id() + " on " + holder);
+    }
+  }
+
+  private long machines(Predicate<SimulatedDisk> holds) {
+    return cluster.hosts.stream()
+        .filter(host -> holds.test(host.disk()))
+        .map(SimulatedCluster.WorkerHost::machine)
+        .distinct()
+        .count();
+  }
+
+  private List<DataFile> currentFiles() {
+    return cluster.catalog.peek(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream()
+        .flatMap(
+            summary ->
+                cluster
+                    .catalog
+                    .peek(new CatalogQuery.ReadManifest(summary.table().name()))
+                    .stream())
+        .flatMap(manifest -> manifest.files().stream())
+        .toList();
+  }
+
+  private boolean isRefused(long job) {
+    return job(job).state() == JobState.REFUSED;
+  }
+
+  private JobRecord job(long id) {
+    return cluster.catalog.peek(new CatalogQuery.ReadJob(id)).orElseThrow();
+  }
+
+  private static String nameOf(DataFile file) {
+    return file.id() + ".parquet";
+  }
+}

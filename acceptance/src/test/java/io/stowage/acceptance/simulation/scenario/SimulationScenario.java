@@ -1,0 +1,134 @@
+package io.stowage.acceptance.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.acceptance.simulation.SimulationResult;
+import io.stowage.acceptance.simulation.machine.SimulatedProcess;
+import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.BuiltInUsers;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.function.BiFunction;
+
+/**
+ * Runs one seed: first clients work while faults are injected, then the faults end and everything
+ * must heal.
+ */
+public final class SimulationScenario implements BiFunction<Long, Boolean, SimulationResult> {
+  private static final int CLIENTS = 3;
+  private static final int STEPS = 4;
+  private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
+  private static final Duration TIME_TO_HEAL = Duration.ofMinutes(5);
+
+  /** Longer than every fault that has begun, and than the delay of every message. */
+  private static final Duration AFTERMATH = Duration.ofSeconds(35);
+
+  private interface ClientTask {
+    void run() throws InterruptedException;
+  }
+
+  @Override
+  public SimulationResult apply(Long seed, Boolean verbose) {
+    SimulationEventLoop simulation = SimulationEventLoop.begin(seed, verbose);
+    Thread.UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
+    Thread.setDefaultUncaughtExceptionHandler(
+        (_, e) ->
+            simulation.fail(
+                e instanceof AssertionError broken
+                    ? broken
+                    : new AssertionError("a thread died of " + e, e)));
+    try {
+      run(simulation);
+      return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.empty());
+    } catch (AssertionError | RuntimeException e) {
+      return new SimulationResult(seed, simulation.trace(), simulation.counts(), Optional.of(e));
+    } finally {
+      Thread.setDefaultUncaughtExceptionHandler(usual);
+    }
+  }
+
+  private static void run(SimulationEventLoop simulation) {
+    SimulatedCluster cluster = new SimulatedCluster(simulation);
+    SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
+    SimulationWorkload workload = new SimulationWorkload(simulation);
+    SimulatedSqlClient owner = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN);
+    SimulatedProcess clientProcess =
+        new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
+
+    cluster.coordinators.forEach(cluster::startCoordinator);
+    cluster.hosts.subList(0, cluster.hosts.size() - 1).forEach(cluster::startWorker);
+    finish(simulation, List.of(start(clientProcess, () -> createUsers(owner))));
+    finish(simulation, List.of(start(clientProcess, () -> workload.prepare(owner))));
+
+    simulation.after(
+        simulation.between(Duration.ofMillis(1), AFTERMATH),
+        () -> cluster.startWorker(cluster.hosts.getLast()));
+    List<Future<?>> clients = new ArrayList<>();
+    for (int i = 0; i < CLIENTS; i++) {
+      SimulatedSqlClient client = new SimulatedSqlClient(simulation, cluster, "user" + i);
+      clients.add(start(clientProcess, () -> work(workload, client)));
+    }
+    new SimulatedFaultInjector(simulation, cluster).start();
+    simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
+
+    simulation.endFaults();
+    simulation.runFor(AFTERMATH);
+    finish(simulation, clients);
+    heal(simulation, checker);
+    finish(simulation, List.of(start(clientProcess, () -> workload.verify(owner))));
+    for (String table : workload.neverMade()) {
+      assertThat(cluster.catalog.peek(new CatalogQuery.ReadManifest(table)))
+          .as("the table of a failed job")
+          .isEmpty();
+    }
+  }
+
+  /** The users are superusers, because they all change the same tables. */
+  private static void createUsers(SimulatedSqlClient admin) throws InterruptedException {
+    for (int i = 0; i < CLIENTS; i++) {
+      assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();
+    }
+  }
+
+  private static void work(SimulationWorkload workload, SimulatedSqlClient client)
+      throws InterruptedException {
+    for (int step = 0; step < STEPS; step++) {
+      client.pause();
+      workload.step(client);
+    }
+  }
+
+  private static void heal(SimulationEventLoop simulation, SimulationInvariantChecker checker) {
+    for (long left = TIME_TO_HEAL.toSeconds(); checker.remainingProblem().isPresent(); left--) {
+      if (left == 0) {
+        throw new AssertionError(checker.remainingProblem().orElseThrow());
+      }
+      simulation.runFor(Duration.ofSeconds(1));
+    }
+  }
+
+  private static void finish(SimulationEventLoop simulation, List<Future<?>> tasks) {
+    if (!simulation.runUntil(() -> tasks.stream().allMatch(Future::isDone), TIME_TO_HEAL)) {
+      throw new AssertionError("a client never got an outcome");
+    }
+  }
+
+  private static Future<?> start(SimulatedProcess process, ClientTask task) {
+    CompletableFuture<Boolean> done = new CompletableFuture<>();
+    process.start(
+        () -> {
+          try {
+            task.run();
+            done.complete(true);
+          } catch (InterruptedException e) {
+            throw new AssertionError("nothing interrupts a client", e);
+          }
+        });
+    return done;
+  }
+}

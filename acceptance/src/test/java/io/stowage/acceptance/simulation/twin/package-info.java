@@ -1,8 +1,0 @@
-/**
- * Shims, which production code calls in place of the methods that would use real time, threads,
- * sockets or disks.
- */
-@NullMarked
-package io.stowage.acceptance.simulation.twin;
-
-import org.jspecify.annotations.NullMarked;

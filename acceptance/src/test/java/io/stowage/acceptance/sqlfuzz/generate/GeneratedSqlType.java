@@ -1,0 +1,63 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
+import java.util.List;
+
+/**
+ * The widest type that an expression may have. Where a NUMERIC is wanted, an integer may stand, and
+ * so types get mixed.
+ *
+ * <p>Few values are used, so that they are often equal. DOUBLEs are multiples of a power of two and
+ * never come from NUMERICs, so their sums are exact in any order.
+ */
+enum GeneratedSqlType {
+  INTEGER("integer", "1", "0", "2", "3", "4"),
+  BIGINT("bigint", "1", "0", "2", "3", "4"),
+  NUMERIC("numeric(9, 2)", "1.0", "0.5", "2.00", "2.25", "3.0"),
+  DOUBLE("double precision", "1::float8", "0.5::float8", "2::float8", "2.25::float8"),
+  TEXT("text", "'a'", "'b'", "'ab'", "'B'", "''", "'1'", "'2'"),
+  DATE("date", "DATE '2024-02-28'", "DATE '2024-02-29'", "DATE '2024-03-01'"),
+  BOOLEAN("boolean", "true", "false");
+
+  private final String sql;
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<String> literals;
+
+  GeneratedSqlType(String sql, String... literals) {
+    this.sql = sql;
+    this.literals = List.of(literals);
+  }
+
+  /** Mostly INTEGER, so that most columns can be compared. */
+  static GeneratedSqlType any(RecordedChoices choices) {
+    return choices.part(
+        "type",
+        () -> choices.percent(35) ? values()[choices.between(0, values().length - 1)] : INTEGER);
+  }
+
+  String literal(RecordedChoices choices) {
+    return literals.get(choices.between(0, literals.size() - 1));
+  }
+
+  String cast(String expression) {
+    return "CAST(%s AS %s)".formatted(expression, sql);
+  }
+
+  boolean isNumber() {
+    return compareTo(DOUBLE) <= 0;
+  }
+
+  boolean isWhole() {
+    return compareTo(BIGINT) <= 0;
+  }
+
+  /** Whether a value of the other type may stand where this one is wanted. */
+  boolean accepts(GeneratedSqlType other) {
+    return this == other || (isNumber() && other.isWhole() && other.compareTo(this) < 0);
+  }
+
+  boolean comparesWith(GeneratedSqlType other) {
+    return this == other || (isNumber() && other.isNumber());
+  }
+}

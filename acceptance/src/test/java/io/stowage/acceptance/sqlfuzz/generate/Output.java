@@ -1,4 +1,0 @@
-package io.stowage.acceptance.sqlfuzz.generate;
-
-/** A column of a table, or of a query's result. */
-record Output(String name, SqlType type) {}

@@ -1,0 +1,36 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * A query that has one right answer, and cannot fail.
+ *
+ * @param fencedSql the same query, with an OFFSET 0 around each derived table and WITH query, which
+ *     keeps PostgreSQL from merging it into its reader
+ * @param ordered whether the order of the rows is part of that answer
+ */
+public record RandomSqlQuery(
+    String sql, String fencedSql, boolean ordered, Set<SqlFeature> features) {
+  public static RandomSqlQuery draw(
+      RecordedChoices choices, QueryFeatureProfile profile, List<TinyRandomTable> tables) {
+    Map<String, GeneratorScope.VisibleTable> byName = new LinkedHashMap<>();
+    tables.forEach(table -> byName.put(table.name(), table.inScope()));
+    SqlGrammarGenerator grammar = new SqlGrammarGenerator(choices, profile);
+    GeneratedSubquery query = grammar.query(GeneratorScope.of(byName), List.of());
+    return new RandomSqlQuery(
+        query
+            .sql()
+            .replace(GeneratedSubquery.TABLE_START, "")
+            .replace(GeneratedSubquery.TABLE_END, ""),
+        query
+            .sql()
+            .replace(GeneratedSubquery.TABLE_START, "SELECT * FROM (")
+            .replace(GeneratedSubquery.TABLE_END, ") fence OFFSET 0"),
+        query.form() == GeneratedSubquery.Form.TOTALLY_ORDERED,
+        grammar.used());
+  }
+}

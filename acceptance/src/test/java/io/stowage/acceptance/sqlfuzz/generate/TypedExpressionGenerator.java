@@ -1,0 +1,193 @@
+package io.stowage.acceptance.sqlfuzz.generate;
+
+import static io.stowage.acceptance.sqlfuzz.choice.RecordedChoices.option;
+import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.list;
+import static io.stowage.acceptance.sqlfuzz.generate.SqlGrammarGenerator.when;
+
+import io.stowage.acceptance.sqlfuzz.choice.RecordedChoices;
+import io.stowage.acceptance.sqlfuzz.generate.GeneratorScope.VisibleColumn;
+import java.util.List;
+
+/** Generates values of one type. They stay small, so that nothing overflows by chance. */
+record TypedExpressionGenerator(
+    SqlGrammarGenerator grammar, GeneratorScope scope, GeneratedSqlType type) {
+  String any() {
+    RecordedChoices choices = grammar.choices;
+    List<VisibleColumn> local = accepted(scope.local());
+    List<VisibleColumn> outer = accepted(scope.outer());
+    List<VisibleColumn> aggregable = accepted(scope.outerAggregable());
+    List<String> keys =
+        scope.groups().stream()
+            .flatMap(groups -> groups.repeatableKeys().stream())
+            .filter(key -> type.accepts(key.type()))
+            .map(GeneratedExpression::sql)
+            .toList();
+    List<String> risky =
+        scope.guards().stream().flatMap(guard -> guard.risky(scope).stream()).toList();
+    boolean mayFail = type.accepts(GeneratedSqlType.INTEGER);
+    boolean mayGuard = !ErrorGuardCondition.subjects(scope.references()).isEmpty();
+    return choices.oneOf(
+        option(10, () -> type.literal(choices)),
+        option(when(!local.isEmpty(), 60), () -> grammar.column(local).sql()),
+        option(when(!outer.isEmpty(), 20), () -> grammar.column(outer).sql()),
+        option(1, () -> type.cast("NULL")),
+        option(when(!keys.isEmpty(), 15), () -> choices.among(keys)),
+        option(when(mayFail && !risky.isEmpty(), 70), () -> choices.among(risky)),
+        option(
+            when(scope.groups().isPresent(), 70),
+            () ->
+                new AggregateCallGenerator(grammar, scope.groups().orElseThrow().input())
+                    .ofGroup(type, scope.groups().orElseThrow())),
+        option(
+            when(!aggregable.isEmpty() && type != GeneratedSqlType.BOOLEAN, 1),
+            () -> "max(%s)".formatted(grammar.column(aggregable).sql())),
+        grammar.using(
+            SqlFeature.WINDOW,
+            when(scope.windows().isPresent(), 50),
+            () -> scope.windows().orElseThrow().function(type)),
+        grammar.using(
+            scope.subqueries(),
+            grammar.ifRoom(scope.nesting() < 2 ? 30 : 8),
+            () -> new SubqueryGenerator(grammar, scope).scalar(type)),
+        option(
+            grammar.ifShallow(scope, 30 + grammar.weight(SqlFeature.OUTER_JOIN, 10)),
+            this::conditional),
+        option(grammar.ifShallow(scope, 20), this::computed),
+        grammar.using(
+            SqlFeature.GUARDED_FAILURE,
+            when(mayGuard, grammar.ifShallow(scope, 25)),
+            this::guarded));
+  }
+
+  private List<VisibleColumn> accepted(List<VisibleColumn> references) {
+    return references.stream().filter(reference -> type.accepts(reference.type())).toList();
+  }
+
+  /**
+   * Generates COALESCE, CASE and their like. They can turn a NULL into a value, so they show
+   * whether a row was padded by an outer join or is missing.
+   */
+  private String conditional() {
+    RecordedChoices choices = grammar.choices;
+    return choices.oneOf(
+        option(8, () -> "coalesce(%s, %s)".formatted(operand(), type.literal(choices))),
+        option(4, () -> "coalesce(%s)".formatted(list(choices.several(2, 3, this::operand)))),
+        option(8, this::searchedCase),
+        option(2, this::simpleCase),
+        option(2, () -> "nullif(%s, %s)".formatted(operand(), operand())),
+        option(
+            2,
+            () ->
+                "%s(%s, %s)".formatted(choices.oneOf("least", "greatest"), operand(), operand())));
+  }
+
+  private String searchedCase() {
+    List<String> branches = grammar.choices.several(1, 2, () -> branch(scope.nested()));
+    return "CASE %s%s END".formatted(String.join(" ", branches), otherwise(scope.nested()));
+  }
+
+  private String simpleCase() {
+    GeneratedExpression subject = grammar.term(scope.nested());
+    return "CASE %s WHEN %s THEN %s%s END"
+        .formatted(subject.sql(), operand(subject.type()), operand(), otherwise(scope.nested()));
+  }
+
+  private String guarded() {
+    ErrorGuardCondition guard =
+        ErrorGuardCondition.draw(
+            grammar.choices, scope, ErrorGuardCondition.subjects(scope.references()));
+    GeneratorScope safe = scope.under(guard);
+    return grammar.choices.oneOf(
+        option(
+            2,
+            () ->
+                "CASE WHEN %s THEN %s%s END"
+                    .formatted(
+                        guard.safe(),
+                        grammar.expression(safe.nested(), type),
+                        otherwise(scope.nested()))),
+        option(
+            2,
+            () ->
+                "CASE WHEN %s THEN %s %s%s END"
+                    .formatted(
+                        guard.unsafe(),
+                        type.literal(grammar.choices),
+                        branch(safe.nested()),
+                        otherwise(safe.nested()))),
+        option(
+            1,
+            () ->
+                "coalesce(CASE WHEN %s THEN %s END, %s)"
+                    .formatted(
+                        guard.unsafe(),
+                        type.literal(grammar.choices),
+                        grammar.expression(safe.nested(), type))));
+  }
+
+  private String branch(GeneratorScope within) {
+    return "WHEN %s THEN %s".formatted(grammar.predicate(within), grammar.expression(within, type));
+  }
+
+  private String otherwise(GeneratorScope within) {
+    return grammar
+        .choices
+        .maybe(65, "else", () -> " ELSE " + grammar.expression(within, type))
+        .orElse("");
+  }
+
+  private String computed() {
+    return switch (type) {
+      case INTEGER, BIGINT, NUMERIC, DOUBLE -> arithmetic();
+      case TEXT -> text();
+      case DATE -> "(%s + %s)".formatted(operand(), operand(GeneratedSqlType.INTEGER));
+      case BOOLEAN -> operand();
+    };
+  }
+
+  /** Only integers are divided, since the two systems keep different places of other quotients. */
+  private String arithmetic() {
+    RecordedChoices choices = grammar.choices;
+    return choices.oneOf(
+        option(10, () -> "(%s %s %s)".formatted(operand(), choices.oneOf("+", "-"), operand())),
+        option(2, () -> "(%s - %s * %s)".formatted(operand(), operand(), type.literal(choices))),
+        option(2, () -> "%s(%s)".formatted(choices.oneOf("abs", "- "), operand())),
+        option(
+            when(type.isWhole(), 3),
+            () -> "(%s %s 2)".formatted(operand(), choices.oneOf("%", "/"))),
+        option(
+            when(type.isWhole(), 1), () -> "(%s / nullif(%s, 0))".formatted(operand(), operand())),
+        option(
+            2,
+            () ->
+                type.cast(
+                    operand(
+                        type == GeneratedSqlType.INTEGER
+                            ? GeneratedSqlType.NUMERIC
+                            : GeneratedSqlType.BIGINT))),
+        option(1, () -> GeneratedSqlType.INTEGER.cast(operand(GeneratedSqlType.BOOLEAN))),
+        option(1, () -> "length(%s)".formatted(operand(GeneratedSqlType.TEXT))),
+        option(
+            1,
+            () ->
+                "(%s - %s)"
+                    .formatted(operand(GeneratedSqlType.DATE), operand(GeneratedSqlType.DATE))));
+  }
+
+  private String text() {
+    return grammar.choices.oneOf(
+        option(3, () -> "(%s || %s)".formatted(operand(), operand())),
+        option(2, () -> "concat(%s, %s)".formatted(operand(), operand(GeneratedSqlType.BIGINT))),
+        option(1, () -> "upper(%s)".formatted(operand())),
+        option(1, () -> "substr(%s, 1, 1)".formatted(operand())),
+        option(2, () -> type.cast(operand(GeneratedSqlType.BIGINT))));
+  }
+
+  private String operand() {
+    return operand(type);
+  }
+
+  private String operand(GeneratedSqlType wanted) {
+    return grammar.expression(scope.nested(), wanted);
+  }
+}

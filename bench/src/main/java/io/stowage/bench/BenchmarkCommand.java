@@ -1,0 +1,134 @@
+package io.stowage.bench;
+
+import io.stowage.bench.arrivals.JobArrivalsCommand;
+import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
+import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
+import io.stowage.bench.controlplane.JobLatencyCommand;
+import io.stowage.bench.faults.FaultTestCommand;
+import io.stowage.bench.freight.FreightWorkload;
+import io.stowage.bench.hostile.HostileStatementFuzzer;
+import io.stowage.bench.kernels.KernelBenchmarksCommand;
+import io.stowage.bench.planning.PlanningBenchmark;
+import io.stowage.bench.skew.SkewedKeyWorkload;
+import io.stowage.bench.tpch.TpchWorkload;
+import io.stowage.optimizer.OptimizerSettings;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.Optional;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/** {@code ./stowage bench}. It exits with 0 only if every job published the right answer. */
+@Command(
+    name = "stowage bench",
+    description = "Times a workload and checks every answer against DuckDB.",
+    subcommands = {
+      JobArrivalsCommand.class,
+      ReferenceChecksumsCommand.class,
+      FaultTestCommand.class,
+      HostileStatementFuzzer.class,
+      ControlPlaneThroughputCommand.class,
+      JobLatencyCommand.class,
+      KernelBenchmarksCommand.class
+    })
+public final class BenchmarkCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new BenchmarkCommand())
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> {
+              if (!(failure instanceof SQLException || failure instanceof IOException)) {
+                throw failure;
+              }
+              command.getErr().println("The benchmark could not go on: " + failure.getMessage());
+              return CommandLine.ExitCode.SOFTWARE;
+            });
+  }
+
+  @Command(
+      description = "A freight company's night of jobs, in rounds of 40.",
+      showDefaultValues = true)
+  int night(
+      @Option(
+              names = "--jobs",
+              defaultValue = "200",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin BenchmarkOptions options)
+      throws SQLException, IOException, InterruptedException {
+    return options.measure("night", new FreightWorkload(options.scale, options.seed), jobs);
+  }
+
+  @Command(
+      description = "Plans generated jobs for 600 workers, on one warm thread.",
+      showDefaultValues = true)
+  void planning(
+      @Option(
+              names = "--jobs",
+              defaultValue = "9000",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Option(
+              names = "--seed",
+              defaultValue = "1",
+              paramLabel = "N",
+              description = "Chooses tables and jobs.")
+          long seed,
+      @Option(
+              names = "--budget",
+              paramLabel = "N",
+              description = "Alternatives that one search may cost.")
+          Optional<Long> budget) {
+    System.out.print(
+        PlanningBenchmark.run(
+            jobs,
+            seed,
+            budget.map(OptimizerSettings.DEFAULT::withBudget).orElse(OptimizerSettings.DEFAULT)));
+  }
+
+  @Command(
+      description =
+          "Repartitioned joins and aggregates, with and without a hot key. Use --concurrency 1.",
+      showDefaultValues = true)
+  int skew(
+      @Option(
+              names = "--jobs",
+              defaultValue = "50",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin BenchmarkOptions options)
+      throws SQLException, IOException, InterruptedException {
+    return options.measure(
+        "skew", new SkewedKeyWorkload(options.scale), jobs, SkewedKeyWorkload::slowdowns);
+  }
+
+  @Command(description = "TPC-H, in rounds of its 22 queries.", showDefaultValues = true)
+  int tpch(
+      @Option(
+              names = "--jobs",
+              defaultValue = "110",
+              paramLabel = "N",
+              description = "Jobs to time.")
+          int jobs,
+      @Mixin BenchmarkOptions options)
+      throws SQLException, IOException, InterruptedException {
+    return options.measure("tpch", new TpchWorkload(options.scale), jobs);
+  }
+}

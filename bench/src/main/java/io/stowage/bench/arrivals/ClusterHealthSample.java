@@ -1,0 +1,36 @@
+package io.stowage.bench.arrivals;
+
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import java.sql.SQLException;
+
+/**
+ * The number of live nodes and replicas at one moment.
+ *
+ * @param at seconds from the start of the night
+ * @param fewestCopies the fewest replicas that any file of the workload's input tables has
+ */
+record ClusterHealthSample(double at, long workersUp, long coordinatorsUp, long fewestCopies) {
+  static ClusterHealthSample sample(double at, StowageSystemUnderTest cluster, String outputPrefix)
+      throws SQLException {
+    String up = "SELECT count(*) FROM system.nodes WHERE state = 'up' AND role = '%s'";
+    return new ClusterHealthSample(
+        at,
+        number(cluster, up.formatted("worker")),
+        number(cluster, up.formatted("coordinator")),
+        number(
+            cluster,
+            "SELECT min(min_copies) FROM system.tables WHERE name NOT LIKE '%s%%'"
+                .formatted(outputPrefix)));
+  }
+
+  private static long number(StowageSystemUnderTest cluster, String sql) throws SQLException {
+    return cluster.query(sql).values().getFirst().getFirst() instanceof Number number
+        ? number.longValue()
+        : 0;
+  }
+
+  boolean sameStateAs(ClusterHealthSample other) {
+    return equals(
+        new ClusterHealthSample(at, other.workersUp, other.coordinatorsUp, other.fewestCopies));
+  }
+}

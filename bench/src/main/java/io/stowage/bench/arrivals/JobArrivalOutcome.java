@@ -1,0 +1,23 @@
+package io.stowage.bench.arrivals;
+
+import io.stowage.bench.runner.BenchmarkJobOutcome;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When one job arrived, was sent and ended, in seconds from the start of the night, and whether its
+ * answer was right.
+ *
+ * @param sent later than {@code arrived} if its inputs were not published yet
+ * @param problem why it was not published, or not right
+ */
+record JobArrivalOutcome(
+    String job,
+    double arrived,
+    double sent,
+    double ended,
+    BenchmarkJobOutcome.Verdict verdict,
+    @Nullable String problem) {
+  double seconds() {
+    return ended - sent;
+  }
+}

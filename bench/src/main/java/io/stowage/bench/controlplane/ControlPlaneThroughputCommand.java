@@ -1,0 +1,179 @@
+package io.stowage.bench.controlplane;
+
+import io.stowage.bench.reference.TemporaryFolder;
+import io.stowage.bench.runner.JobStatistics;
+import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.StowageSystemUnderTest;
+import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.Callable;
+import java.util.stream.Stream;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/**
+ * {@code ./stowage bench headroom}: measures how many jobs a second the coordinators and the
+ * catalog sustain, with stub workers.
+ */
+@Command(
+    name = "headroom",
+    description =
+        "Finds how many jobs a second real coordinators and a real catalog sustain. The workers are stand-ins, which answer tasks without doing them.",
+    showDefaultValues = true)
+public final class ControlPlaneThroughputCommand implements Callable<Integer> {
+  private static final int ROWS_PER_PARTITION = 100;
+  private static final String BY_ID = "PARTITIONED BY HASH (id) SORTED BY (id)";
+  private static final String ROW = "%12s %8s %8s %8s %18s %14s %15s%n";
+
+  @Spec CommandSpec command;
+  @Mixin TemporaryClusterOptions premises;
+
+  @Option(
+      names = "--workers",
+      paramLabel = "N",
+      description = "Stand-ins, and partitions of each table.")
+  int workers = 600;
+
+  @Option(
+      names = "--coordinators",
+      split = ",",
+      paramLabel = "N",
+      description = "One measurement for each, in rising order.")
+  List<Integer> coordinators = List.of(1, 2, 4);
+
+  @Option(names = "--concurrency", paramLabel = "N", description = "Jobs at a time.")
+  int concurrency = 16;
+
+  @Option(
+      names = "--seconds",
+      paramLabel = "N",
+      description = "The length of each measurement, and of the warm-up before it.")
+  int seconds = 60;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    PrintWriter out = command.commandLine().getOut();
+    out.printf(
+        "%d STAND-IN workers, which do no work; every job has tasks on all of them.%n", workers);
+    out.printf(
+        ROW,
+        "coordinators",
+        "jobs/s",
+        "p50 ms",
+        "p99 ms",
+        "coordinator CPU ms",
+        "catalog CPU ms",
+        "stand-in CPU ms");
+    try (TemporaryFolder scratch = premises.scratch();
+        LocalClusterController cluster = premises.cluster(scratch)) {
+      cluster.start(options(coordinators.getFirst()));
+      try (StubWorkerPool stubWorkers =
+          new StubWorkerPool(ClusterSecrets.read(cluster.secrets()), addresses(cluster))) {
+        stubWorkers.start(workers, scratch.folder());
+        for (int count : coordinators) {
+          cluster.grow(options(count));
+          measure(cluster, out);
+        }
+      }
+    }
+    return ExitCode.OK;
+  }
+
+  private void measure(LocalClusterController cluster, PrintWriter out)
+      throws IOException, InterruptedException, SQLException {
+    Duration length = Duration.ofSeconds(seconds);
+    try (SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
+      system.run(table("parcels", BY_ID, workers * ROWS_PER_PARTITION));
+      system.run(table("scans", BY_ID, workers * ROWS_PER_PARTITION));
+      system.run(table("regions", "REPLICATED", 2));
+      system.run(table("depots", "UNPARTITIONED PARTITIONS 1", 2));
+      ClosedLoopJobSubmitter.run(system, concurrency, length, ControlPlaneThroughputCommand::job);
+      CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(cluster.nodes());
+      List<Double> times =
+          ClosedLoopJobSubmitter.run(
+              system, concurrency, length, ControlPlaneThroughputCommand::job);
+      JobStatistics.Percentiles percentiles =
+          JobStatistics.Percentiles.of(times.stream().mapToDouble(time -> time));
+      out.printf(
+          ROW,
+          Stream.concat(
+                  Stream.of(meter.count("coordinator")),
+                  Stream.of(
+                          (double) times.size() / seconds,
+                          percentiles.p50(),
+                          percentiles.p99(),
+                          meter.millis("coordinator") / times.size(),
+                          meter.millis("catalog") / times.size(),
+                          meter.millis(CpuTimeByRoleMeter.SELF) / times.size())
+                      .map(figure -> String.format(Locale.ROOT, "%.1f", figure)))
+              .toArray());
+    }
+  }
+
+  /**
+   * Cycles through five kinds of job: one with no exchange, a broadcast join, a join with a
+   * replicated table, an exchange to few workers, and an exchange from all workers to all.
+   */
+  private static WorkloadJob job(int client, int n) {
+    String output = "output_" + client;
+    return switch ((client + n) % 5) {
+      case 0 ->
+          ClosedLoopJobSubmitter.job(
+              output,
+              "",
+              "SELECT id, p.a, p.b, s.c, s.d FROM parcels p JOIN scans s USING (id) WHERE p.a <> "
+                  + n);
+      case 1 ->
+          ClosedLoopJobSubmitter.job(
+              output,
+              "",
+              "SELECT p.id, p.a, p.b, p.c, d.d FROM parcels p LEFT JOIN depots d ON d.id = p.a + "
+                  + n);
+      case 2 ->
+          ClosedLoopJobSubmitter.job(
+              output,
+              "",
+              "SELECT p.id, p.a, p.b, p.c, r.d FROM parcels p LEFT JOIN regions r ON r.id = p.a + "
+                  + n);
+      case 3 ->
+          ClosedLoopJobSubmitter.job(
+              output, "", "SELECT a, count(*), max(b + %d) FROM scans GROUP BY a".formatted(n));
+      default ->
+          ClosedLoopJobSubmitter.job(
+              output,
+              "PARTITIONED BY HASH (a) SORTED BY (a)",
+              "SELECT id, a, b, c, d + %d AS d FROM scans".formatted(n));
+    };
+  }
+
+  private static WorkloadJob table(String name, String layout, int rows) {
+    return ClosedLoopJobSubmitter.job(
+        name,
+        layout,
+        "SELECT id, id * 2 AS a, id * 3 AS b, id * 5 AS c, id * 7 AS d FROM generate_series(1::bigint, %d) g(id)"
+            .formatted(rows));
+  }
+
+  private static List<String> options(int coordinators) {
+    return List.of("--workers", "0", "--coordinators", Integer.toString(coordinators));
+  }
+
+  private static List<NodeAddress> addresses(LocalClusterController cluster) throws IOException {
+    return cluster.nodes().stream()
+        .filter(node -> node.role().equals("coordinator"))
+        .map(node -> NodeAddress.parse(node.address()))
+        .toList();
+  }
+}

@@ -1,0 +1,172 @@
+package io.stowage.bench.controlplane;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.OpenShuffleRequest;
+import io.stowage.protocol.link.ResultPage;
+import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.worker.membership.WorkerFileInventory;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/**
+ * A stub that answers a coordinator's calls at once, as a worker would, but does no work. It
+ * remembers the ids of the files that it claims to have written, so that garbage collection is
+ * exercised too.
+ */
+final class StubWorker implements WorkerApi, WorkerFileInventory {
+  private static final int REMEMBERED_TASKS = 1024;
+
+  private final ImmutableBytes sketch;
+  private final Map<WorkerId, StubWorker> peers;
+  private final Set<FileId> files = ConcurrentHashMap.newKeySet();
+  private final SequencedMap<WritingTask, List<DataFile>> copied = new LinkedHashMap<>();
+
+  private record WritingTask(long attempt, int task) {}
+
+  StubWorker(WorkerId id, Map<WorkerId, StubWorker> fellows) {
+    this.sketch = StubTaskReportBuilder.sketchOf(id);
+    this.peers = fellows;
+  }
+
+  @Override
+  public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    return CompletableFuture.completedFuture(tasks.stream().map(task -> run(stage, task)).toList());
+  }
+
+  private TaskOutcome run(Stage stage, Task task) {
+    TaskReport report = new StubTaskReportBuilder(stage, task).report(sketch);
+    if (!report.files().isEmpty()) {
+      remember(
+          new WritingTask(stage.attempt(), task.id()),
+          report.files().stream()
+              .map(file -> place(file, task.destinations().getFirst().copies()))
+              .toList());
+    }
+    return new TaskOutcome.Done(report);
+  }
+
+  private synchronized void remember(WritingTask writer, List<DataFile> written) {
+    copied.put(writer, written);
+    if (copied.size() > REMEMBERED_TASKS) {
+      copied.pollFirstEntry();
+    }
+  }
+
+  private DataFile place(DataFile file, List<WorkerId> others) {
+    List<WorkerId> holders =
+        Stream.concat(file.holders().stream(), others.stream()).distinct().toList();
+    holders.forEach(holder -> Objects.requireNonNull(peers.get(holder)).files.add(file.id()));
+    return file.heldBy(holders);
+  }
+
+  @Override
+  public synchronized CompletableFuture<List<DataFile>> finishCopies(
+      long attempt, List<Integer> tasks) {
+    return CompletableFuture.completedFuture(
+        tasks.stream()
+            .flatMap(
+                task -> copied.getOrDefault(new WritingTask(attempt, task), List.of()).stream())
+            .toList());
+  }
+
+  @Override
+  public CompletableFuture<Optional<TaskFault>> copy(
+      List<DataFile> wanted, WorkerId to, TransferPriority priority) {
+    wanted.forEach(file -> place(file, List.of(to)));
+    return CompletableFuture.completedFuture(Optional.empty());
+  }
+
+  @Override
+  public CompletableFuture<List<FileId>> verify(List<DataFile> wanted) {
+    return CompletableFuture.completedFuture(
+        wanted.stream().map(DataFile::id).filter(file -> !has(file)).toList());
+  }
+
+  @Override
+  public CompletableFuture<Void> release(long attempt, List<Integer> tasks) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<Void> renew(List<Long> attempts) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<Void> end(long attempt) {
+    return CompletableFuture.allOf();
+  }
+
+  @Override
+  public CompletableFuture<TaskOutcome> load(
+      long attempt, int task, List<Field> fields, CopyInputChunk chunk) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<List<ShufflePartitionData>> open(OpenShuffleRequest request) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<List<ByteBuffer>> fetch(ShuffleBlockRange range) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<ResultPage> read(
+      long attempt, int task, int page, ResultRowFormat form) {
+    return noRows();
+  }
+
+  @Override
+  public CompletableFuture<Void> store(FileTransferChunk fileTransferChunk) {
+    return noRows();
+  }
+
+  private static <R> CompletableFuture<R> noRows() {
+    return CompletableFuture.failedFuture(
+        new StowageException(SqlState.FEATURE_NOT_SUPPORTED, "a stand-in worker has no rows"));
+  }
+
+  @Override
+  public List<FileId> list() {
+    return List.copyOf(files);
+  }
+
+  @Override
+  public boolean has(FileId file) {
+    return files.contains(file);
+  }
+
+  @Override
+  public void delete(FileId file) {
+    files.remove(file);
+  }
+}

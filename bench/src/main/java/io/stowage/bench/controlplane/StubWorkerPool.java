@@ -1,0 +1,93 @@
+package io.stowage.bench.controlplane;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.remote.PeerAddressCache;
+import io.stowage.protocol.remote.WorkerRpcService;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.node.WorkerConfig;
+import io.stowage.worker.node.WorkerMembershipService;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+
+/**
+ * Runs many stub workers in this process. Each has its own port, and uses a real worker's code to
+ * join the cluster, send heartbeats and collect garbage.
+ */
+final class StubWorkerPool implements AutoCloseable {
+  private static final int WORKERS_PER_MACHINE = 4;
+  private static final long MEMORY = 1L << 30;
+  private static final long JOINING_MINUTES = 5;
+
+  private final ClusterSecrets secrets;
+  private final RpcTransport transport;
+  private final List<NodeAddress> coordinators;
+  private final Map<WorkerId, StubWorker> workers = new ConcurrentHashMap<>();
+  private final PeerAddressCache peers = new PeerAddressCache();
+  private final List<WorkerMembershipService> presences = new ArrayList<>();
+
+  StubWorkerPool(ClusterSecrets secrets, List<NodeAddress> coordinators) {
+    this.secrets = secrets;
+    this.transport = new RpcTransport(secrets);
+    this.coordinators = coordinators;
+  }
+
+  /** Returns when all have joined. */
+  void start(int count, Path folder) {
+    IntStream.range(0, count).forEach(index -> presences.add(presence(index, folder)));
+    CompletableFuture.allOf(
+            presences.stream()
+                .map(WorkerMembershipService::admitted)
+                .toArray(CompletableFuture<?>[]::new))
+        .orTimeout(JOINING_MINUTES, TimeUnit.MINUTES)
+        .join();
+  }
+
+  private WorkerMembershipService presence(int index, Path folder) {
+    WorkerId id = new WorkerId("stand-in-" + index);
+    StubWorker worker = new StubWorker(id, workers);
+    workers.put(id, worker);
+    NodeAddress address =
+        transport.serve(
+            NodeAddress.loopback(0), WorkerRpcService.of(id, worker, peers, () -> true));
+    var config =
+        new WorkerConfig(
+            id.name(),
+            address,
+            address,
+            coordinators,
+            List.of(),
+            "machine-" + index / WORKERS_PER_MACHINE,
+            "",
+            1,
+            MEMORY,
+            folder.resolve(id.name()),
+            secrets);
+    WorkerMembershipService membershipService =
+        new WorkerMembershipService(
+            config,
+            transport,
+            CatalogOriginFile.in(config.data(), secrets.clusterId()),
+            worker,
+            () -> WorkerLoad.IDLE,
+            new PeerAddressCache(),
+            Thread.ofVirtual());
+    membershipService.start(address);
+    return membershipService;
+  }
+
+  @Override
+  public void close() {
+    presences.forEach(WorkerMembershipService::close);
+    transport.close();
+  }
+}

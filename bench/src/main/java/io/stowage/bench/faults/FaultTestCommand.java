@@ -1,0 +1,187 @@
+package io.stowage.bench.faults;
+
+import io.stowage.bench.faults.history.FaultTestHistory;
+import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.HistoryRecorder;
+import io.stowage.bench.faults.inject.FaultEpisodeRunner;
+import io.stowage.bench.faults.inject.FaultTargetRole;
+import io.stowage.bench.faults.inject.InjectedFaultKind;
+import io.stowage.bench.faults.inject.LinuxNamespaceSandbox;
+import io.stowage.bench.faults.inject.RandomFaultSchedule;
+import io.stowage.bench.faults.inject.RollingUpgradeDriver;
+import io.stowage.bench.faults.inject.SkewableProcessClock;
+import io.stowage.bench.reference.TemporaryFolder;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+/** {@code ./stowage bench faults}. It exits with 0 only if the record keeps every promise. */
+@Command(
+    name = "faults",
+    description =
+        "Runs a night while nodes fail, and checks what its clients saw against the promises.",
+    showDefaultValues = true,
+    subcommands = {
+      KillOneWorkerCommand.class,
+      FailureDetectionCommand.class,
+      OverloadTestCommand.class,
+      RecordHistoryCommand.class,
+      CheckHistoryCommand.class
+    })
+public final class FaultTestCommand implements Callable<Integer> {
+  /**
+   * The pause between episodes of faults. Jobs that run in it meet no fault, and must show two full
+   * replicas.
+   */
+  private static final Duration CALM = Duration.ofSeconds(1);
+
+  @Spec CommandSpec command;
+  @Mixin FaultTestOptions setting;
+  @Mixin FaultTestClusterOptions shape;
+
+  @Option(names = "--jobs", paramLabel = "N", description = "The fewest jobs to send.")
+  int jobs = 5_000;
+
+  @Option(names = "--faults", paramLabel = "N", description = "The fewest faults to inject.")
+  int faults = 200;
+
+  @Option(names = "--at-once", paramLabel = "N", description = "The most faults that overlap.")
+  int atOnce = 4;
+
+  @Option(
+      names = "--kinds",
+      split = ",",
+      paramLabel = "KIND",
+      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Set<InjectedFaultKind> kinds;
+
+  @Option(
+      names = "--roles",
+      split = ",",
+      paramLabel = "ROLE",
+      description = "Only these of: ${COMPLETION-CANDIDATES}.")
+  @Nullable Set<FaultTargetRole> roles;
+
+  @Option(
+      names = "--analysts",
+      paramLabel = "N",
+      description = "Clients that each run a freight night.")
+  int analysts = 3;
+
+  @Option(
+      names = "--upgrade",
+      description =
+          "Between the faults, upgrade the nodes one by one, roll them back, upgrade them again and finalize. The previous release is this build, held back by one cluster version.")
+  boolean upgrade;
+
+  @Option(
+      names = "--upgrade-from",
+      paramLabel = "FILE",
+      description = "As --upgrade, from the release that this launcher starts.")
+  Optional<Path> upgradeFrom = Optional.empty();
+
+  @Override
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    Set<InjectedFaultKind> chosen =
+        kinds == null ? EnumSet.allOf(InjectedFaultKind.class) : EnumSet.copyOf(kinds);
+    if (!LinuxNamespaceSandbox.inside()
+        && chosen.stream().anyMatch(InjectedFaultKind::needsSandbox)) {
+      if (LinuxNamespaceSandbox.isPossible()) {
+        return LinuxNamespaceSandbox.rerun(command);
+      }
+
+      chosen.removeIf(InjectedFaultKind::needsSandbox);
+      skip("Partitions and full disks need root, unshare, iproute2 and nftables.", chosen);
+    }
+    if (!SkewableProcessClock.isPossible() && chosen.remove(InjectedFaultKind.SKEWED_CLOCK)) {
+      skip("Skewed clocks need libfaketime.", chosen);
+    }
+    Map<FaultTargetRole, Integer> victims = new EnumMap<>(shape.nodes());
+    if (roles != null) {
+      victims.keySet().retainAll(roles);
+    }
+    RandomFaultSchedule schedule = new RandomFaultSchedule(chosen, victims, atOnce, setting.seed);
+    try (TemporaryFolder scratch = TemporaryFolder.in(setting.scratch)) {
+      Optional<Path> previous =
+          upgrade && upgradeFrom.isEmpty()
+              ? Optional.of(RollingUpgradeDriver.heldBack(shape.launcher, scratch.folder()))
+              : upgradeFrom;
+      FaultTestHistory history =
+          FaultTestRun.run(
+              setting,
+              shape,
+              previous.orElse(shape.launcher),
+              "A night under faults",
+              HistoryEvent.AllowedFailures.DURING_FAULTS,
+              test -> runScenario(test, schedule, previous));
+      return CheckHistoryCommand.report(history, setting.scratch, command);
+    }
+  }
+
+  private void skip(String need, Set<InjectedFaultKind> left) throws IOException {
+    if (Boolean.parseBoolean(System.getenv("CI")) || left.isEmpty()) {
+      throw new IOException(need);
+    }
+    command.commandLine().getErr().println(need + " They are skipped.");
+  }
+
+  /**
+   * Injects faults until enough faults and enough jobs have been recorded. A rolling upgrade takes
+   * one step before each episode, so that faults hit a cluster that runs two releases.
+   */
+  private void runScenario(FaultTestRun test, RandomFaultSchedule schedule, Optional<Path> previous)
+      throws IOException, InterruptedException {
+    HistoryRecorder recorder = test.clients().recorder();
+    FaultEpisodeRunner episodeRunner =
+        new FaultEpisodeRunner(test.cluster(), test.auditor(), recorder);
+    RollingUpgradeDriver rollout =
+        previous.isEmpty()
+            ? null
+            : new RollingUpgradeDriver(
+                test.cluster(), test.auditor(), recorder, previous.get(), shape.launcher);
+    test.workload().startContention();
+    test.workload().startNight(analysts, true);
+    int injected = 0;
+    while (test.workload().isRunning()) {
+      boolean faultsAreDue = injected < faults || test.clients().jobsSent() < jobs;
+      if (rollout != null && !rollout.isOver()) {
+        report(test, "change   ", rollout.advance());
+      } else if (!faultsAreDue) {
+        return;
+      }
+      Thread.sleep(CALM);
+      if (faultsAreDue && faults > 0) {
+        for (HistoryEvent.Fault fault : episodeRunner.run(schedule.next())) {
+          report(test, "fault %3d".formatted(++injected), fault);
+        }
+      }
+    }
+  }
+
+  private void report(FaultTestRun test, String label, HistoryEvent.Fault fault) {
+    command
+        .commandLine()
+        .getErr()
+        .printf(
+            "%6d jobs, %s: %s of %s, over in %.1f s (%s)%n",
+            test.clients().jobsSent(),
+            label,
+            fault.kind(),
+            fault.victim(),
+            fault.span().millis() / 1e3,
+            fault.observed());
+  }
+}

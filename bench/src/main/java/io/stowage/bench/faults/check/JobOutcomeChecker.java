@@ -1,0 +1,154 @@
+package io.stowage.bench.faults.check;
+
+import io.stowage.bench.faults.history.FaultTestHistory;
+import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.HistoryEvent.AllowedFailures;
+import io.stowage.bench.faults.history.RecordedReply;
+import io.stowage.bench.faults.history.RecordedReply.Outcome;
+import io.stowage.bench.faults.history.SubmittedJobHistory;
+import io.stowage.bench.faults.history.TimeSpan;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Checks the replies to jobs: each job key has one outcome, the outcome agrees with {@code
+ * system.jobs}, a failure has a cause, and success is reported only after two machines hold the
+ * output.
+ */
+final class JobOutcomeChecker {
+  private static final int PROMISED_MACHINES = 2;
+
+  private final FaultTestHistory history;
+  private final HistoryCheckResult result;
+  private final List<HistoryEvent.Fault> faults;
+  private final AllowedFailures allowedFailures;
+
+  JobOutcomeChecker(FaultTestHistory history, HistoryCheckResult result) {
+    this.history = history;
+    this.result = result;
+    faults = history.all(HistoryEvent.Fault.class);
+    allowedFailures =
+        history.all(HistoryEvent.Start.class).stream()
+            .map(HistoryEvent.Start::leeway)
+            .findFirst()
+            .orElse(AllowedFailures.NONE);
+  }
+
+  void check() {
+    Map<String, List<String>> states =
+        history.all(HistoryEvent.JobRow.class).stream()
+            .filter(row -> !row.state().equals("refused"))
+            .collect(
+                Collectors.groupingBy(
+                    HistoryEvent.JobRow::key,
+                    Collectors.mapping(HistoryEvent.JobRow::state, Collectors.toList())));
+    boolean jobsWereListed = !history.all(HistoryEvent.End.class).isEmpty();
+    for (SubmittedJobHistory job : history.jobs()) {
+      checkReplies(job);
+      checkCause(job);
+      if (jobsWereListed) {
+        checkAgainstSystemJobs(job, states.getOrDefault(job.key(), List.of()));
+      }
+    }
+    for (HistoryEvent.Read read : history.all(HistoryEvent.Read.class)) {
+      requireClear(read.reply(), "a read of " + read.table());
+      checkCause(read);
+    }
+    history.all(HistoryEvent.Copies.class).forEach(this::checkCopies);
+  }
+
+  private void checkReplies(SubmittedJobHistory job) {
+    List<RecordedReply> replies = job.attempts().stream().map(HistoryEvent.Write::reply).toList();
+    long finalAnswers =
+        replies.stream()
+            .map(RecordedReply::outcome)
+            .filter(outcome -> outcome == Outcome.CONFIRMED || outcome == Outcome.FAILED)
+            .distinct()
+            .count();
+    result.require(
+        CheckedGuarantee.ONE_OUTCOME,
+        finalAnswers <= 1 && job.reply().outcome() != Outcome.UNKNOWN,
+        "%s was told %s",
+        job.key(),
+        replies.stream().distinct().toList());
+    replies.forEach(reply -> requireClear(reply, job.key()));
+  }
+
+  private void checkAgainstSystemJobs(SubmittedJobHistory job, List<String> states) {
+    result.require(
+        CheckedGuarantee.ONE_OUTCOME,
+        job.confirmed()
+            ? states.equals(List.of("done"))
+            : states.size() <= 1 && Set.of("failed", "cancelled").containsAll(states),
+        "%s was told %s, and system.jobs has it as %s",
+        job.key(),
+        job.reply(),
+        states);
+  }
+
+  private void checkCause(SubmittedJobHistory job) {
+    boolean excused =
+        switch (allowedFailures) {
+          case NONE -> false;
+          case REFUSALS -> job.reply().outcome() == Outcome.REFUSED;
+          case DURING_FAULTS -> faultsDuring(job.span()).anyMatch(HistoryEvent.Fault::mayFailJobs);
+          case ALWAYS -> true;
+        };
+    result.require(
+        CheckedGuarantee.HONEST_ERRORS,
+        !job.denied() || excused,
+        "%s had no cause to fail: %s",
+        job.key(),
+        job.reply());
+  }
+
+  /** A read may lose its worker in a fault, but not to a network that is only slow or lossy. */
+  private void checkCause(HistoryEvent.Read read) {
+    List<HistoryEvent.Fault> during = faultsDuring(read.span()).toList();
+    if (!during.isEmpty() && during.stream().noneMatch(HistoryEvent.Fault::mayFailJobs)) {
+      result.require(
+          CheckedGuarantee.HONEST_ERRORS,
+          read.reply().outcome() != Outcome.FAILED || read.reply().noSuchTable(),
+          "a read of %s had no cause to fail: %s",
+          read.table(),
+          read.reply());
+    }
+  }
+
+  private void requireClear(RecordedReply reply, String what) {
+    result.require(
+        CheckedGuarantee.HONEST_ERRORS,
+        !reply.sqlState().equals("XX000"),
+        "%s got %s",
+        what,
+        reply);
+  }
+
+  /**
+   * Checks the number of replicas. The system counts only live machines, so one replica may be
+   * missing for each worker that was down at the sample, or had a fault between the job's start and
+   * the sample.
+   */
+  private void checkCopies(HistoryEvent.Copies sample) {
+    TimeSpan sinceStart = new TimeSpan(history.job(sample.key()).span().from(), sample.span().to());
+    Set<String> absent = new TreeSet<>(sample.workersDown());
+    faultsDuring(sinceStart).forEach(fault -> absent.addAll(fault.workers()));
+    if (absent.size() < PROMISED_MACHINES) {
+      result.require(
+          CheckedGuarantee.TWO_MACHINES,
+          sample.machines() + absent.size() >= PROMISED_MACHINES,
+          "%s was confirmed on %d machines, with %s absent",
+          sample.key(),
+          sample.machines(),
+          absent);
+    }
+  }
+
+  private Stream<HistoryEvent.Fault> faultsDuring(TimeSpan span) {
+    return faults.stream().filter(fault -> fault.span().overlaps(span));
+  }
+}

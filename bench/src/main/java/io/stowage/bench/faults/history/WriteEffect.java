@@ -1,0 +1,25 @@
+package io.stowage.bench.faults.history;
+
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+
+/** What a write does to its table if it is published. */
+@JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME, property = "effect")
+public sealed interface WriteEffect {
+  /** Makes the table. A run uses a name for one query, and never again once it is dropped. */
+  record Create(String query, boolean ordered) implements WriteEffect {}
+
+  /** Does the work of the job with this key again, under the naive planner. */
+  record NaiveTwin(String ofKey) implements WriteEffect {}
+
+  /** Creates a table that only serves as load, and is never read. */
+  record Unread() implements WriteEffect {}
+
+  record Append(TaggedRowBatch batch) implements WriteEffect {}
+
+  record Replace(TaggedRowBatch batch) implements WriteEffect {}
+
+  /** Changes the layout, and no row. */
+  record Rearrange() implements WriteEffect {}
+
+  record Drop() implements WriteEffect {}
+}

@@ -1,0 +1,64 @@
+package io.stowage.bench.freight;
+
+import io.stowage.bench.workload.Workload;
+import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.bench.workload.WorkloadTable;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+
+/**
+ * The freight workload. A night consists of rounds, each of which has one job of every template, so
+ * the mix of jobs does not depend on the seed. Parameters, sizes and order do.
+ *
+ * @param scale 1 makes about 20 million rows
+ * @param dataSeed decides the tables' rows
+ */
+public record FreightWorkload(double scale, long dataSeed) implements Workload {
+  /**
+   * Adding this to a template's quantile in each round spreads its job sizes evenly, so that all
+   * nights are about equally heavy.
+   */
+  private static final double GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
+
+  @Override
+  public List<WorkloadTable> tables() {
+    return new FreightTables(scale, dataSeed).all();
+  }
+
+  @Override
+  public List<WorkloadJob> jobs(String prefix, int count, long seed) {
+    Random random = new Random(seed);
+    List<FreightJobTemplate> templates = FreightJobTemplate.all();
+    double[] firstRarity = random.doubles(templates.size()).toArray();
+    List<WorkloadJob> jobs = new ArrayList<>();
+    for (int round = 0; jobs.size() < count; round++) {
+      for (FreightJobTemplate template : shuffleInDependencyOrder(templates, random)) {
+        double rarity = (firstRarity[templates.indexOf(template)] + round * GOLDEN_RATIO) % 1;
+        jobs.add(template.instantiate(prefix + round + "_", rarity, random));
+      }
+    }
+    return List.copyOf(jobs.subList(0, count));
+  }
+
+  /** A random order in which each template follows those it reads. */
+  private static List<FreightJobTemplate> shuffleInDependencyOrder(
+      List<FreightJobTemplate> templates, Random random) {
+    List<FreightJobTemplate> ordered = new ArrayList<>();
+    Set<String> names = new HashSet<>();
+    while (ordered.size() < templates.size()) {
+      List<FreightJobTemplate> ready =
+          templates.stream()
+              .filter(
+                  template ->
+                      !names.contains(template.name()) && names.containsAll(template.inputs()))
+              .toList();
+      FreightJobTemplate next = ready.get(random.nextInt(ready.size()));
+      ordered.add(next);
+      names.add(next.name());
+    }
+    return ordered;
+  }
+}

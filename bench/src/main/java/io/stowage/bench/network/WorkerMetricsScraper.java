@@ -1,0 +1,79 @@
+package io.stowage.bench.network;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.Proxy;
+import java.net.URI;
+import java.net.URLConnection;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalDouble;
+import java.util.Properties;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/**
+ * Reads the counters that workers on other machines serve at {@code /metrics}. A worker that stops
+ * answering keeps its last values, so the sums never fall when a machine is lost.
+ */
+public final class WorkerMetricsScraper {
+  private static final int TIMEOUT_MILLIS = 5000;
+
+  private final List<URI> pages;
+  private final Map<URI, Properties> latest = new ConcurrentHashMap<>();
+
+  /** Fails unless every one of the hosts answers on this port. */
+  public WorkerMetricsScraper(List<String> hosts, int port) throws IOException {
+    pages =
+        hosts.stream()
+            .map(host -> URI.create("http://%s:%d/metrics".formatted(host, port)))
+            .distinct()
+            .toList();
+    for (URI page : pages) {
+      try {
+        read(page);
+      } catch (IOException e) {
+        throw new IOException("could not read %s: %s".formatted(page, e), e);
+      }
+    }
+  }
+
+  public OptionalDouble cpuSeconds() {
+    return sum("process_cpu_seconds_total");
+  }
+
+  public OptionalDouble receivedBytes() {
+    return sum("machine_network_received_bytes_total");
+  }
+
+  private OptionalDouble sum(String name) {
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      pages.forEach(page -> threads.execute(() -> refresh(page)));
+    }
+    return latest.values().stream()
+        .filter(values -> values.containsKey(name))
+        .mapToDouble(values -> Double.parseDouble(values.getProperty(name)))
+        .reduce(Double::sum);
+  }
+
+  private void refresh(URI page) {
+    try {
+      read(page);
+    } catch (IOException e) {
+      System.err.printf("%s does not answer, so its last values count: %s%n", page, e);
+    }
+  }
+
+  private void read(URI page) throws IOException {
+    URLConnection request = page.toURL().openConnection(Proxy.NO_PROXY);
+    request.setConnectTimeout(TIMEOUT_MILLIS);
+    request.setReadTimeout(TIMEOUT_MILLIS);
+    try (InputStream body = request.getInputStream()) {
+      // Lines of a name, a space and a value are also valid properties.
+      Properties values = new Properties();
+      values.load(body);
+      latest.put(page, values);
+    }
+  }
+}

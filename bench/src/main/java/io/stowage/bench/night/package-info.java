@@ -1,5 +1,0 @@
-/** Runs a workload on a system: times it, checks every answer and reports. */
-@NullMarked
-package io.stowage.bench.night;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,121 @@
+package io.stowage.bench.systems;
+
+import io.stowage.protocol.rpc.ClusterConnectionUrl;
+import java.net.URI;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.List;
+import java.util.Properties;
+import java.util.Queue;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/**
+ * A pool of JDBC connections, spread over the coordinators. It grows to the largest number of
+ * concurrent callers.
+ */
+public final class CoordinatorConnectionPool implements AutoCloseable {
+  /**
+   * A frozen coordinator closes no socket, so a timeout is needed. Timing out on a long job is
+   * harmless: resent under its key, it waits for its first run.
+   */
+  private static final String SOCKET_TIMEOUT_SECONDS = "60";
+
+  private static final String LOGIN_SECONDS = "10";
+
+  private final List<URI> coordinators;
+  private final String setUp;
+  private final Queue<Connection> idle = new ConcurrentLinkedQueue<>();
+  private final AtomicInteger opened = new AtomicInteger();
+
+  public interface Operation<T, E extends Exception> {
+    T apply(Connection connection) throws SQLException, E;
+  }
+
+  /** Runs {@code setUp} on each new connection. Fails at once if no coordinator answers. */
+  public CoordinatorConnectionPool(List<URI> coordinators, String setUp) throws SQLException {
+    this.coordinators = List.copyOf(coordinators);
+    this.setUp = setUp;
+    idle.add(openAny());
+  }
+
+  /**
+   * Runs an operation on a pooled connection. If it fails, the connection is discarded, since its
+   * coordinator may be gone.
+   */
+  public <T, E extends Exception> T borrow(Operation<T, E> operation) throws SQLException, E {
+    Connection connection = idle.poll();
+    if (connection == null) {
+      connection = openAny();
+    }
+    try {
+      T result = operation.apply(connection);
+      idle.add(connection);
+      return result;
+    } catch (Exception e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Runs an operation that is safe to repeat. It is retried, through any coordinator, while its
+   * outcome is unknown.
+   */
+  <T, E extends Exception> T repeatable(Operation<T, E> operation) throws SQLException, E {
+    return UnknownOutcomeRetrier.IN_REAL_TIME.untilKnown(() -> borrow(operation));
+  }
+
+  /** Runs a job exactly once, however many coordinators fail under it. */
+  void submit(String sql) throws SQLException {
+    String keyed = "SET job_key = '%s';\n%s".formatted(UUID.randomUUID(), sql);
+    repeatable(connection -> execute(connection, keyed));
+  }
+
+  private static boolean execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      return statement.execute(sql);
+    }
+  }
+
+  private Connection openAny() throws SQLException {
+    int first = opened.getAndIncrement();
+    for (int tried = 1; ; tried++) {
+      try {
+        return setUp(open(coordinators.get((first + tried) % coordinators.size())));
+      } catch (SQLException e) {
+        if (tried == coordinators.size()) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Connection setUp(Connection connection) throws SQLException {
+    try {
+      execute(connection, setUp);
+      return connection;
+    } catch (SQLException e) {
+      connection.close();
+      throw e;
+    }
+  }
+
+  private static Connection open(URI url) throws SQLException {
+    ClusterConnectionUrl cluster = new ClusterConnectionUrl(url);
+    Properties properties = cluster.jdbcProperties();
+    properties.setProperty("socketTimeout", SOCKET_TIMEOUT_SECONDS);
+    properties.setProperty("loginTimeout", LOGIN_SECONDS);
+    return DriverManager.getConnection(cluster.forJdbc(), properties);
+  }
+
+  @Override
+  public void close() throws SQLException {
+    for (Connection connection : idle) {
+      connection.close();
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.stowage.bench.systems;
+
+import io.stowage.bench.reference.DuckDbDatabase;
+import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.bench.workload.WorkloadTable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+
+/**
+ * DuckDB in this process, reading and writing Parquet files. It shows what the jobs cost with no
+ * network and one unsynced copy of each output. Its tables are sorted as their layouts say, so that
+ * scans can skip row groups.
+ */
+public final class DuckDbSystemUnderTest implements SystemUnderTest {
+  private final DuckDbDatabase database;
+
+  /** The {@code settings} are DuckDB's own, and replace those chosen here. */
+  public DuckDbSystemUnderTest(Path folder, int threads, Map<String, String> settings)
+      throws SQLException {
+    database = new DuckDbDatabase(folder, threads);
+    database.execute("SET GLOBAL parquet_metadata_cache = true");
+    for (Map.Entry<String, String> setting : settings.entrySet()) {
+      database.execute("SET GLOBAL %s = '%s'".formatted(setting.getKey(), setting.getValue()));
+    }
+  }
+
+  @Override
+  public void load(WorkloadTable table) throws SQLException {
+    database.load(table);
+    write(
+        table.name(),
+        "FROM " + table.name() + table.sortKeys().map(" ORDER BY "::concat).orElse(""));
+    database.execute("DROP TABLE " + table.name());
+    publish(table.name());
+  }
+
+  @Override
+  public void run(WorkloadJob job) throws SQLException {
+    write(job.name(), job.query());
+    publish(job.name());
+  }
+
+  @Override
+  public Map<String, ReportedJobCosts> costs() {
+    return Map.of();
+  }
+
+  @Override
+  public void export(String table, Path csv) throws SQLException {
+    database.execute(
+        "COPY %s TO %s (FORMAT csv, HEADER false)".formatted(table, DuckDbDatabase.literal(csv)));
+  }
+
+  @Override
+  public void drop(String table) throws SQLException, IOException {
+    database.execute("DROP VIEW IF EXISTS " + table);
+    Files.deleteIfExists(file(table));
+  }
+
+  @Override
+  public void close() throws SQLException {
+    database.close();
+  }
+
+  private void write(String table, String query) throws SQLException {
+    database.execute(
+        "COPY (%s) TO %s (FORMAT parquet, COMPRESSION lz4)"
+            .formatted(query, DuckDbDatabase.literal(file(table))));
+  }
+
+  private void publish(String table) throws SQLException {
+    database.execute(
+        "CREATE OR REPLACE VIEW %s AS FROM read_parquet(%s)"
+            .formatted(table, DuckDbDatabase.literal(file(table))));
+  }
+
+  private Path file(String table) {
+    return database.folder().resolve(table + ".parquet");
+  }
+}

@@ -1,0 +1,52 @@
+package io.stowage.bench.tpch;
+
+import io.stowage.bench.workload.Workload;
+import io.stowage.bench.workload.WorkloadJob;
+import io.stowage.bench.workload.WorkloadTable;
+import io.trino.tpch.TpchTable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * TPC-H at a scale factor, with each query's result published as a table. The queries have the
+ * specification's validation parameters; the seed decides only their order in each round.
+ */
+public record TpchWorkload(double scale) implements Workload {
+  private static final int QUERIES = 22;
+
+  @Override
+  public List<WorkloadTable> tables() {
+    return TpchTable.getTables().stream()
+        .<WorkloadTable>map(table -> TpchTables.of(table, scale))
+        .toList();
+  }
+
+  @Override
+  public List<WorkloadJob> jobs(String prefix, int count, long seed) {
+    Random random = new Random(seed);
+    List<Integer> numbers =
+        IntStream.rangeClosed(1, QUERIES).boxed().collect(Collectors.toCollection(ArrayList::new));
+    List<WorkloadJob> jobs = new ArrayList<>();
+    for (int round = 0; jobs.size() < count; round++) {
+      Collections.shuffle(numbers, random);
+      for (int number : numbers) {
+        String template = "q" + number;
+        String query = TpchQueries.text(number, scale);
+        jobs.add(
+            new WorkloadJob(
+                prefix + round + "_" + template,
+                template,
+                "tpch",
+                "",
+                query,
+                query.contains("ORDER BY"),
+                List.of()));
+      }
+    }
+    return List.copyOf(jobs.subList(0, count));
+  }
+}

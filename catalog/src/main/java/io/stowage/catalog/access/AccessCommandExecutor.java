@@ -1,0 +1,252 @@
+package io.stowage.catalog.access;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Executes access commands: CREATE, ALTER and DROP USER, GRANT, REVOKE, a change of owner, and the
+ * cancelling of a job. Every check comes before the first change, so a command that fails changes
+ * nothing.
+ */
+public final class AccessCommandExecutor {
+  private static final int MAX_USERS = 10_000;
+  private static final int MAX_GRANTS = 100_000;
+
+  private final AccessControl accessControl;
+  private final LongFunction<JobRecord> jobs;
+  private final BiConsumer<JobRecord, JobFailure> cancel;
+
+  public AccessCommandExecutor(
+      AccessControl accessControl,
+      LongFunction<JobRecord> jobs,
+      BiConsumer<JobRecord, JobFailure> cancel) {
+    this.accessControl = accessControl;
+    this.jobs = jobs;
+    this.cancel = cancel;
+  }
+
+  /** Executes the command with the rights of the user who submitted {@code job}, or throws. */
+  public void execute(AccessCommand command, JobRecord job) {
+    CatalogUser actor = accessControl.requireUser(job.submission().principal());
+    switch (command) {
+      case AccessCommand.CreateUser create ->
+          create(
+              actor,
+              new CatalogUser(
+                  create.name(), create.password(), create.superuser(), job.id(), create.limits()));
+      case AccessCommand.AlterUser alter -> alter(actor, alter);
+      case AccessCommand.DropUser drop -> drop(actor, drop);
+      case AccessCommand.SetOwner(String table, String owner) -> {
+        requireOwner(actor, table);
+        if (!owner.equals(actor.name())) {
+          // Otherwise a user could shed stored bytes, and use up another user's limit.
+          requireSuperuser(actor, "give a table to another user");
+        }
+        accessControl.owners.put(table, existing(owner).name());
+      }
+      case AccessCommand.GrantPrivileges(AccessCommand.Privileges privileges) ->
+          grant(actor, privileges);
+      case AccessCommand.RevokePrivileges(AccessCommand.Privileges privileges) ->
+          revoke(actor, privileges);
+      case AccessCommand.CancelJob(long id) -> cancel(actor, jobs.apply(id));
+    }
+  }
+
+  private void create(CatalogUser actor, CatalogUser user) {
+    requireSuperuser(actor, "create a user");
+    if (user.name().equals(BuiltInUsers.PUBLIC)) {
+      throw error(
+          SqlState.RESERVED_NAME, "the name \"public\" stands for every user; choose another");
+    }
+    if (accessControl.users.containsKey(user.name())) {
+      throw error(SqlState.DUPLICATE_OBJECT, "user \"%s\" already exists".formatted(user.name()));
+    }
+    if (accessControl.users.size() >= MAX_USERS) {
+      throw error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster may have %d users; drop some".formatted(MAX_USERS));
+    }
+    accessControl.users.put(user.name(), user);
+  }
+
+  private void alter(CatalogUser actor, AccessCommand.AlterUser alter) {
+    if (!alter.name().equals(actor.name())
+        || alter.superuser().isPresent()
+        || !alter.limits().isEmpty()) {
+      requireSuperuser(actor, "change more than their own password");
+    }
+    CatalogUser old = changeable(alter.name());
+    accessControl.users.put(
+        old.name(),
+        new CatalogUser(
+            old.name(),
+            alter.setsPassword() ? alter.password() : old.password(),
+            alter.superuser().orElse(old.superuser()),
+            old.since(),
+            old.limitsWith(alter.limits())));
+  }
+
+  private void drop(CatalogUser actor, AccessCommand.DropUser drop) {
+    requireSuperuser(actor, "drop a user");
+    if (drop.ifExists() && accessControl.find(drop.name()).isEmpty()) {
+      return;
+    }
+    String name = changeable(drop.name()).name();
+    if (name.equals(actor.name())) {
+      throw error(SqlState.OBJECT_IN_USE, "the current user cannot be dropped");
+    }
+    Optional<String> owned = accessControl.ownedBy(name).findFirst();
+    if (owned.isPresent()) {
+      throw error(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "user \"%s\" still owns table \"%s\"; drop it, or give it away with ALTER TABLE ... OWNER TO"
+              .formatted(name, owned.get()));
+    }
+    accessControl.users.remove(name);
+    accessControl.grants.removeIf(grant -> grant.grantee().equals(name));
+  }
+
+  private void grant(CatalogUser actor, AccessCommand.Privileges privileges) {
+    List<TableGrant> fresh =
+        expandGrants(actor, privileges)
+            .filter(grant -> !accessControl.grants.contains(grant))
+            .toList();
+    requireRoom((long) accessControl.grants.size() + fresh.size());
+    accessControl.grants.addAll(fresh);
+  }
+
+  /**
+   * Fails if the grantee would keep the privilege through a grant on ALL TABLES, so that such a
+   * REVOKE does not seem to have worked.
+   */
+  private void revoke(CatalogUser actor, AccessCommand.Privileges privileges) {
+    Set<TableGrant> named =
+        expandGrants(actor, privileges).collect(Collectors.toCollection(TreeSet::new));
+    if (privileges.tables().isEmpty()) {
+      accessControl.grants.removeIf(
+          grant -> onAllTables(grant).filter(named::contains).isPresent());
+      return;
+    }
+    for (TableGrant grant : named) {
+      if (onAllTables(grant).filter(accessControl.grants::contains).isPresent()) {
+        throw error(
+            SqlState.INVALID_GRANT_OPERATION,
+            "\"%s\" has %s on ALL TABLES, which has no exceptions; revoke that first"
+                .formatted(grant.grantee(), grant.privilege()));
+      }
+    }
+    named.forEach(accessControl.grants::remove);
+  }
+
+  private static Optional<TableGrant> onAllTables(TableGrant grant) {
+    return grant.table().equals(Privilege.JOBS)
+        ? Optional.empty()
+        : Optional.of(new TableGrant(TableGrant.ALL_TABLES, grant.grantee(), grant.privilege()));
+  }
+
+  /**
+   * Checks that the actor may grant these privileges, and returns one grant for each table, grantee
+   * and privilege.
+   */
+  private Stream<TableGrant> expandGrants(CatalogUser actor, AccessCommand.Privileges privileges) {
+    List<String> tables =
+        privileges.tables().isEmpty() ? List.of(TableGrant.ALL_TABLES) : privileges.tables();
+    for (String table : tables) {
+      if (table.equals(TableGrant.ALL_TABLES) || table.equals(Privilege.JOBS)) {
+        requireSuperuser(actor, "grant or revoke on ALL TABLES or system.jobs");
+      } else {
+        requireOwner(actor, table);
+      }
+    }
+    List<String> grantees =
+        privileges.grantees().stream()
+            .map(name -> name.equals(BuiltInUsers.PUBLIC) ? name : existing(name).name())
+            .toList();
+    requireRoom((long) tables.size() * grantees.size());
+    return tables.stream()
+        .flatMap(
+            table ->
+                grantees.stream()
+                    .flatMap(
+                        grantee ->
+                            privileges.kinds().stream()
+                                .map(kind -> new TableGrant(table, grantee, kind))));
+  }
+
+  private void cancel(CatalogUser actor, JobRecord job) {
+    if (!actor.submitted(job) && !accessControl.has(actor, Privilege.CANCEL, Privilege.JOBS)) {
+      throw error(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to cancel job %d, which is another user's; that takes CANCEL on system.jobs"
+              .formatted(job.id()));
+    }
+    if (job.ended() && job.state() != JobState.CANCELLED) {
+      throw error(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "job %d cannot be cancelled: its state is %s".formatted(job.id(), job.state()));
+    }
+    cancel.accept(
+        job,
+        new JobFailure(
+            SqlState.QUERY_CANCELED,
+            "the statement was cancelled by user \"%s\"".formatted(actor.name())));
+  }
+
+  private CatalogUser existing(String name) {
+    return accessControl
+        .find(name)
+        .orElseThrow(
+            () -> error(SqlState.UNDEFINED_OBJECT, "user \"%s\" does not exist".formatted(name)));
+  }
+
+  private CatalogUser changeable(String name) {
+    if (name.equals(BuiltInUsers.ADMIN)) {
+      throw error(
+          SqlState.RESERVED_NAME,
+          "user \"admin\" is defined by the secrets file, and can be changed only there");
+    }
+    return existing(name);
+  }
+
+  private void requireOwner(CatalogUser actor, String table) {
+    if (!accessControl.exists(table)) {
+      throw error(SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(table));
+    }
+    accessControl.require(
+        actor.principal(),
+        List.of(new RequiredPrivilege(table, RequiredPrivilege.Right.OWNERSHIP)));
+  }
+
+  private static void requireSuperuser(CatalogUser actor, String action) {
+    if (!actor.superuser()) {
+      throw error(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied: only superusers may " + action);
+    }
+  }
+
+  private static void requireRoom(long grants) {
+    if (grants > MAX_GRANTS) {
+      throw error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster may have %d grants; grant to PUBLIC, or on ALL TABLES".formatted(MAX_GRANTS));
+    }
+  }
+
+  private static StowageException error(SqlState state, String message) {
+    return new StowageException(state, message);
+  }
+}

@@ -1,0 +1,37 @@
+package io.stowage.catalog.access;
+
+import io.stowage.catalog.job.JobRecord;
+import java.util.Optional;
+import java.util.Set;
+
+/**
+ * Decides which rows of the system tables a user is shown.
+ *
+ * @param tables the tables that the user owns or has a privilege on, or empty if that is true of
+ *     all tables
+ * @param readable the tables whose rows the user may read, or empty if the user may read all tables
+ */
+public record SystemTableVisibility(
+    CatalogUser user,
+    boolean allJobs,
+    Optional<Set<String>> tables,
+    Optional<Set<String>> readable) {
+  /** The admin sees everything, so the catalog need not be asked. */
+  public static final SystemTableVisibility OF_ADMIN =
+      new SystemTableVisibility(CatalogUser.ADMIN, true, Optional.empty(), Optional.empty());
+
+  public boolean includes(JobRecord job) {
+    return allJobs || user.submitted(job);
+  }
+
+  public boolean includes(String table) {
+    return tables.map(names -> names.contains(table)).orElse(true);
+  }
+
+  /**
+   * The bounds of range partitions are values from the table's rows, so only its readers see them.
+   */
+  public boolean seesBoundsOf(String table) {
+    return readable.map(names -> names.contains(table)).orElse(true);
+  }
+}

@@ -1,0 +1,59 @@
+package io.stowage.catalog.codec;
+
+import com.google.common.reflect.TypeToken;
+import com.google.protobuf.InvalidProtocolBufferException;
+import io.stowage.catalog.codec.RepliesProto.Reply;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Collectors;
+
+/** The catalog's requests and their replies as bytes. */
+public final class CatalogRequestCodec {
+  @SuppressWarnings("rawtypes") // A class literal has no type arguments.
+  private static final ProtoCodec<CatalogRequest, RequestsProto.CatalogRequest> REQUESTS =
+      new ProtoCodec<>(CatalogRequest.class, RequestsProto.CatalogRequest.getDefaultInstance());
+
+  private static final Map<Class<?>, ProtoFieldBinding> REPLIES =
+      ProtoMessageBindings.records(CatalogRequest.class)
+          .collect(Collectors.toMap(request -> request, CatalogRequestCodec::bindReply));
+
+  private CatalogRequestCodec() {}
+
+  public static byte[] encode(CatalogRequest<?> request) {
+    return REQUESTS.encode(request);
+  }
+
+  public static CatalogRequest<?> decode(byte[] bytes) {
+    return REQUESTS.decode(bytes);
+  }
+
+  public static <R> byte[] encodeReply(CatalogRequest<R> request, R reply) {
+    return ProtoMessageBindings.messageOf(replyTo(request), reply, Reply.getDefaultInstance())
+        .toByteArray();
+  }
+
+  /** Skips the fields that a later release has added. */
+  @SuppressWarnings("unchecked") // The field is bound to the request's own R.
+  public static <R> R decodeReply(CatalogRequest<R> request, byte[] bytes) {
+    try {
+      return (R) replyTo(request).reader().apply(Reply.parseFrom(bytes));
+    } catch (InvalidProtocolBufferException e) {
+      throw new StowageException(
+          SqlState.PROTOCOL_VIOLATION, "the catalog's reply cannot be parsed", e);
+    }
+  }
+
+  private static ProtoFieldBinding replyTo(CatalogRequest<?> request) {
+    return Objects.requireNonNull(REPLIES.get(request.getClass()));
+  }
+
+  private static ProtoFieldBinding bindReply(Class<?> request) {
+    return ProtoFieldBinding.of(
+        TypeToken.of(request).resolveType(CatalogRequest.class.getTypeParameters()[0]),
+        Reply.getDefaultInstance(),
+        ProtoMessageBindings.field(Reply.getDescriptor(), request.getSimpleName()));
+  }
+}

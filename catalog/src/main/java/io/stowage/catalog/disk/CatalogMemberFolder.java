@@ -1,0 +1,190 @@
+package io.stowage.catalog.disk;
+
+import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
+import io.stowage.catalog.codec.CatalogFileSignature;
+import io.stowage.catalog.codec.MembersProto;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.channels.OverlappingFileLockException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+
+/**
+ * The data folder of one catalog member, locked for one process. It holds a small metadata file,
+ * named {@code metadata}, that identifies the member, and Ratis's log and snapshots under {@code
+ * raft}.
+ */
+public final class CatalogMemberFolder implements AutoCloseable {
+  /**
+   * Identifies the member that the folder belongs to. Members are numbered in the order of their
+   * addresses, so those must never change.
+   */
+  public record MemberIdentity(UUID cluster, List<NodeAddress> members, NodeAddress self) {}
+
+  /**
+   * What a member stores outside its Raft log.
+   *
+   * @param promised the highest epoch that may be in use
+   * @param blank whether the folder was found empty, and the member has not caught up since
+   */
+  record MemberMetadata(MemberIdentity owner, long promised, boolean blank) {}
+
+  static final ProtoCodec<MemberMetadata, MembersProto.MemberMetadata> METADATA =
+      new ProtoCodec<>(MemberMetadata.class, MembersProto.MemberMetadata.getDefaultInstance());
+
+  private static final int PROBE_BYTES = 4 << 20;
+
+  private final Path root;
+  private final FileChannel lock;
+  private MemberMetadata metadata;
+
+  private CatalogMemberFolder(Path root, FileChannel lock, MemberMetadata metadata) {
+    this.root = root;
+    this.lock = lock;
+    this.metadata = metadata;
+  }
+
+  public static CatalogMemberFolder open(Path root, MemberIdentity owner) throws IOException {
+    FileChannel lock =
+        FileChannel.open(
+            Files.createDirectories(root).resolve("lock"),
+            StandardOpenOption.CREATE,
+            StandardOpenOption.WRITE);
+    try {
+      if (!tryLock(lock)) {
+        throw new StowageException(
+            SqlState.IO_ERROR,
+            "another catalog node is using %s; stop it, or choose another folder".formatted(root));
+      }
+      MemberMetadata metadata =
+          readMetadata(root.resolve("card")).orElse(new MemberMetadata(owner, 0, true));
+      if (!metadata.owner().equals(owner)) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "%s belongs to member %s of %s in cluster %s; start it with those addresses and that cluster's secrets"
+                .formatted(
+                    root,
+                    metadata.owner().self(),
+                    metadata.owner().members(),
+                    metadata.owner().cluster()));
+      }
+      // Ratis cannot send a snapshot from a folder that is named by a relative path.
+      return new CatalogMemberFolder(
+          root.toRealPath(),
+          lock,
+          Files.exists(root.resolve("raft"))
+              ? metadata
+              : new MemberMetadata(owner, metadata.promised(), true));
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Path raft() {
+    return root.resolve("raft");
+  }
+
+  public synchronized long promised() {
+    return metadata.promised();
+  }
+
+  public synchronized boolean isBlank() {
+    return metadata.blank();
+  }
+
+  public synchronized void promise(long epoch) throws IOException {
+    if (epoch > metadata.promised()) {
+      write(new MemberMetadata(metadata.owner(), epoch, metadata.blank()));
+    }
+  }
+
+  public synchronized void markCaughtUp() throws IOException {
+    if (metadata.blank()) {
+      write(new MemberMetadata(metadata.owner(), metadata.promised(), false));
+    }
+  }
+
+  /**
+   * Moves an unreadable log to the folder {@code damaged}, replacing any earlier one, and marks the
+   * member as blank.
+   */
+  public synchronized void moveDamagedLogAside() throws IOException {
+    write(new MemberMetadata(metadata.owner(), metadata.promised(), true));
+    Path aside = root.resolve("damaged");
+    if (Files.exists(aside)) {
+      MoreFiles.deleteRecursively(aside);
+    }
+    DurableFileOperations.move(raft(), aside);
+  }
+
+  /** Throws unless the disk can take a write as large as a new segment of the log. */
+  public void requireWritable() throws IOException {
+    Path probe = Files.createDirectories(root).resolve("probe");
+    try {
+      DurableFileOperations.sync(Files.write(probe, new byte[PROBE_BYTES]));
+    } finally {
+      Files.deleteIfExists(probe);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private void write(MemberMetadata next) throws IOException {
+    var signed = new ByteArrayOutputStream();
+    CatalogFileSignature.write(signed);
+    signed.write(METADATA.encode(next));
+    byte[] bytes = signed.toByteArray();
+    byte[] checked =
+        ByteBuffer.allocate(Integer.BYTES + bytes.length)
+            .putInt(checksum(bytes))
+            .put(bytes)
+            .array();
+    DurableFileOperations.move(
+        Files.write(root.resolve("card.new"), checked), root.resolve("card"));
+    metadata = next;
+  }
+
+  /** Returns empty if the metadata file is missing or damaged. */
+  private static Optional<MemberMetadata> readMetadata(Path file) throws IOException {
+    byte[] checked = Files.exists(file) ? Files.readAllBytes(file) : new byte[0];
+    if (checked.length <= Integer.BYTES) {
+      return Optional.empty();
+    }
+    byte[] bytes = Arrays.copyOfRange(checked, Integer.BYTES, checked.length);
+    if (ByteBuffer.wrap(checked).getInt() != checksum(bytes)) {
+      return Optional.empty();
+    }
+    var signed = new ByteArrayInputStream(bytes);
+    CatalogFileSignature.require(signed, "the catalog in " + file.getParent());
+    return Optional.of(METADATA.decode(signed.readAllBytes()));
+  }
+
+  private static int checksum(byte[] bytes) {
+    return Hashing.crc32c().hashBytes(bytes).asInt();
+  }
+
+  private static boolean tryLock(FileChannel file) throws IOException {
+    try {
+      return file.tryLock() != null;
+    } catch (OverlappingFileLockException _) {
+      return false;
+    }
+  }
+}

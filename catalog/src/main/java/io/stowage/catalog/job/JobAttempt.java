@@ -1,0 +1,32 @@
+package io.stowage.catalog.job;
+
+import io.stowage.catalog.node.CoordinatorId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * One attempt to run a job, on one pinned snapshot of its inputs.
+ *
+ * @param number catalog-wide, rising and never reused; it names the attempt's files
+ * @param turn how many earlier attempts the owning coordinator has made at this job
+ * @param inputs the table versions that it pinned
+ */
+public record JobAttempt(
+    long number,
+    CoordinatorId owner,
+    int turn,
+    long begunAt,
+    Optional<String> target,
+    List<PinnedInput> inputs) {
+  public JobAttempt {
+    inputs = List.copyOf(inputs);
+  }
+
+  /** One version of a table. */
+  public record PinnedInput(String table, long dataVersion) {
+    @Override
+    public String toString() {
+      return table + "@" + dataVersion;
+    }
+  }
+}

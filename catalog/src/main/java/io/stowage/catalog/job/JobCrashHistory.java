@@ -1,0 +1,57 @@
+package io.stowage.catalog.job;
+
+import io.stowage.model.error.SqlState;
+import java.time.Duration;
+import java.util.OptionalLong;
+
+/**
+ * Records the node crashes that a job was present at, so that a job which kills nodes cannot take
+ * the cluster down.
+ *
+ * <p>A job that was running at two crashes continues only in isolation: it is then the only suspect
+ * job that runs in the whole cluster. If a node crashes under it even then, it gets a last try one
+ * minute later, when a burst of unrelated faults should be over. If that crashes too, the job
+ * fails.
+ *
+ * @param takeovers how many of its coordinators have died
+ * @param isolated whether it is the suspect that may run now
+ * @param crashedAt when a node died under it in isolation
+ */
+public record JobCrashHistory(int takeovers, boolean isolated, OptionalLong crashedAt) {
+  public static final JobCrashHistory NONE = new JobCrashHistory(0, false, OptionalLong.empty());
+  public static final int DEATHS_BEFORE_ISOLATION = 2;
+  public static final Duration WAIT_FOR_LAST_TRY = Duration.ofMinutes(1);
+
+  public static final JobFailure TOO_MANY_CRASHES =
+      new JobFailure(
+          SqlState.SYSTEM_ERROR,
+          "the nodes that ran this job kept dying, twice while it was the only suspect, so it is not run again; nothing was published. Their logs may say why");
+
+  public boolean needsIsolation() {
+    return takeovers >= DEATHS_BEFORE_ISOLATION || crashedAt.isPresent();
+  }
+
+  public boolean isOnLastTry() {
+    return isolated && crashedAt.isPresent();
+  }
+
+  /**
+   * Whether the job must still wait for its last try. A time far in the future came from a wrong
+   * clock, and is not waited for.
+   */
+  public boolean mustWait(long now) {
+    return crashedAt.stream().anyMatch(at -> Math.abs(now - at) < WAIT_FOR_LAST_TRY.toMillis());
+  }
+
+  public JobCrashHistory inIsolation() {
+    return new JobCrashHistory(takeovers, true, crashedAt);
+  }
+
+  public JobCrashHistory afterDeath(long now) {
+    return isolated ? new JobCrashHistory(takeovers, false, OptionalLong.of(now)) : this;
+  }
+
+  JobCrashHistory afterTakeover() {
+    return new JobCrashHistory(takeovers + 1, isolated, crashedAt);
+  }
+}

@@ -1,0 +1,33 @@
+package io.stowage.catalog.job;
+
+import io.stowage.model.stage.TaskCounters;
+import java.util.Optional;
+
+/**
+ * What a job cost: the measured columns of {@code system.jobs}.
+ *
+ * @param fallback why the job did not run with the planner that was asked for
+ */
+public record JobMetrics(
+    long queuedMs,
+    long planningMs,
+    long runningMs,
+    TaskCounters counters,
+    long naiveBytes,
+    long retryBytes,
+    long resultBytes,
+    int exchanges,
+    int sorts,
+    long outputRows,
+    int replans,
+    int retries,
+    int workers,
+    Optional<String> fallback) {
+  public static final JobMetrics NONE = ofOutput(0);
+
+  /** For a job of which only the number of rows is still known. */
+  public static JobMetrics ofOutput(long rows) {
+    return new JobMetrics(
+        0, 0, 0, TaskCounters.ZERO, 0, 0, 0, 0, 0, rows, 0, 0, 0, Optional.empty());
+  }
+}

@@ -1,0 +1,116 @@
+package io.stowage.catalog.job;
+
+import io.stowage.catalog.node.CoordinatorId;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The catalog's record of a job, which is one row of {@code system.jobs}. Times are milliseconds
+ * since 1970, by the catalog's clock.
+ *
+ * @param submission abridged in listings, and once the job has ended
+ * @param owner the only coordinator that may run it
+ * @param attempt the latest attempt
+ */
+public record JobRecord(
+    long id,
+    JobSubmission submission,
+    long submittedAt,
+    CoordinatorId owner,
+    Optional<JobAttempt> attempt,
+    Optional<JobOutcome> outcome,
+    JobCrashHistory crashHistory) {
+  public static JobRecord queued(long id, JobSubmission submission, long submittedAt) {
+    return new JobRecord(
+        id,
+        submission,
+        submittedAt,
+        submission.coordinator(),
+        Optional.empty(),
+        Optional.empty(),
+        JobCrashHistory.NONE);
+  }
+
+  public JobState state() {
+    return outcome
+        .map(JobOutcome::state)
+        .orElseGet(() -> liveAttempt().isPresent() ? JobState.RUNNING : JobState.QUEUED);
+  }
+
+  /** The attempt that holds pins and may still commit. */
+  public Optional<JobAttempt> liveAttempt() {
+    return attempt.filter(latest -> !ended() && latest.owner().equals(owner));
+  }
+
+  public boolean ended() {
+    return outcome.isPresent();
+  }
+
+  /** Whether it was taken over from the coordinator that it was sent to. */
+  public boolean wasTakenOver() {
+    return !owner.equals(submission.coordinator());
+  }
+
+  public Optional<String> target() {
+    return attempt.flatMap(JobAttempt::target).or(submission::target);
+  }
+
+  public List<JobAttempt.PinnedInput> inputs() {
+    return attempt.map(JobAttempt::inputs).orElse(List.of());
+  }
+
+  public JobMetrics metrics() {
+    return outcome.map(JobOutcome::metrics).orElse(JobMetrics.NONE);
+  }
+
+  public Optional<JobFailure> failure() {
+    return outcome.flatMap(JobOutcome::failure);
+  }
+
+  public JobRecord ownedBy(CoordinatorId newOwner) {
+    return new JobRecord(
+        id, submission, submittedAt, newOwner, attempt, outcome, crashHistory.afterTakeover());
+  }
+
+  public JobRecord withCrashHistory(JobCrashHistory latest) {
+    return new JobRecord(id, submission, submittedAt, owner, attempt, outcome, latest);
+  }
+
+  public JobRecord running(JobAttempt next) {
+    return new JobRecord(
+        id, submission, submittedAt, owner, Optional.of(next), outcome, crashHistory);
+  }
+
+  public JobRecord endedWith(JobOutcome end) {
+    return new JobRecord(
+        id, submission, submittedAt, owner, attempt, Optional.of(end), crashHistory);
+  }
+
+  public JobRecord abridgedTo(int chars) {
+    return with(submission.abridgedTo(chars), outcome);
+  }
+
+  /** The same, with only what {@code system.jobs} shows and the token. */
+  public JobRecord forHistory() {
+    return with(
+        submission.abridgedTo(JobSubmission.SHOWN_CHARS).withoutFingerprint(submission.token()),
+        outcome);
+  }
+
+  /** The same, with no more than the first {@code chars} of its text and of its error. */
+  public JobRecord summary(int chars) {
+    return with(
+        submission.abridgedTo(chars).withoutFingerprint(""),
+        outcome.map(
+            end ->
+                new JobOutcome(
+                    end.state(),
+                    end.at(),
+                    end.failure().map(it -> it.abridgedTo(chars)),
+                    end.metrics())));
+  }
+
+  private JobRecord with(JobSubmission shorter, Optional<JobOutcome> end) {
+    return new JobRecord(id, shorter, submittedAt, owner, attempt, end, crashHistory);
+  }
+}

@@ -1,0 +1,127 @@
+package io.stowage.catalog.job;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.model.access.UserIdentity;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * A statement as a client submitted it, with everything that another coordinator needs to run it.
+ *
+ * @param token unique to this submission, such as a random UUID, so that sending it again makes no
+ *     second job
+ * @param key the client's idempotency key; each user has their own keys
+ * @param userSince tells the user from others who had or will have the same name
+ * @param parameters their types and values, as the coordinator encodes them
+ * @param abridged whether text or parameters were left out, so that the job cannot be run from this
+ * @param settings the session's, so that another coordinator can run the job as it was meant
+ * @param target the table to be written, if known already
+ */
+public record JobSubmission(
+    String token,
+    CoordinatorId coordinator,
+    Optional<String> key,
+    SubmissionFingerprint fingerprint,
+    String user,
+    long userSince,
+    String text,
+    List<String> parameters,
+    boolean abridged,
+    Map<String, String> settings,
+    Optional<String> target) {
+  /** The most text and parameters that the catalog keeps of one unfinished job. */
+  public static final int MAX_CHARS = 1 << 20;
+
+  /** How much of a text {@code system.jobs} shows. */
+  public static final int SHOWN_CHARS = 4096;
+
+  public JobSubmission {
+    parameters = List.copyOf(parameters);
+    settings = Collections.unmodifiableMap(new TreeMap<>(settings));
+  }
+
+  public UserIdentity principal() {
+    return new UserIdentity(user, userSince);
+  }
+
+  /** The same, sent through another coordinator. */
+  public JobSubmission through(CoordinatorId other) {
+    return new JobSubmission(
+        token,
+        other,
+        key,
+        fingerprint,
+        user,
+        userSince,
+        text,
+        parameters,
+        abridged,
+        settings,
+        target);
+  }
+
+  /**
+   * Returns a copy for the history, with this token and without the fingerprint, since digests do
+   * not compress.
+   */
+  JobSubmission withoutFingerprint(String keptToken) {
+    return new JobSubmission(
+        keptToken,
+        coordinator,
+        key,
+        SubmissionFingerprint.NONE,
+        user,
+        userSince,
+        text,
+        parameters,
+        abridged,
+        settings,
+        target);
+  }
+
+  /**
+   * The size of the parts that the client controls, in characters. Each parameter also counts for a
+   * fixed overhead.
+   */
+  public long chars() {
+    return text.length()
+        + key.orElse("").length()
+        + target.orElse("").length()
+        + parameters.stream().mapToLong(parameter -> parameter.length() + 24L).sum();
+  }
+
+  /** The same if it is no larger than this, and otherwise only what {@code system.jobs} shows. */
+  public JobSubmission within(long chars) {
+    return chars() <= chars ? this : abridgedTo(SHOWN_CHARS);
+  }
+
+  /** The same, without parameters and with no more than the first {@code chars} of its text. */
+  public JobSubmission abridgedTo(int chars) {
+    if (text.length() <= chars && parameters.isEmpty()) {
+      return this;
+    }
+    return new JobSubmission(
+        token,
+        coordinator,
+        key,
+        fingerprint,
+        user,
+        userSince,
+        prefix(text, chars),
+        List.of(),
+        true,
+        settings,
+        target.map(table -> prefix(table, SHOWN_CHARS)));
+  }
+
+  static String prefix(String text, int chars) {
+    if (text.length() <= chars) {
+      return text;
+    }
+    boolean splitsPair = chars > 0 && Character.isHighSurrogate(text.charAt(chars - 1));
+    return text.substring(0, splitsPair ? chars - 1 : chars);
+  }
+}

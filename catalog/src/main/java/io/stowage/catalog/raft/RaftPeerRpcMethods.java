@@ -1,0 +1,44 @@
+package io.stowage.catalog.raft;
+
+import com.google.common.primitives.Longs;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.protocol.rpc.RpcMessageCodec;
+import io.stowage.protocol.rpc.RpcMethod;
+
+/**
+ * The RPC methods between catalog members: Ratis's own messages, and those of the rejoin protocol.
+ */
+public final class RaftPeerRpcMethods {
+  public static final String SERVICE = "the fellow member";
+
+  public static final RpcMethod<byte[], byte[]> REQUEST_VOTE = opaque("request vote");
+  public static final RpcMethod<byte[], byte[]> APPEND_ENTRIES = opaque("append entries");
+  public static final RpcMethod<byte[], byte[]> INSTALL_SNAPSHOT = opaque("install snapshot");
+  public static final RpcMethod<byte[], byte[]> ASK = opaque("ask");
+  public static final RpcMethod<byte[], byte[]> TEACH = opaque("teach");
+
+  /**
+   * A leader calls this before each read, to confirm that it still leads. Only voting members
+   * answer.
+   */
+  public static final RpcMethod<byte[], Long> READ_TERM =
+      new RpcMethod<>(
+          "read term",
+          RpcMessageCodec.BYTES,
+          new RpcMessageCodec<>(Longs::toByteArray, Longs::fromByteArray));
+
+  public static final RpcMethod<byte[], CatalogTime> READ_CLOCK =
+      new RpcMethod<>(
+          "read clock",
+          RpcMessageCodec.BYTES,
+          new ProtoCodec<>(CatalogTime.class, RecordsProto.CatalogTime.getDefaultInstance())
+              .form());
+
+  private RaftPeerRpcMethods() {}
+
+  private static RpcMethod<byte[], byte[]> opaque(String name) {
+    return new RpcMethod<>(name, RpcMessageCodec.BYTES, RpcMessageCodec.BYTES);
+  }
+}

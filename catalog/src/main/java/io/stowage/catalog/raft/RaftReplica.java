@@ -1,0 +1,437 @@
+package io.stowage.catalog.raft;
+
+import com.google.common.base.Throwables;
+import io.stowage.catalog.codec.RequestsProto;
+import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.rejoin.RaftLogPosition;
+import io.stowage.catalog.rejoin.RejoinStatus;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.state.CatalogImage;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.version.VersionedMessageCodec;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.locks.ReadWriteLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.apache.ratis.io.CorruptedFileException;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.exceptions.ChecksumException;
+import org.apache.ratis.rpc.CallId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+import org.apache.ratis.thirdparty.com.google.protobuf.UnsafeByteOperations;
+import org.apache.ratis.util.SizeInBytes;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One Ratis server instance on a member's folder. It lets a Raft message in or out only if the
+ * member's rejoin status allows it.
+ */
+public final class RaftReplica implements AutoCloseable {
+  private static final int MAX_COMMAND_BYTES = RatisSettings.MAX_BATCH_BYTES - 1024;
+  private static final long COMMIT_SECONDS = 30;
+
+  /**
+   * What Ratis throws when its files make no sense. A disk that is full or failing says nothing
+   * about what is on it.
+   */
+  private static final Set<Class<?>> SIGNS_OF_DAMAGE =
+      Set.of(
+          ChecksumException.class,
+          CorruptedFileException.class,
+          EOFException.class,
+          IllegalArgumentException.class,
+          IllegalStateException.class,
+          InvalidProtocolBufferException.class,
+          NumberFormatException.class);
+
+  private static final Pattern PARSERS =
+      Pattern.compile("RaftStorageMetadataFile|SegmentedRaftLog(Reader|InputStream)|MD5FileUtil");
+
+  private final CatalogRaftGroup group;
+
+  private final Supplier<RejoinStatus> standing;
+  private final RatisStateMachine machine;
+  private final RatisTransportAdapter rpc;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+  private final ClientId client = ClientId.randomId();
+
+  /**
+   * Keeps a fence from being raised while a message is being handled. Ratis checks a message's term
+   * and appends its entries in two separate steps.
+   */
+  private final ReadWriteLock fencing = new ReentrantReadWriteLock();
+
+  /**
+   * Loads the snapshot and the log.
+   *
+   * @throws StowageException with DATA_CORRUPTED if they cannot be used
+   */
+  public RaftReplica(
+      CatalogRaftGroup group, Path folder, RpcTransport transport, Supplier<RejoinStatus> standing)
+      throws IOException {
+    this.group = group;
+    this.standing = standing;
+    // A lone member could elect itself before it has rejoined, in a term below that of its log.
+    if (group.members().size() > 1) {
+      restoreEmptyMetadata(groupFolder(group, folder));
+    }
+    machine = new RatisStateMachine(new RaftSnapshotStorage(groupFolder(group, folder)));
+    rpc = new RatisTransportAdapter(group, transport, standing);
+    server =
+        RaftServer.newBuilder()
+            .setServerId(group.peer(group.self()))
+            .setGroup(group.toRatis())
+            .setStateMachine(machine)
+            .setOption(RaftStorage.StartupOption.RECOVER)
+            .setProperties(RatisSettings.forFolder(folder))
+            .setParameters(rpc.asParameters())
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(group.id());
+      if (division.getRaftLog().getStartIndex() > snapshotEnd().index() + 1) {
+        throw new IllegalStateException("the log does not start where the snapshot ends");
+      }
+      DurableFileOperations.syncTree(folder);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw explain(e, folder);
+    }
+  }
+
+  /**
+   * Repairs an empty file of term and vote. If Ratis fails to write that file, it still renames the
+   * empty file over the previous one. The log can be kept, because rejoining voids every earlier
+   * term and vote anyway, and the promised epochs that it relies on are stored in another file.
+   */
+  private static void restoreEmptyMetadata(Path groupFolder) throws IOException {
+    Path metadata = groupFolder.resolve("current").resolve("raft-meta");
+    if (Files.exists(metadata) && Files.size(metadata) == 0) {
+      Path restored = groupFolder.resolve("raft-meta.new");
+      DurableFileOperations.move(Files.writeString(restored, "term=0\nvotedFor=\n"), metadata);
+    }
+  }
+
+  /**
+   * Writes a restored image into an empty folder as a snapshot, with a term that belongs to no
+   * epoch.
+   */
+  public static void seed(CatalogRaftGroup group, Path folder, CatalogImage image, long now)
+      throws IOException {
+    Path groupFolder = groupFolder(group, folder);
+    // Ratis clears a folder that it has not formatted itself.
+    try (RaftStorage storage =
+        RaftStorage.newBuilder()
+            .setDirectory(groupFolder.toFile())
+            .setOption(RaftStorage.StartupOption.FORMAT)
+            .setStorageFreeSpaceMin(SizeInBytes.ZERO)
+            .build()) {
+      storage.initialize();
+    }
+    new RaftSnapshotStorage(groupFolder).seed(image, TermIndex.valueOf(1, now));
+    DurableFileOperations.syncTree(folder);
+  }
+
+  public long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  public Optional<NodeAddress> leader() {
+    return group.address(division.getInfo().getLeaderId());
+  }
+
+  /** False once Ratis has stopped itself, or has met a {@link #failure()}. */
+  public boolean isAlive() {
+    return failure().isEmpty() && division.getInfo().isAlive();
+  }
+
+  /** A write that failed, or something in the log that this release does not know. */
+  public Optional<Throwable> failure() {
+    return machine.failure();
+  }
+
+  public RaftLogPosition logEnd() {
+    return orSnapshotEnd(division.getRaftLog().getLastEntryTermIndex());
+  }
+
+  public RaftLogPosition syncedLogEnd() {
+    RaftLog log = division.getRaftLog();
+    // A snapshot that has just been received counts only once its message has been dealt with.
+    fencing.writeLock().lock();
+    try {
+      return orSnapshotEnd(log.getFlushIndex() < 0 ? null : log.getTermIndex(log.getFlushIndex()));
+    } finally {
+      fencing.writeLock().unlock();
+    }
+  }
+
+  /** Raises the term, on disk, to at least this fence. */
+  public void fence(long fence) throws IOException {
+    fencing.writeLock().lock();
+    try {
+      if (term() < fence) {
+        server.appendEntries(RejoinLogSender.under(fence, group, group.self()).build());
+      }
+      if (term() < fence || !isAlive()) {
+        throw new IOException("Ratis did not move to term " + fence);
+      }
+    } catch (IOException | RuntimeException e) {
+      noteIfFromDisk(e);
+      throw e;
+    } finally {
+      fencing.writeLock().unlock();
+    }
+  }
+
+  public void sendLogTo(int receiver, RejoinStatus.CatchingUp transfer) throws IOException {
+    new RejoinLogSender(
+            division,
+            group,
+            receiver,
+            transfer.fence(),
+            () -> standing.get().maySendLog(transfer, term(), logEnd()))
+        .sendUpTo(logEnd().index());
+  }
+
+  public byte[] onRequestVote(ByteBuffer bytes) throws IOException {
+    var request = RequestVoteRequestProto.parseFrom(bytes);
+    return admit(
+        request.getServerRequest(), RejoinStatus::votes, () -> server.requestVote(request));
+  }
+
+  public byte[] onAppendEntries(ByteBuffer bytes) throws IOException {
+    var request = AppendEntriesRequestProto.parseFrom(bytes);
+    return admit(
+        request.getServerRequest(),
+        now -> now.acceptsEntries(request.getLeaderTerm()),
+        () -> server.appendEntries(request));
+  }
+
+  public byte[] onInstallSnapshot(ByteBuffer bytes) throws IOException {
+    var request = InstallSnapshotRequestProto.parseFrom(bytes);
+    return admit(
+        request.getServerRequest(),
+        now -> now.acceptsEntries(request.getLeaderTerm()),
+        () -> {
+          var reply = server.installSnapshot(request);
+          if (reply.getResult() == InstallSnapshotResult.SUCCESS) {
+            machine.getStateMachineStorage().received(request.getSnapshotChunk());
+          }
+          return reply;
+        });
+  }
+
+  /**
+   * Commits a command. Empty if this member does not lead, or stopped leading; the command may then
+   * still take effect.
+   */
+  @SuppressWarnings("unchecked") // The reply is the one that the state gave to this command.
+  public <R> Optional<R> apply(CatalogCommand<R> command, CatalogTime now) {
+    if (!leads()) {
+      return Optional.empty();
+    }
+    var message =
+        RatisStateMachine.ENTRY.toMessage(new RatisStateMachine.CommandLogEntry(now, command));
+    requireFinalized(message);
+    byte[] entry = message.toByteArray();
+
+    if (entry.length > MAX_COMMAND_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a %s of %d bytes is more than the catalog takes at once; use fewer partitions or files"
+              .formatted(command.getClass().getSimpleName(), entry.length));
+    }
+    return submit(Message.valueOf(UnsafeByteOperations.unsafeWrap(entry)))
+        .map(reply -> (R) ((RatisStateMachine.CommandResult) reply.getMessage()).reply().get());
+  }
+
+  /**
+   * Returns a state that includes every command answered so far, after a majority has confirmed
+   * that this member still leads.
+   *
+   * <p>Ratis's own linearizable read skips that confirmation if nothing has been committed since
+   * the previous one, so a leader that is cut off would return stale data.
+   */
+  public Optional<CatalogState> currentState() {
+    long term = term();
+    CatalogState state = machine.state();
+    boolean leads = leads() && term() == term;
+    return leads && rpc.majorityIsNotPast(term) ? Optional.of(state) : Optional.empty();
+  }
+
+  /** Like {@link CatalogState#hasOrigin}, but on this member's state, which may be behind. */
+  public boolean hasOrigin(CatalogOrigin origin) {
+    return machine.state().hasOrigin(origin);
+  }
+
+  /**
+   * Whether a majority answers right now. Knowing a leader is not enough, since Ratis remembers one
+   * for a while after it has died.
+   */
+  public boolean reachesMajority() {
+    return rpc.majorityIsNotPast(term());
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  private boolean leads() {
+    return isAlive() && standing.get().votes() && division.getInfo().isLeaderReady();
+  }
+
+  /**
+   * Rejects a command that a member of the previous release could not apply, until the upgrade is
+   * finalized.
+   */
+  private void requireFinalized(RequestsProto.LogEntry entry) {
+    int inForce = machine.state().clusterVersion().orElse(SoftwareRelease.CURRENT.newestVersion());
+    if (inForce < SoftwareRelease.CURRENT.newestVersion()
+        && VersionedMessageCodec.versionOf(entry) > inForce) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this needs cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(VersionedMessageCodec.versionOf(entry), inForce));
+    }
+  }
+
+  private Optional<RaftClientReply> submit(Message message) {
+    var request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(group.id())
+            .setCallId(CallId.getAndIncrement())
+            .setType(RaftClientRequest.writeRequestType())
+            .setMessage(message)
+            .build();
+    try {
+      return Optional.of(
+              server.submitClientRequestAsync(request).get(COMMIT_SECONDS, TimeUnit.SECONDS))
+          .filter(RaftClientReply::isSuccess);
+    } catch (IOException | ExecutionException | TimeoutException _) {
+      return Optional.empty();
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return Optional.empty();
+    }
+  }
+
+  private interface Delivery {
+    MessageLite toRatis() throws IOException;
+  }
+
+  private byte[] admit(
+      RaftRpcRequestProto header, Predicate<RejoinStatus> allowed, Delivery delivery)
+      throws IOException {
+    fencing.readLock().lock();
+    try {
+      if (!header.getReplyId().equals(server.getId().toByteString())
+          || !isAlive()
+          || !allowed.test(standing.get())) {
+        throw new IOException("this member is rejoining, or is not the one addressed");
+      }
+      return delivery.toRatis().toByteArray();
+    } catch (IOException | RuntimeException e) {
+      noteIfFromDisk(e);
+      throw e;
+    } finally {
+      fencing.readLock().unlock();
+    }
+  }
+
+  /**
+   * Stops this replica if the failure came from the disk. Ratis changes its term, vote and snapshot
+   * in memory even if it cannot write them.
+   */
+  private void noteIfFromDisk(Exception failure) {
+    Throwable root = Throwables.getRootCause(failure);
+    if (root instanceof IOException
+        && Arrays.stream(root.getStackTrace())
+            .limit(1)
+            .anyMatch(frame -> "java.base".equals(frame.getModuleName()))) {
+      machine.fail(root);
+    }
+  }
+
+  private RaftLogPosition orSnapshotEnd(@Nullable TermIndex entry) {
+    RaftLogPosition snapshot = snapshotEnd();
+    return entry == null || entry.getIndex() <= snapshot.index()
+        ? snapshot
+        : new RaftLogPosition(entry.getTerm(), entry.getIndex());
+  }
+
+  private RaftLogPosition snapshotEnd() {
+    SnapshotInfo snapshot = machine.getLatestSnapshot();
+    return snapshot == null
+        ? RaftLogPosition.EMPTY
+        : new RaftLogPosition(snapshot.getTerm(), snapshot.getIndex());
+  }
+
+  private static Path groupFolder(CatalogRaftGroup group, Path folder) {
+    return folder.resolve(group.cluster().toString());
+  }
+
+  /**
+   * Whether one of Ratis's file parsers threw this. They throw plain IOExceptions, whereas an error
+   * of the disk starts in the JDK.
+   */
+  private static boolean isParseError(Throwable root) {
+    return root instanceof IOException
+        && Arrays.stream(root.getStackTrace())
+            .limit(1)
+            .anyMatch(frame -> PARSERS.matcher(frame.getClassName()).find());
+  }
+
+  private static StowageException explain(Exception failure, Path folder) {
+    Throwable root = Throwables.getRootCause(failure);
+    boolean damaged = SIGNS_OF_DAMAGE.contains(root.getClass()) || isParseError(root);
+    SqlState state =
+        Throwables.getCausalChain(failure).stream()
+            .flatMap(
+                cause ->
+                    cause instanceof StowageException ours
+                        ? Stream.of(ours.state())
+                        : Stream.empty())
+            .findFirst()
+            .orElse(damaged ? SqlState.DATA_CORRUPTED : SqlState.IO_ERROR);
+    return new StowageException(
+        state, "cannot load the catalog in %s: %s".formatted(folder, root), failure);
+  }
+}

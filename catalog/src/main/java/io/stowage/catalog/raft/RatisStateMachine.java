@@ -1,0 +1,196 @@
+package io.stowage.catalog.raft;
+
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RequestsProto;
+import io.stowage.catalog.disk.DurableFileOperations;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+
+/**
+ * The state machine that Ratis drives. It applies committed log entries to the {@link
+ * CatalogState}, and takes snapshots to keep the log short.
+ */
+final class RatisStateMachine extends BaseStateMachine {
+  /**
+   * A snapshot is due after this much log, or a quarter of the last snapshot's size if that is
+   * more.
+   */
+  private static final long SNAPSHOT_AFTER_BYTES = 2 << 20;
+
+  private static final System.Logger LOGGER = System.getLogger(RatisStateMachine.class.getName());
+
+  /** A log entry: a command, and the time at which the leader accepted it. */
+  record CommandLogEntry(CatalogTime time, CatalogCommand<?> command) {}
+
+  static final ProtoCodec<CommandLogEntry, RequestsProto.LogEntry> ENTRY =
+      new ProtoCodec<>(CommandLogEntry.class, RequestsProto.LogEntry.getDefaultInstance());
+
+  /**
+   * A command's reply or rejection. It goes to a caller in this process, and so is never encoded.
+   */
+  record CommandResult(Supplier<?> reply) implements Message {
+    @Override
+    public ByteString getContent() {
+      return ByteString.EMPTY;
+    }
+  }
+
+  private final RaftSnapshotStorage snapshots;
+  private volatile CatalogState state = new CatalogState();
+  private volatile Optional<Throwable> failure = Optional.empty();
+  private long bytesSinceSnapshot;
+
+  RatisStateMachine(RaftSnapshotStorage snapshots) {
+    this.snapshots = snapshots;
+  }
+
+  /** The first failure that made this Ratis instance unfit to continue. */
+  Optional<Throwable> failure() {
+    return failure;
+  }
+
+  void fail(Throwable cause) {
+    if (failure.isEmpty()) {
+      failure = Optional.of(cause);
+    }
+  }
+
+  /**
+   * Records the failure. After one failed write Ratis fails all later ones, but it keeps running
+   * and even stays leader.
+   */
+  @Override
+  public void notifyLogFailed(Throwable cause, LogEntryProto entry) {
+    fail(cause);
+  }
+
+  CatalogState state() {
+    return state;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+  }
+
+  /** Ratis is about to replace the snapshot with one that it has received, but not synced. */
+  @Override
+  public synchronized void pause() {
+    try {
+      DurableFileOperations.syncTree(snapshots.getTmpDir().toPath());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    getLifeCycle().transition(LifeCycle.State.PAUSING);
+    getLifeCycle().transition(LifeCycle.State.PAUSED);
+  }
+
+  @Override
+  public synchronized void reinitialize() throws IOException {
+    // Release the old state first, since two may not fit in the heap.
+    state = new CatalogState();
+    try {
+      state = new CatalogState(snapshots.load());
+      requireSupportedVersion();
+    } catch (IOException | RuntimeException e) {
+      fail(e);
+      throw e;
+    }
+    SnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    if (snapshot != null) {
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    bytesSinceSnapshot = 0;
+    getLifeCycle().transition(LifeCycle.State.STARTING);
+    getLifeCycle().transition(LifeCycle.State.RUNNING);
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto logged = transaction.getLogEntry();
+    byte[] bytes = logged.getStateMachineLogEntry().getLogData().toByteArray();
+    CommandResult result;
+    try {
+      result = apply(ENTRY.decode(bytes));
+      requireSupportedVersion();
+    } catch (RuntimeException unknown) {
+      // Skipping the entry would leave this member with another state than the others.
+      fail(unknown);
+      throw unknown;
+    }
+    bytesSinceSnapshot += bytes.length;
+    updateLastAppliedTermIndex(logged.getTerm(), logged.getIndex());
+    return CompletableFuture.completedFuture(result);
+  }
+
+  private void requireSupportedVersion() {
+    state
+        .clusterVersion()
+        .ifPresent(version -> SoftwareRelease.CURRENT.requireSupportFor(version, "this member"));
+  }
+
+  private CommandResult apply(CommandLogEntry entry) {
+    try {
+      Object reply = state.apply(entry.command(), entry.time());
+      return new CommandResult(() -> reply);
+    } catch (RuntimeException rejection) {
+      // A bug affects every member in the same way. Stopping for it would stop all of them, at
+      // every replay of the log.
+      if (!(rejection instanceof StowageException)) {
+        LOGGER.log(
+            System.Logger.Level.ERROR,
+            "cannot apply a " + entry.command().getClass().getSimpleName(),
+            rejection);
+      }
+      return new CommandResult(
+          () -> {
+            throw rejection;
+          });
+    }
+  }
+
+  @Override
+  public synchronized long takeSnapshot() throws IOException {
+    if (getLifeCycleState() != LifeCycle.State.RUNNING || failure.isPresent()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    if (!snapshots.isDrafting()
+        && bytesSinceSnapshot >= Math.max(SNAPSHOT_AFTER_BYTES, snapshots.latestBytes() / 4)) {
+      snapshots.startDraft(state.image(), getLastAppliedTermIndex());
+      bytesSinceSnapshot = 0;
+    }
+    return snapshots.publishDraft().orElse(RaftLog.INVALID_LOG_INDEX);
+  }
+
+  @Override
+  public RaftSnapshotStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public synchronized void close() {
+    snapshots.awaitDraft();
+  }
+}

@@ -1,0 +1,201 @@
+package io.stowage.catalog.raft;
+
+import io.stowage.catalog.rejoin.RejoinStatus;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcMethod;
+import io.stowage.protocol.rpc.RpcStub;
+import io.stowage.protocol.rpc.RpcTransport;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+import org.apache.ratis.thirdparty.com.google.protobuf.MessageLite;
+
+/**
+ * Sends Ratis's messages over the cluster's own transport. A member therefore needs only one port,
+ * every message is authenticated, and a member that may not vote can be kept from standing for
+ * election.
+ */
+public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory {
+  private static final String PARAMETER = "stowage.rpc";
+  private static final Duration VOTE_DEADLINE = Duration.ofSeconds(1);
+  private static final Duration SNAPSHOT_RETRY = Duration.ofMillis(250);
+  private static final Duration ENTRIES_DEADLINE = Duration.ofSeconds(10);
+
+  /** Ratis makes one of these by reflection. */
+  public static final class Type implements RpcType {
+    @Override
+    public String name() {
+      return Type.class.getName();
+    }
+
+    @Override
+    public ServerFactory newFactory(Parameters parameters) {
+      return parameters.getNonNull(PARAMETER, RatisTransportAdapter.class);
+    }
+  }
+
+  private final CatalogRaftGroup group;
+  private final RpcTransport transport;
+  private final Supplier<RejoinStatus> standing;
+
+  RatisTransportAdapter(
+      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> standing) {
+    this.group = group;
+    this.transport = transport;
+    this.standing = standing;
+  }
+
+  Parameters asParameters() {
+    Parameters parameters = new Parameters();
+    parameters.put(PARAMETER, this, RatisTransportAdapter.class);
+    return parameters;
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    if (!standing.get().votes()) {
+      throw new IOException("this member has not caught up, so it does not stand for election");
+    }
+    return RequestVoteReplyProto.parseFrom(
+        send(request.getServerRequest(), request, VOTE_DEADLINE, RaftPeerRpcMethods.REQUEST_VOTE));
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    return AppendEntriesReplyProto.parseFrom(
+        send(
+            request.getServerRequest(),
+            request,
+            ENTRIES_DEADLINE,
+            RaftPeerRpcMethods.APPEND_ENTRIES));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    try {
+      return InstallSnapshotReplyProto.parseFrom(
+          send(
+              request.getServerRequest(),
+              request,
+              ENTRIES_DEADLINE.multipliedBy(6),
+              RaftPeerRpcMethods.INSTALL_SNAPSHOT));
+    } catch (IOException e) {
+      // Ratis would start over at once, and spin for as long as the member is away.
+      LockSupport.parkNanos(SNAPSHOT_RETRY.toNanos());
+      throw e;
+    }
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("the catalog never hands over leadership");
+  }
+
+  /**
+   * Asks the other members, and returns whether a majority has seen no term later than {@code
+   * term}.
+   */
+  boolean majorityIsNotPast(long term) {
+    List<NodeAddress> others =
+        group.members().stream()
+            .filter(member -> !member.equals(group.members().get(group.self())))
+            .toList();
+    BlockingQueue<Future<Long>> answered = new ArrayBlockingQueue<>(group.members().size());
+    for (NodeAddress other : others) {
+      var call =
+          new RpcStub(transport, other, RaftPeerRpcMethods.SERVICE)
+              .start(
+                  RaftPeerRpcMethods.READ_TERM,
+                  new byte[0],
+                  Optional.of(VOTE_DEADLINE),
+                  seen -> seen);
+      var _ = call.whenComplete((_, _) -> answered.add(call));
+    }
+    int needed = group.members().size() / 2;
+    try {
+      for (int left = others.size(); needed > 0 && left > 0; left--) {
+        Future<Long> call = answered.take();
+        needed -= call.state() == Future.State.SUCCESS && call.resultNow() <= term ? 1 : 0;
+      }
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    return needed == 0;
+  }
+
+  private byte[] send(
+      RaftRpcRequestProto header,
+      MessageLite request,
+      Duration deadline,
+      RpcMethod<byte[], byte[]> method)
+      throws IOException {
+    NodeAddress peer = group.address(RaftPeerId.valueOf(header.getReplyId())).orElseThrow();
+    try {
+      return new RpcStub(transport, peer, RaftPeerRpcMethods.SERVICE)
+          .call(method, request.toByteArray(), deadline);
+    } catch (StowageException e) {
+      String reason = e.getMessage();
+      throw Thread.currentThread().isInterrupted()
+          ? new InterruptedIOException(reason)
+          : new IOException(reason);
+    }
+  }
+
+  @Override
+  public RaftServerRpc newRaftServerRpc(RaftServer server) {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new Type();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return group.members().get(group.self()).resolve();
+  }
+
+  // The transport listens, connects and reconnects by itself.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+}

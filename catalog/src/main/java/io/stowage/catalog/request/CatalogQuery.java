@@ -1,0 +1,113 @@
+package io.stowage.catalog.request;
+
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.ReadTablesReply;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.CatalogOrigin;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** A linearizable read: it sees every command that was answered before it was sent. */
+public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
+  /** The most rows that one page of a listing has, whatever limit was asked for. */
+  int MAX_PAGE = 1000;
+
+  /** Tables for planning, without their files. Rejected unless the user has all that is needed. */
+  record ReadTables(UserIdentity user, List<RequiredPrivilege> needs)
+      implements CatalogQuery<ReadTablesReply> {}
+
+  /** A table with its files and their present holders. Nothing is pinned. */
+  record ReadManifest(String table) implements CatalogQuery<Optional<TableManifest>> {}
+
+  /**
+   * A few of the tables whose names come after {@code after}, in order, with their files and
+   * holders.
+   */
+  record ListManifests(String after) implements CatalogQuery<List<TableManifest>> {}
+
+  /**
+   * A page of the tables whose names come after {@code after}, in order. The first page comes after
+   * "".
+   */
+  record ListTables(String after, int limit) implements CatalogQuery<List<TableSummary>> {}
+
+  /**
+   * The different layouts whose routing is that of this partitioned one, the oldest first, up to a
+   * page.
+   */
+  record FindLayoutsWithSameRouting(Layout layout) implements CatalogQuery<List<Layout>> {}
+
+  /** The partitions that have files, and the last one. None if there is no such table. */
+  record ListPartitions(String table) implements CatalogQuery<List<PartitionSummary>> {}
+
+  /** Finds a job that is unfinished or still in the history. */
+  record ReadJob(long id) implements CatalogQuery<Optional<JobRecord>> {}
+
+  /** Those of these jobs that have ended, each with its record if the history still has it. */
+  record FindEndedJobs(List<Long> ids) implements CatalogQuery<Map<Long, Optional<JobRecord>>> {}
+
+  /**
+   * A page of the jobs that pass a filter, in the order of their ids. It may also have a few that
+   * do not pass, and is short only if there are no more.
+   */
+  record ListJobs(JobFilter filter, boolean newestFirst, boolean withText, int limit)
+      implements CatalogQuery<List<JobRecord>> {
+    /** The same query for a page of the greatest size, and only among these ids. */
+    public ListJobs fullPageOf(JobFilter.Range ids) {
+      return new ListJobs(filter.withIdsIn(ids), newestFirst, withText, MAX_PAGE);
+    }
+  }
+
+  /** How many unfinished jobs each live coordinator has, by its name and then by user. */
+  record CountJobs() implements CatalogQuery<Map<String, Map<String, Integer>>> {}
+
+  record ReadUser(String name) implements CatalogQuery<Optional<CatalogUser>> {}
+
+  record ListUsers() implements CatalogQuery<List<CatalogUser>> {}
+
+  record ListGrants() implements CatalogQuery<List<TableGrant>> {}
+
+  record ReadVisibility(UserIdentity user) implements CatalogQuery<SystemTableVisibility> {}
+
+  /** Empty until the first coordinator has registered. */
+  record ReadOrigin() implements CatalogQuery<Optional<CatalogOrigin>> {}
+
+  /** The topology, or empty if it still has this version. No topology has version 0. */
+  record ReadTopology(long knownVersion) implements CatalogQuery<Optional<ClusterTopology>> {}
+
+  /** How many live files each worker holds. A draining worker is empty when it is not listed. */
+  record CountReplicasByWorker() implements CatalogQuery<Map<WorkerId, Long>> {}
+
+  /** Up to {@code limit} files to repair, of current tables and pinned snapshots alike. */
+  record FindRepairs(int limit) implements CatalogQuery<ReplicaRepairList> {}
+
+  /**
+   * Which of these files the worker may delete. Nothing, while collection is suspended.
+   *
+   * @param since the {@code asOf} of its last answer
+   */
+  record FindGarbage(WorkerId worker, long since, List<FileId> files)
+      implements CatalogQuery<GarbageFileList> {}
+
+  /**
+   * Lists the attempts that are still live, so that workers can free the task outputs of all
+   * others.
+   */
+  record ListLiveAttempts() implements CatalogQuery<LiveAttempts> {}
+}

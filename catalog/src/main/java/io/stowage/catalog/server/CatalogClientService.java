@@ -1,0 +1,163 @@
+package io.stowage.catalog.server;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.raft.RaftReplica;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.state.CatalogState;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.remote.CatalogRpcMethods;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcService;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.protocol.version.VersionedMessageCodec;
+import io.stowage.protocol.wire.CatalogProto.BackupPosition;
+import io.stowage.protocol.wire.CatalogProto.CatalogCall;
+import io.stowage.protocol.wire.CatalogProto.CatalogReply;
+import io.stowage.protocol.wire.CatalogProto.CoordinatorAddresses;
+import io.stowage.protocol.wire.CatalogProto.MemberStatus;
+import io.stowage.protocol.wire.MembershipMessageCodec;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Serves the catalog's clients. It answers a request if this member leads, and otherwise tells the
+ * client which member does.
+ */
+final class CatalogClientService {
+  private final CatalogConfig config;
+  private final QuorumClock clock;
+  private final Supplier<Optional<CatalogMemberRuntime>> runningMember;
+  private final Supplier<String> whileStopped;
+  private final CatalogBackupSource backups;
+
+  /** While the member is not running, {@code whileStopped} supplies the reason. */
+  CatalogClientService(
+      CatalogConfig config,
+      QuorumClock clock,
+      Supplier<Optional<CatalogMemberRuntime>> runningMember,
+      Supplier<String> whileStopped) {
+    this.whileStopped = whileStopped;
+    this.clock = clock;
+    this.config = config;
+    this.runningMember = runningMember;
+    backups = new CatalogBackupSource(config.data());
+  }
+
+  RpcService service() {
+    return new RpcService(CatalogRpcMethods.SERVICE)
+        .answers(CatalogRpcMethods.CALL, this::call)
+        .answers(CatalogRpcMethods.BACKUP, this::backup)
+        .answers(CatalogRpcMethods.DESCRIBE, _ -> status())
+        .answers(CatalogRpcMethods.LIST_COORDINATORS, _ -> coordinators());
+  }
+
+  MemberStatus status() {
+    MemberStatus.Builder status =
+        MemberStatus.newBuilder()
+            .setName(config.name())
+            .setMachine(config.machine())
+            .setRelease(VersionedMessageCodec.encode(SoftwareRelease.CURRENT))
+            .setDetail(whileStopped.get());
+    runningMember
+        .get()
+        .ifPresent(
+            member -> {
+              Optional<NodeAddress> leader = member.replica().leader();
+              boolean votes = member.status().votes();
+              status
+                  .setUp(votes && leader.isPresent())
+                  .setLeader(leader.map(NodeAddress::toString).orElse(""))
+                  .setDetail(
+                      votes && leader.isEmpty()
+                          ? "waiting for a majority to elect a leader"
+                          : CatalogMemberRuntime.describe(member.status()));
+            });
+    return status.build();
+  }
+
+  boolean isUp() {
+    return status().getUp()
+        && runningMember.get().filter(member -> member.replica().reachesMajority()).isPresent();
+  }
+
+  private CoordinatorAddresses coordinators() {
+    CoordinatorAddresses.Builder list = CoordinatorAddresses.newBuilder();
+    runningMember
+        .get()
+        .flatMap(member -> member.replica().currentState())
+        .flatMap(state -> state.read(new CatalogQuery.ReadTopology(0)))
+        .ifPresent(
+            topology ->
+                topology
+                    .coordinators()
+                    .forEach(each -> list.addAddresses(each.address().toString())));
+    return list.build();
+  }
+
+  private CatalogReply call(CatalogCall call) {
+    CatalogRequest<?> request = CatalogRequestCodec.decode(call.getRequest().toByteArray());
+    return runningMember
+        .get()
+        .map(CatalogMemberRuntime::replica)
+        .filter(
+            replica ->
+                !call.hasOrigin()
+                    || isMeant(replica, MembershipMessageCodec.decode(call.getOrigin())))
+        .flatMap(replica -> answer(replica, request))
+        .map(answer -> answered(UnsafeByteOperations.unsafeWrap(answer)))
+        .orElseGet(this::declined);
+  }
+
+  /**
+   * Checks that the caller expects this catalog's origin, and throws if not. Returns false if only
+   * the leader can tell.
+   */
+  private boolean isMeant(RaftReplica replica, CatalogOrigin origin) {
+    return replica.hasOrigin(origin)
+        || answer(replica, new NodeCommand.VerifyOrigin(origin)).isPresent();
+  }
+
+  private <R> Optional<byte[]> answer(RaftReplica replica, CatalogRequest<R> request) {
+    Optional<R> answer =
+        switch (request) {
+          case CatalogCommand<R> command -> clock.now().flatMap(now -> replica.apply(command, now));
+          case CatalogQuery<R> query -> replica.currentState().map(state -> state.read(query));
+        };
+    return answer.map(value -> CatalogRequestCodec.encodeReply(request, value));
+  }
+
+  private CatalogReply backup(BackupPosition position) {
+    try {
+      if (position.getOffset() == 0) {
+        Optional<CatalogState> state =
+            runningMember.get().flatMap(member -> member.replica().currentState());
+        if (state.isEmpty()) {
+          return declined();
+        }
+        backups.begin(position.getBackup(), state.get());
+      }
+      return backups
+          .chunk(position.getBackup(), position.getOffset())
+          .map(bytes -> answered(UnsafeByteOperations.unsafeWrap(bytes)))
+          .orElseGet(this::declined);
+    } catch (IOException e) {
+      throw new StowageException(SqlState.IO_ERROR, "the backup broke off: " + e.getMessage(), e);
+    }
+  }
+
+  private CatalogReply declined() {
+    return CatalogReply.newBuilder().setDeclined(status()).build();
+  }
+
+  private static CatalogReply answered(ByteString answer) {
+    return CatalogReply.newBuilder().setAnswer(answer).build();
+  }
+}

@@ -1,0 +1,81 @@
+package io.stowage.catalog.state;
+
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
+import io.stowage.catalog.codec.CatalogFileSignature;
+import io.stowage.catalog.codec.ImageProto;
+import io.stowage.catalog.codec.ImageProto.ImagePart;
+import io.stowage.catalog.codec.ProtoCodec;
+import io.stowage.catalog.codec.RecordsProto;
+import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.table.TableVersionSet;
+import io.stowage.catalog.table.TableVersionSetFormat;
+import io.stowage.protocol.version.VersionedMessageCodec;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * Writes an image as a stream of small messages, so that neither writing nor reading needs a second
+ * copy of the catalog in memory.
+ */
+final class CatalogImageFormat {
+  static final ProtoCodec<CatalogImage.ImageHeader, ImageProto.ImageHeader> HEAD =
+      new ProtoCodec<>(CatalogImage.ImageHeader.class, ImageProto.ImageHeader.getDefaultInstance());
+  static final ProtoCodec<JobRecord, RecordsProto.JobRecord> JOB =
+      new ProtoCodec<>(JobRecord.class, RecordsProto.JobRecord.getDefaultInstance());
+  private static final int BUFFER_BYTES = 1 << 16;
+
+  private CatalogImageFormat() {}
+
+  static void write(CatalogImage image, OutputStream stream) throws IOException {
+    CatalogFileSignature.write(stream);
+    CodedOutputStream out = CodedOutputStream.newInstance(stream, BUFFER_BYTES);
+    out.writeMessageNoTag(ImagePart.newBuilder().setHead(HEAD.toMessage(image.head)).build());
+    for (JobRecord job : image.unfinished) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setJob(JOB.toMessage(job)).build());
+    }
+    for (var blocks = image.history.toMessages().iterator(); blocks.hasNext(); ) {
+      out.writeMessageNoTag(ImagePart.newBuilder().setRecordBlock(blocks.next()).build());
+    }
+    var tables = new TableVersionSetFormat.Encoder();
+    for (TableVersionSet versionSet : image.lineages.values()) {
+      out.writeMessageNoTag(
+          ImagePart.newBuilder().setVersionSet(tables.encode(versionSet)).build());
+    }
+    out.flush();
+  }
+
+  static CatalogImage read(InputStream stream) throws IOException {
+    CatalogFileSignature.require(stream, "this image of a catalog");
+    CodedInputStream in = CodedInputStream.newInstance(stream, BUFFER_BYTES);
+    CatalogImage.ImageHeader head = HEAD.fromMessage(nextPart(in).getHead());
+    List<JobRecord> jobs = new ArrayList<>();
+    var history = new JobHistoryImage.Reader();
+    Map<String, TableVersionSet> versionSets = new TreeMap<>();
+    var tables = new TableVersionSetFormat.Decoder();
+    while (!in.isAtEnd()) {
+      ImagePart part = nextPart(in);
+      switch (part.getKindCase()) {
+        case JOB -> jobs.add(JOB.fromMessage(part.getJob()));
+        case RECORD_BLOCK -> history.add(part.getRecordBlock());
+        case VERSION_SET -> {
+          TableVersionSet versionSet = tables.decode(part.getVersionSet());
+          versionSets.put(versionSet.versions().getFirst().table().name(), versionSet);
+        }
+        case HEAD, KIND_NOT_SET -> throw new IOException("the image has a part out of place");
+      }
+    }
+    return new CatalogImage(head, jobs, history.image(), versionSets);
+  }
+
+  private static ImagePart nextPart(CodedInputStream in) throws IOException {
+    in.resetSizeCounter();
+    return VersionedMessageCodec.parseExactly(in.readBytes(), ImagePart.getDefaultInstance());
+  }
+}

@@ -1,0 +1,448 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.AccessCommandExecutor;
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.job.JobCrashHistory;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobOutcome;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.table.TableChangeApplier;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/**
+ * Applies the job commands, from Submit to Commit or Abort. Every check comes before the first
+ * change, so a rejected command changes nothing.
+ */
+final class JobCommandProcessor {
+  private final CatalogSequence sequence;
+  private final NodeRegistry nodes;
+  private final TableMetadataStore tables;
+  private final JobRecordStore jobStore;
+  private final GarbageHintLog garbageHints;
+  private final AccessControl accessControl;
+  private final UserQuotaChecker quotas;
+  private final SortedMap<Long, JobAttempt> liveAttempts = new TreeMap<>();
+
+  JobCommandProcessor(
+      CatalogSequence sequence,
+      NodeRegistry nodes,
+      TableMetadataStore tables,
+      JobRecordStore book,
+      GarbageHintLog garbageHints,
+      AccessControl accessControl) {
+    this.accessControl = accessControl;
+    this.garbageHints = garbageHints;
+    this.sequence = sequence;
+    this.nodes = nodes;
+    this.tables = tables;
+    this.jobStore = book;
+    quotas = new UserQuotaChecker(accessControl, tables, book);
+    book.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
+  }
+
+  /** A read-only view of the live attempts, by number. */
+  SortedMap<Long, JobAttempt> liveAttempts() {
+    return Collections.unmodifiableSortedMap(liveAttempts);
+  }
+
+  Map<String, Map<String, Integer>> countUnfinishedJobs() {
+    Map<String, Map<String, Integer>> counts = new TreeMap<>();
+    for (JobRecord job : jobStore.unfinished()) {
+      if (nodes.isAlive(job.owner())) {
+        counts
+            .computeIfAbsent(job.owner().name(), _ -> new TreeMap<>())
+            .merge(job.submission().user(), 1, Integer::sum);
+      }
+    }
+    return counts;
+  }
+
+  Object apply(JobCommand<?> command, CatalogTime now) {
+    return switch (command) {
+      case JobCommand.NewJob newJob -> addJob(newJob, now);
+      case JobCommand.NewJobBatch(List<JobCommand.NewJob> arrivals) ->
+          arrivals.stream().map(newJob -> addJobOfBatch(newJob, now)).toList();
+      case JobCommand.Begin begin -> begin(begin, now);
+      case JobCommand.Commit commit -> commit(commit, now);
+      case JobCommand.Finish finish -> finish(finish, now);
+      case JobCommand.Abort abort -> abort(abort, now);
+      case JobCommand.TakeOver takeOver -> takeOver(takeOver, now);
+      case JobCommand.Isolate isolate -> isolate(isolate, now);
+      case JobCommand.ReportCrash crash -> reportCrash(crash, now);
+    };
+  }
+
+  private SubmitReply addJob(JobCommand.NewJob newJob, CatalogTime now) {
+    return admit(
+        newJob.submission(),
+        now,
+        job ->
+            switch (newJob) {
+              case JobCommand.Submit(
+                      JobSubmission submission,
+                      Optional<JobReadWriteSet> intent) -> {
+                Optional<BeginReply> beginning =
+                    intent.map(
+                        plan ->
+                            begin(
+                                new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),
+                                now));
+                yield new SubmitReply.Recorded(jobStore.get(job.id()), beginning);
+              }
+              case JobCommand.RunAccessCommand(JobSubmission _, AccessCommand accessCommand) ->
+                  new SubmitReply.Recorded(
+                      job.ended() ? job : runAccessCommand(job, accessCommand, now),
+                      Optional.empty());
+              case JobCommand.Refuse(JobSubmission _, JobFailure reason) ->
+                  new SubmitReply.Recorded(
+                      end(job, JobState.REFUSED, Optional.of(reason), JobMetrics.NONE, now),
+                      Optional.empty());
+            });
+  }
+
+  private JobRecord runAccessCommand(JobRecord job, AccessCommand accessCommand, CatalogTime now) {
+    AccessCommandExecutor executor =
+        new AccessCommandExecutor(
+            accessControl,
+            jobStore::get,
+            (other, reason) ->
+                end(other, JobState.CANCELLED, Optional.of(reason), JobMetrics.NONE, now));
+
+    try {
+      executor.execute(accessCommand, job);
+    } catch (StowageException e) {
+      return end(job, JobState.FAILED, Optional.of(JobFailure.of(e)), JobMetrics.NONE, now);
+    }
+    // It may have cancelled itself.
+    return end(jobStore.get(job.id()), JobState.DONE, Optional.empty(), JobMetrics.NONE, now);
+  }
+
+  private Optional<SubmitReply> addJobOfBatch(JobCommand.NewJob newJob, CatalogTime now) {
+    try {
+      return Optional.of(addJob(newJob, now));
+    } catch (StowageException _) {
+      return Optional.empty();
+    }
+  }
+
+  private SubmitReply admit(
+      JobSubmission submission, CatalogTime now, Function<JobRecord, SubmitReply> then) {
+    Optional<JobRecord> again = jobStore.madeBy(submission);
+    if (again.isPresent()) {
+      return then.apply(again.get());
+    }
+    CatalogUser user = accessControl.requireUser(submission.principal());
+    Optional<JobRecord> first = jobStore.holderOfKey(submission, now);
+    if (first.isPresent()) {
+      return new SubmitReply.Repeated(first.get());
+    }
+    return nodes.isAlive(submission.coordinator())
+        ? then.apply(record(submission, user, now))
+        : new SubmitReply.CoordinatorFenced();
+  }
+
+  /**
+   * Records a new job. If the user has no quota left for its idempotency key, it is recorded as
+   * refused.
+   */
+  private JobRecord record(JobSubmission submission, CatalogUser user, CatalogTime now) {
+    JobRecord job = jobStore.add(submission, now);
+    Optional<JobFailure> refusal = submission.key().flatMap(_ -> quotas.refusalOfKey(user));
+    return refusal.isPresent() ? end(job, JobState.REFUSED, refusal, JobMetrics.NONE, now) : job;
+  }
+
+  private BeginReply begin(JobCommand.Begin command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    Optional<JobAttempt> live = job.liveAttempt();
+    if (job.ended()
+        || !job.owner().equals(command.owner())
+        || live.filter(attempt -> attempt.turn() > command.turn()).isPresent()) {
+      return new BeginReply.Superseded(job);
+    }
+    if (live.isPresent() && live.get().turn() == command.turn()) {
+      return begun(job, live.get());
+    }
+    var _ = accessControl.requireUser(job.submission().principal());
+    JobReadWriteSet readWriteSet = command.readWriteSet();
+    List<String> stale =
+        readWriteSet.assumptions().stream()
+            .filter(
+                assumption ->
+                    tables.table(assumption.table()).filter(assumption::holdsFor).isEmpty()
+                        || !accessControl.mayRead(job.submission().principal(), assumption.table()))
+            .map(TableVersionAssumption::table)
+            .distinct()
+            .toList();
+    if (!stale.isEmpty()) {
+      return new BeginReply.Stale(stale);
+    }
+    if (readWriteSet.target().isPresent()) {
+      nodes.fixPlacement();
+    }
+    List<JobAttempt.PinnedInput> inputs =
+        readWriteSet.assumptions().stream()
+            .map(TableVersionAssumption::table)
+            .distinct()
+            .map(
+                name ->
+                    new JobAttempt.PinnedInput(
+                        name, tables.table(name).orElseThrow().dataVersion()))
+            .toList();
+    JobAttempt attempt =
+        new JobAttempt(
+            sequence.next(),
+            command.owner(),
+            command.turn(),
+            now.millis(),
+            readWriteSet.target(),
+            inputs);
+    open(attempt);
+    live.ifPresent(this::close);
+    jobStore.update(job.running(attempt));
+    return begun(job, attempt);
+  }
+
+  private BeginReply begun(JobRecord job, JobAttempt attempt) {
+    Map<String, TableManifest> inputs = new TreeMap<>();
+    attempt
+        .inputs()
+        .forEach(
+            input ->
+                inputs.put(input.table(), tables.manifest(input.table(), input.dataVersion())));
+    return new BeginReply.Begun(
+        attempt.number(),
+        inputs,
+        attempt.target().flatMap(tables::table),
+        nodes.version(),
+        accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES));
+  }
+
+  private CommitReply commit(JobCommand.Commit command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    Optional<JobAttempt> named =
+        job.attempt().filter(latest -> latest.number() == command.attempt());
+    if (named.isPresent() && job.state() == JobState.DONE) {
+      return new CommitReply.Published(job);
+    }
+    if (named.isEmpty() || job.liveAttempt().isEmpty()) {
+      return new CommitReply.Fenced(job);
+    }
+    JobAttempt attempt = named.get();
+    if (attempt.target().isEmpty()
+        || command.change().files().stream()
+            .anyMatch(file -> file.id().attempt() != attempt.number())) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "job %d commits without a target, or with the files of another attempt"
+              .formatted(job.id()));
+    }
+    String target = attempt.target().get();
+    Optional<String> conflict =
+        TableChangeApplier.conflict(command.change(), tables.table(target), attempt);
+    if (conflict.isPresent()) {
+      return new CommitReply.Conflict(conflict.get());
+    }
+    if (!accessControl.mayChange(job.submission().principal(), target, command.change())) {
+      return new CommitReply.Conflict(
+          "the right to change table \"%s\" was lost".formatted(target));
+    }
+    quotas.requireRoom(job.submission().user(), target, command.change());
+    Optional<JobRecord> olderJob =
+        jobStore.unfinished().stream()
+            .takeWhile(other -> other.id() < job.id())
+            .filter(other -> isRetrying(other, target))
+            .findFirst();
+    // The older job may be a suspect that waits for this one to end.
+    if (olderJob.isPresent() && !job.crashHistory().isolated()) {
+      return new CommitReply.Deferred(olderJob.get().id());
+    }
+    TableChange change =
+        command
+            .change()
+            .withFiles(
+                command.change().files().stream()
+                    .map(file -> withValidReceipts(file, command))
+                    .toList());
+    List<FileId> unsafe =
+        change.files().stream()
+            .filter(file -> machines(file) < Copyset.SAFE_COPIES)
+            .map(DataFile::id)
+            .toList();
+    if (!unsafe.isEmpty()) {
+      return new CommitReply.TooFewReplicas(unsafe);
+    }
+    Optional<TableManifest> next =
+        TableChangeApplier.next(
+            target, () -> tables.manifest(target).orElseThrow(), change, sequence.last() + 1);
+    sequence.next();
+    nodes.fixPlacement();
+    accessControl.recordChange(job.submission().user(), target, command.change());
+    next.ifPresentOrElse(
+        manifest -> tables.publish(manifest.table(), attempt.number(), manifest.files()),
+        () -> tables.drop(target));
+    return new CommitReply.Published(
+        end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
+  }
+
+  private static boolean isRetrying(JobRecord job, String target) {
+    return job.liveAttempt()
+        .filter(attempt -> attempt.turn() > 0)
+        .flatMap(JobAttempt::target)
+        .filter(target::equals)
+        .isPresent();
+  }
+
+  private DataFile withValidReceipts(DataFile file, JobCommand.Commit commit) {
+    return file.heldBy(
+        file.holders().stream()
+            .distinct()
+            .filter(
+                holder ->
+                    nodes.find(holder).filter(worker -> isValidHolder(worker, commit)).isPresent())
+            .toList());
+  }
+
+  private static boolean isValidHolder(RegisteredWorker worker, JobCommand.Commit commit) {
+    return worker.serves()
+        && (worker.incarnation() < commit.attempt()
+            || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
+  }
+
+  private long machines(DataFile file) {
+    return file.holders().stream()
+        .map(holder -> nodes.worker(holder).spec().machine())
+        .distinct()
+        .count();
+  }
+
+  private JobRecord finish(JobCommand.Finish command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    return job.owner().equals(command.owner())
+        ? end(job, JobState.DONE, Optional.empty(), command.metrics(), now)
+        : job;
+  }
+
+  private JobRecord abort(JobCommand.Abort command, CatalogTime now) {
+    if (!EnumSet.of(JobState.FAILED, JobState.CANCELLED, JobState.REFUSED)
+        .contains(command.state())) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "job %d cannot be aborted as %s".formatted(command.job(), command.state()));
+    }
+    JobRecord job = jobStore.get(command.job());
+    boolean entitled = command.owner().map(job.owner()::equals).orElse(true);
+    return entitled
+        ? end(job, command.state(), Optional.of(command.failure()), command.metrics(), now)
+        : job;
+  }
+
+  private List<JobRecord> takeOver(JobCommand.TakeOver command, CatalogTime now) {
+    if (!nodes.isAlive(command.newOwner())) {
+      return List.of();
+    }
+    for (JobRecord orphan :
+        jobStore.unfinished().stream()
+            .filter(job -> !nodes.isAlive(job.owner()))
+            .limit(Math.max(0, command.limit()))
+            .toList()) {
+      JobRecord suspect = noteDeath(orphan, now);
+      if (!suspect.ended()) {
+        suspect.liveAttempt().ifPresent(this::close);
+        jobStore.update(suspect.ownedBy(command.newOwner()));
+      }
+    }
+    return jobStore.unfinished().stream()
+        .filter(job -> job.wasTakenOver() && job.owner().equals(command.newOwner()))
+        .toList();
+  }
+
+  private JobRecord isolate(JobCommand.Isolate command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    if (!job.ended()
+        && job.owner().equals(command.owner())
+        && !job.crashHistory().mustWait(now.millis())
+        && jobStore.unfinished().stream().noneMatch(other -> other.crashHistory().isolated())) {
+      jobStore.update(job.withCrashHistory(job.crashHistory().inIsolation()));
+    }
+    return jobStore.get(job.id()).abridgedTo(0);
+  }
+
+  private JobRecord reportCrash(JobCommand.ReportCrash command, CatalogTime now) {
+    JobRecord job = jobStore.get(command.job());
+    if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
+      noteDeath(job, now);
+    }
+    return jobStore.get(job.id()).abridgedTo(0);
+  }
+
+  private JobRecord noteDeath(JobRecord job, CatalogTime now) {
+    if (job.crashHistory().isOnLastTry()) {
+      return end(
+          job,
+          JobState.FAILED,
+          Optional.of(JobCrashHistory.TOO_MANY_CRASHES),
+          JobMetrics.NONE,
+          now);
+    }
+    JobRecord suspect = job.withCrashHistory(job.crashHistory().afterDeath(now.millis()));
+    jobStore.update(suspect);
+    return suspect;
+  }
+
+  /** Ends the job, unless it has ended already. */
+  private JobRecord end(
+      JobRecord job,
+      JobState state,
+      Optional<JobFailure> failure,
+      JobMetrics metrics,
+      CatalogTime now) {
+    if (job.ended()) {
+      return job;
+    }
+    job.liveAttempt().ifPresent(this::close);
+    return jobStore.end(job.endedWith(new JobOutcome(state, now.millis(), failure, metrics)), now);
+  }
+
+  private void open(JobAttempt attempt) {
+    liveAttempts.put(attempt.number(), attempt);
+    attempt.inputs().forEach(input -> tables.pin(input.dataVersion()));
+  }
+
+  private void close(JobAttempt attempt) {
+    liveAttempts.remove(attempt.number());
+    if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
+      garbageHints.add(attempt.number());
+    }
+    attempt.inputs().forEach(input -> tables.unpin(input.table(), input.dataVersion()));
+  }
+}

@@ -1,0 +1,215 @@
+package io.stowage.catalog.state;
+
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.history.IdempotencyKeyStore;
+import io.stowage.catalog.history.JobHistory;
+import io.stowage.catalog.history.JobHistoryImage;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.time.CatalogTime;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Stores the unfinished jobs, the history of ended jobs, and the idempotency keys of both. Methods
+ * that return a supplier decode the history only when it is called, which needs no lock.
+ */
+final class JobRecordStore {
+  /**
+   * Once unfinished jobs take this much, long statements are abridged, and cannot be taken over.
+   */
+  static final long ABRIDGE_BEYOND_CHARS = 32 << 20;
+
+  private static final long MAX_UNFINISHED_CHARS = 2 * ABRIDGE_BEYOND_CHARS;
+  private static final int MAX_UNFINISHED = 100_000;
+
+  private static final int MAX_KEY_CHARS = 256;
+
+  private final NavigableMap<Long, JobRecord> unfinished = new TreeMap<>();
+  private final Map<String, Long> unfinishedByToken = new HashMap<>();
+  private final Map<ByteString, Long> unfinishedByKey = new HashMap<>();
+  private final Multiset<Long> unfinishedKeysByUser = HashMultiset.create();
+  private final JobHistory history;
+  private final IdempotencyKeyStore keys;
+  private long lastId;
+  private long unfinishedChars;
+
+  JobRecordStore(long lastId, List<JobRecord> unfinishedJobs, JobHistoryImage image) {
+    this.lastId = lastId;
+    history = new JobHistory(image);
+    keys = new IdempotencyKeyStore(image);
+    unfinishedJobs.forEach(this::open);
+  }
+
+  long lastId() {
+    return lastId;
+  }
+
+  JobHistoryImage historyImage() {
+    return JobHistoryImage.of(history, keys);
+  }
+
+  int keys() {
+    return keys.size() + unfinishedByKey.size();
+  }
+
+  int keysOf(long userSince) {
+    return keys.countOf(userSince) + unfinishedKeysByUser.count(userSince);
+  }
+
+  Collection<JobRecord> unfinished() {
+    return Collections.unmodifiableCollection(unfinished.values());
+  }
+
+  /**
+   * Returns the job, or throws if it has left the history. Such a job has ended, but its outcome is
+   * no longer known.
+   */
+  JobRecord get(long id) {
+    return find(id)
+        .get()
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "job %d is not in the catalog's history".formatted(id)));
+  }
+
+  Supplier<Optional<JobRecord>> find(long id) {
+    JobRecord job = unfinished.get(id);
+    if (job != null) {
+      return () -> Optional.of(job);
+    }
+    JobHistory.View ended = history.view();
+    return () -> ended.find(id);
+  }
+
+  Supplier<Map<Long, Optional<JobRecord>>> endedAmong(List<Long> ids) {
+    List<Long> over = ids.stream().filter(id -> !unfinished.containsKey(id)).distinct().toList();
+    JobHistory.View ended = history.view();
+    return () -> over.stream().collect(Collectors.toMap(id -> id, ended::find));
+  }
+
+  Supplier<List<JobRecord>> page(CatalogQuery.ListJobs query) {
+    int limit = Math.clamp(query.limit(), 0, CatalogQuery.MAX_PAGE);
+    List<JobRecord> running =
+        (query.newestFirst() ? unfinished.reversed() : unfinished)
+            .values().stream().filter(query.filter()::accepts).limit(limit).toList();
+    JobHistory.View ended = history.view();
+    Comparator<JobRecord> byId = Comparator.comparingLong(JobRecord::id);
+    return () ->
+        Stream.concat(running.stream(), ended.select(query.filter(), limit, query.newestFirst()))
+            .map(job -> job.abridgedTo(query.withText() ? JobSubmission.SHOWN_CHARS : 0))
+            .sorted(query.newestFirst() ? byId.reversed() : byId)
+            .limit(limit)
+            .toList();
+  }
+
+  /** Returns the job that was recorded when this same submission was sent before, if any. */
+  Optional<JobRecord> madeBy(JobSubmission submission) {
+    return Optional.ofNullable(unfinishedByToken.get(submission.token()))
+        .map(this::get)
+        .or(() -> history.findByToken(submission.token()));
+  }
+
+  /** The job that has this submission's key. Throws if the submission is not a repeat of it. */
+  Optional<JobRecord> holderOfKey(JobSubmission submission, CatalogTime now) {
+    keys.sweep(now);
+    Optional<ByteString> key = IdempotencyKeyStore.digest(submission);
+    Optional<JobRecord> running = key.map(unfinishedByKey::get).map(this::get);
+    if (running.isPresent()) {
+      requireRepeat(submission, running.get().id(), running.get().submission().fingerprint());
+      return running.map(job -> job.abridgedTo(JobSubmission.SHOWN_CHARS));
+    }
+    return key.flatMap(digest -> keys.find(digest, now))
+        .map(
+            use -> {
+              requireRepeat(submission, use.job(), use.fingerprint());
+              return find(use.job()).get().orElseGet(() -> use.asJob(submission));
+            });
+  }
+
+  JobRecord add(JobSubmission submission, CatalogTime now) {
+    if (submission.key().orElse("").length() > MAX_KEY_CHARS) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a job key may have %d characters; shorten it".formatted(MAX_KEY_CHARS));
+    }
+    if (unfinished.size() >= MAX_UNFINISHED || unfinishedChars >= MAX_UNFINISHED_CHARS) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "the catalog is full, with %d unfinished jobs; try again later"
+              .formatted(unfinished.size()));
+    }
+    long room =
+        unfinishedChars < ABRIDGE_BEYOND_CHARS
+            ? JobSubmission.MAX_CHARS
+            : JobSubmission.SHOWN_CHARS;
+    JobRecord job = JobRecord.queued(++lastId, submission.within(room), now.millis());
+    open(job);
+    return job;
+  }
+
+  /** Replaces an unfinished job with its next state, in which it is still unfinished. */
+  void update(JobRecord job) {
+    unfinished.put(job.id(), job);
+  }
+
+  /** Moves a job that has just ended to the history. A refusal frees its key. */
+  JobRecord end(JobRecord job, CatalogTime now) {
+    unfinished.remove(job.id());
+    unfinishedByToken.remove(job.submission().token());
+    unfinishedChars -= job.submission().chars();
+    Optional<ByteString> key = IdempotencyKeyStore.digest(job.submission());
+    key.ifPresent(unfinishedByKey::remove);
+    unfinishedKeysByUser.remove(job.submission().userSince(), key.isPresent() ? 1 : 0);
+    if (key.isPresent() && job.state() != JobState.REFUSED) {
+      keys.add(key.get(), job, now);
+    }
+    JobRecord ended = job.forHistory();
+    history.add(ended);
+    return ended;
+  }
+
+  private void open(JobRecord job) {
+    unfinished.put(job.id(), job);
+    unfinishedByToken.put(job.submission().token(), job.id());
+    unfinishedChars += job.submission().chars();
+    Optional<ByteString> key = IdempotencyKeyStore.digest(job.submission());
+    key.ifPresent(digest -> unfinishedByKey.put(digest, job.id()));
+    unfinishedKeysByUser.add(job.submission().userSince(), key.isPresent() ? 1 : 0);
+  }
+
+  private static void requireRepeat(
+      JobSubmission submission, long job, SubmissionFingerprint first) {
+    if (!first.isRepeatedBy(submission.fingerprint())) {
+      boolean sameText = first.statement().equals(submission.fingerprint().statement());
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "job key \"%s\" belongs to job %d, which has %s; choose another key"
+              .formatted(
+                  submission.key().orElseThrow(),
+                  job,
+                  sameText
+                      ? "different parameters or rows, or a different password"
+                      : "a different statement"));
+    }
+  }
+}

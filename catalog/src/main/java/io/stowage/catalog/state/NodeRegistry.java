@@ -1,0 +1,288 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredCoordinator;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores the registered workers and coordinators, the placement over the workers, and the cluster
+ * version.
+ */
+final class NodeRegistry {
+  /** The cluster version until the first node registers, and sets it to its own newest. */
+  static final int UNFOUNDED = 0;
+
+  /** This class's state in a snapshot. */
+  record Image(
+      long version,
+      List<RegisteredWorker> workers,
+      List<RegisteredCoordinator> coordinators,
+      Optional<ClusterPlacement> placement,
+      int clusterVersion) {
+    static final Image EMPTY = new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED);
+  }
+
+  private final CatalogSequence sequence;
+  private final Map<WorkerId, RegisteredWorker> workers = new HashMap<>();
+  private final Map<String, RegisteredCoordinator> coordinators = new TreeMap<>();
+  private Optional<ClusterPlacement> placement;
+  private long version;
+  private volatile int clusterVersion;
+  private @Nullable ClusterTopology topology;
+
+  NodeRegistry(Image image, CatalogSequence sequence) {
+    this.sequence = sequence;
+    image.workers().forEach(worker -> workers.put(worker.id(), worker));
+    image
+        .coordinators()
+        .forEach(coordinator -> coordinators.put(coordinator.id().name(), coordinator));
+    placement = image.placement();
+    version = image.version();
+    clusterVersion = image.clusterVersion();
+  }
+
+  Image image() {
+    return new Image(
+        version,
+        List.copyOf(inOrder().values()),
+        List.copyOf(coordinators.values()),
+        placement,
+        clusterVersion);
+  }
+
+  long version() {
+    return version;
+  }
+
+  int clusterVersion() {
+    return clusterVersion;
+  }
+
+  int raiseClusterVersion(int to) {
+    if (to > clusterVersion) {
+      List<String> behind =
+          Stream.concat(
+                  coordinators.values().stream()
+                      .filter(node -> node.alive() && !node.release().supports(to))
+                      .map(node -> node.id().name()),
+                  specs(node -> node.state() != WorkerState.DEAD).stream()
+                      .filter(node -> !node.release().supports(to))
+                      .map(node -> node.id().name()))
+              .toList();
+      if (!behind.isEmpty()) {
+        throw new StowageException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "version %d is not supported by %s; upgrade them first"
+                .formatted(to, String.join(", ", behind)));
+      }
+      clusterVersion = to;
+      version = sequence.next();
+    }
+    return clusterVersion;
+  }
+
+  private void requireCompatible(SoftwareRelease release, String node) {
+    if (clusterVersion == UNFOUNDED) {
+      clusterVersion = release.newestVersion();
+    }
+    release.requireSupportFor(clusterVersion, node);
+  }
+
+  ClusterTopology topology() {
+    if (topology == null || topology.version() != version) {
+      topology =
+          new ClusterTopology(
+              version,
+              inOrder(),
+              List.copyOf(coordinators.values()),
+              placement.orElseGet(
+                  () -> ClusterPlacement.over(specs(worker -> worker.state() == WorkerState.UP))),
+              clusterVersion);
+    }
+    return topology;
+  }
+
+  Optional<RegisteredWorker> find(WorkerId id) {
+    return Optional.ofNullable(workers.get(id));
+  }
+
+  RegisteredWorker worker(WorkerId id) {
+    return find(id)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "there is no worker \"%s\"; system.nodes lists them".formatted(id)));
+  }
+
+  boolean isAlive(CoordinatorId id) {
+    RegisteredCoordinator known = coordinators.get(id.name());
+    return known != null && known.alive() && known.id().equals(id);
+  }
+
+  RegisteredWorker register(NodeCommand.RegisterWorker command, long now) {
+    Optional<RegisteredWorker> known = find(command.spec().id());
+    if (known.isPresent() && known.get().token().equals(command.token())) {
+      return known.get();
+    }
+    requireCompatible(command.spec().release(), command.spec().id().name());
+    return store(
+        new RegisteredWorker(
+            command.spec(),
+            sequence.next(),
+            command.token(),
+            WorkerState.JOINING,
+            known.filter(RegisteredWorker::leaving).isPresent(),
+            now));
+  }
+
+  RegisteredWorker admit(RegisteredWorker joining, long now) {
+    RegisteredWorker worker =
+        store(joining.in(joining.leaving() ? WorkerState.DRAINING : WorkerState.UP, now));
+    if (placement.isPresent() && !isPlacedWell(placement.get(), worker)) {
+      adjustPlacement(_ -> true);
+    }
+    return worker;
+  }
+
+  /**
+   * False for a new worker, and for a worker that came back on the machine of another member of its
+   * copysets.
+   */
+  private boolean isPlacedWell(ClusterPlacement fixed, RegisteredWorker worker) {
+    List<Copyset> homes =
+        fixed.homes().stream().filter(home -> home.members().contains(worker.id())).toList();
+    return !homes.isEmpty()
+        && homes.stream()
+            .flatMap(home -> home.without(worker.id()).stream())
+            .noneMatch(partner -> worker(partner).spec().machine().equals(worker.spec().machine()));
+  }
+
+  RegisteredWorker declareDead(NodeCommand.DeclareWorkerDead command, long now) {
+    RegisteredWorker worker = worker(command.worker());
+    return worker.incarnation() == command.incarnation() && worker.state() != WorkerState.DEAD
+        ? store(worker.in(WorkerState.DEAD, now))
+        : worker;
+  }
+
+  RegisteredWorker drain(NodeCommand.Drain command, long now) {
+    RegisteredWorker worker = worker(command.worker());
+    if (worker.leaving() == command.leaving()) {
+      return worker;
+    }
+    RegisteredWorker marked =
+        new RegisteredWorker(
+            worker.spec(),
+            worker.incarnation(),
+            worker.token(),
+            worker.state(),
+            command.leaving(),
+            worker.since());
+    RegisteredWorker stored =
+        store(
+            worker.serves()
+                ? marked.in(command.leaving() ? WorkerState.DRAINING : WorkerState.UP, now)
+                : marked);
+    adjustPlacement(_ -> true);
+    return stored;
+  }
+
+  long rebalance(NodeCommand.Rebalance command, long now) {
+    Predicate<RegisteredWorker> awaited = absent -> absent.changedWithin(command.patienceMs(), now);
+    if (placedWorkers().stream()
+        .map(this::worker)
+        .anyMatch(worker -> !worker.serves() && !awaited.test(worker))) {
+      adjustPlacement(awaited);
+    }
+    return version;
+  }
+
+  /**
+   * Makes the provisional placement permanent, because the first table is about to be written
+   * according to it.
+   */
+  void fixPlacement() {
+    if (placement.isEmpty() && !topology().placement().homes().isEmpty()) {
+      placement = Optional.of(topology().placement());
+    }
+  }
+
+  CoordinatorId register(NodeCommand.RegisterCoordinator command) {
+    RegisteredCoordinator known = coordinators.get(command.name());
+    if (known != null && known.token().equals(command.token())) {
+      return known.id();
+    }
+    requireCompatible(command.release(), command.name());
+    CoordinatorId id = new CoordinatorId(command.name(), sequence.next());
+    coordinators.put(
+        id.name(),
+        new RegisteredCoordinator(
+            id, command.address(), command.machine(), command.token(), true, command.release()));
+    version = sequence.next();
+    return id;
+  }
+
+  long declareDead(CoordinatorId id) {
+    if (isAlive(id)) {
+      coordinators.computeIfPresent(id.name(), (_, coordinator) -> coordinator.dead());
+      version = sequence.next();
+    }
+    return version;
+  }
+
+  /**
+   * Adjusts the placement to the workers that serve. Absent workers that are still awaited keep
+   * their places.
+   */
+  private void adjustPlacement(Predicate<RegisteredWorker> awaited) {
+    Set<WorkerId> seated = placedWorkers();
+    List<WorkerSpec> specs =
+        specs(
+            worker ->
+                !worker.leaving()
+                    && (worker.serves() || (seated.contains(worker.id()) && awaited.test(worker))));
+    Optional<ClusterPlacement> adjusted = placement.map(fixed -> fixed.adjustedTo(specs));
+    if (!adjusted.equals(placement)) {
+      placement = adjusted;
+      version = sequence.next();
+    }
+  }
+
+  private Set<WorkerId> placedWorkers() {
+    return placement.map(ClusterPlacement::members).orElse(Set.of());
+  }
+
+  private List<WorkerSpec> specs(Predicate<RegisteredWorker> chosen) {
+    return inOrder().values().stream().filter(chosen).map(RegisteredWorker::spec).toList();
+  }
+
+  private SortedMap<WorkerId, RegisteredWorker> inOrder() {
+    return new TreeMap<>(workers);
+  }
+
+  private RegisteredWorker store(RegisteredWorker worker) {
+    workers.put(worker.id(), worker);
+    version = sequence.next();
+    return worker;
+  }
+}

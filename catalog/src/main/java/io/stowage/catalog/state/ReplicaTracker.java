@@ -1,0 +1,269 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Keeps each file's list of holders correct, and decides what workers may delete.
+ *
+ * <p>A dead file stays dead, so deleting it cannot race with anything. Deleting one replica of a
+ * live file is harder, because repair may copy the file back to that worker while the order to
+ * delete it is on its way. So such a replica is first <em>revoked</em>, and the worker cannot
+ * become a holder of the file again until it confirms that the replica is gone.
+ */
+final class ReplicaTracker {
+  /**
+   * When a worker has this many revoked replicas still to delete, no more of its surplus is
+   * revoked.
+   */
+  private static final int MAX_REVOKED = 100_000;
+
+  /** A replica that was revoked when the catalog's sequence stood at {@code at}. */
+  record RevokedReplica(WorkerId worker, FileId file, long at) {}
+
+  /** This class's state in a snapshot. */
+  record Image(boolean suspended, List<RevokedReplica> revoked, Map<WorkerId, Long> lastDiscard) {
+    static final Image EMPTY = new Image(false, List.of(), Map.of());
+  }
+
+  private final CatalogSequence sequence;
+  private final NodeRegistry nodes;
+  private final TableMetadataStore tables;
+  private final SortedMap<Long, JobAttempt> liveAttempts;
+  private final Map<WorkerId, Map<FileId, RevokedReplica>> revoked = new TreeMap<>();
+  private final Map<WorkerId, Long> lastDiscard;
+  private boolean suspended;
+
+  ReplicaTracker(
+      Image image,
+      CatalogSequence sequence,
+      NodeRegistry nodes,
+      TableMetadataStore tables,
+      SortedMap<Long, JobAttempt> liveAttempts) {
+    this.sequence = sequence;
+    this.nodes = nodes;
+    this.tables = tables;
+    this.liveAttempts = liveAttempts;
+    image.revoked().forEach(this::revoke);
+    lastDiscard = new TreeMap<>(image.lastDiscard());
+    suspended = image.suspended();
+  }
+
+  Image image() {
+    return new Image(
+        suspended,
+        revoked.values().stream().flatMap(copies -> copies.values().stream()).toList(),
+        new TreeMap<>(lastDiscard));
+  }
+
+  int apply(ReplicaCommand command) {
+    return switch (command) {
+      case ReplicaCommand.AddReplicas(List<ReplicaReport> copies) -> add(validReports(copies));
+      case ReplicaCommand.DropDamagedReplicas(List<ReplicaReport> copies) ->
+          validReports(copies).mapToInt(each -> drop(each, this::anyServes)).sum();
+      case ReplicaCommand.DropSurplusReplicas(List<ReplicaReport> copies) ->
+          validReports(copies)
+              .filter(each -> revokedOn(each.worker()).size() < MAX_REVOKED)
+              .mapToInt(each -> drop(each, this::isFullSet))
+              .sum();
+      case ReplicaCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
+          confirmDiscarded(replicaReport);
+      case ReplicaCommand.SuspendGarbageCollection(boolean suspend) -> {
+        suspended = suspend;
+        yield 0;
+      }
+    };
+  }
+
+  /**
+   * Makes a worker the holder of exactly the live files on its disk, except for revoked replicas.
+   */
+  void applyInventory(WorkerId worker, List<FileId> inventory) {
+    Set<FileId> present = new HashSet<>(inventory);
+    revokedOn(worker).keySet().retainAll(present);
+    present.removeIf(revokedOn(worker)::containsKey);
+    tables.changeHolders(present, (_, holders) -> with(List.of(worker), holders));
+    tables.changeHolders(
+        tables.missingFrom(worker, present), (_, holders) -> without(worker, holders));
+  }
+
+  GarbageFileList garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
+    Map<FileId, RevokedReplica> barred = revokedOn(worker);
+    List<FileId> unlisted = new ArrayList<>();
+    List<FileId> dead = new ArrayList<>();
+    for (FileId file : files) {
+      Optional<List<WorkerId>> holders = tables.holders(file);
+      if (holders.isEmpty()
+          && file.attempt() <= sequence.last()
+          && !liveAttempts.containsKey(file.attempt())) {
+        dead.add(file);
+      } else if (isUnlisted(worker, holders) && !barred.containsKey(file)) {
+        unlisted.add(file);
+      }
+    }
+    if (suspended) {
+      return new GarbageFileList(sequence.last(), List.of(), List.of(), unlisted, List.of());
+    }
+    Map<String, Long> oldestReader = new HashMap<>();
+    liveAttempts
+        .values()
+        .forEach(
+            attempt ->
+                attempt
+                    .inputs()
+                    .forEach(input -> oldestReader.putIfAbsent(input.table(), attempt.number())));
+    // An attempt that began before a replica was revoked may still be sent to read it.
+    List<FileId> unread =
+        barred.values().stream()
+            .filter(
+                copy ->
+                    tables
+                        .tableOf(copy.file())
+                        .map(oldestReader::get)
+                        .filter(reader -> reader < copy.at())
+                        .isEmpty())
+            .map(RevokedReplica::file)
+            .toList();
+    return new GarbageFileList(sequence.last(), dead, unread, unlisted, suspects);
+  }
+
+  /**
+   * Returns a test of whether a worker has yet to discard its replica of a file. It is a snapshot,
+   * and safe to use without the lock.
+   */
+  BiPredicate<WorkerId, FileId> barred() {
+    Map<WorkerId, Set<FileId>> files = new HashMap<>();
+    revoked.forEach((worker, copies) -> files.put(worker, Set.copyOf(copies.keySet())));
+    return (worker, file) -> files.getOrDefault(worker, Set.of()).contains(file);
+  }
+
+  private Stream<ReplicaReport> validReports(List<ReplicaReport> reports) {
+    return reports.stream()
+        .filter(
+            report ->
+                isCurrent(report)
+                    && report.asOf() >= lastDiscard.getOrDefault(report.worker(), 0L));
+  }
+
+  private boolean isCurrent(ReplicaReport report) {
+    return nodes
+        .find(report.worker())
+        .filter(worker -> worker.serves() && worker.incarnation() == report.incarnation())
+        .isPresent();
+  }
+
+  /**
+   * Adds the replicas of all reports in one step, because a table's lists of holders are copied
+   * whenever any of them changes.
+   */
+  private int add(Stream<ReplicaReport> reports) {
+    Map<FileId, Set<WorkerId>> gains = new HashMap<>();
+    reports.forEach(
+        report -> {
+          Map<FileId, RevokedReplica> barred = revokedOn(report.worker());
+          for (FileId file : report.files()) {
+            if (!barred.containsKey(file) && isUnlisted(report.worker(), tables.holders(file))) {
+              gains.computeIfAbsent(file, _ -> new LinkedHashSet<>()).add(report.worker());
+            }
+          }
+        });
+    tables.changeHolders(
+        gains.keySet(), (file, holders) -> with(gains.getOrDefault(file, Set.of()), holders));
+    return gains.values().stream().mapToInt(Set::size).sum();
+  }
+
+  private static boolean isUnlisted(WorkerId worker, Optional<List<WorkerId>> holders) {
+    return holders.isPresent() && !holders.get().contains(worker);
+  }
+
+  private int drop(ReplicaReport replicaReport, Predicate<List<WorkerId>> suffice) {
+    List<FileId> dropped =
+        tables.changeHolders(
+            replicaReport.files(),
+            (_, holders) -> {
+              List<WorkerId> others = without(replicaReport.worker(), holders);
+              return suffice.test(others) ? others : holders;
+            });
+    if (!dropped.isEmpty()) {
+      long at = sequence.next();
+      dropped.forEach(file -> revoke(new RevokedReplica(replicaReport.worker(), file, at)));
+    }
+    return dropped.size();
+  }
+
+  /**
+   * A damaged replica is kept unless another holder serves. An absent holder may never return, and
+   * a replica that was unreadable once may be readable later.
+   */
+  private boolean anyServes(List<WorkerId> holders) {
+    return holders.stream().anyMatch(nodes.topology()::serves);
+  }
+
+  private boolean isFullSet(List<WorkerId> holders) {
+    ClusterTopology topology = nodes.topology();
+    int width =
+        topology.placement().homes().stream()
+            .findFirst()
+            .map(home -> home.members().size())
+            .orElse(Copyset.COPIES);
+    return topology.liveMachines(holders).size() >= Math.max(Copyset.SAFE_COPIES, width);
+  }
+
+  private int confirmDiscarded(ReplicaReport replicaReport) {
+    if (!isCurrent(replicaReport)) {
+      return 0;
+    }
+    Map<FileId, RevokedReplica> pending = revokedOn(replicaReport.worker());
+    int before = pending.size();
+    replicaReport
+        .files()
+        .forEach(
+            file ->
+                pending.computeIfPresent(
+                    file, (_, copy) -> copy.at() <= replicaReport.asOf() ? null : copy));
+    if (pending.size() < before) {
+      lastDiscard.put(replicaReport.worker(), sequence.next());
+    }
+    return before - pending.size();
+  }
+
+  private void revoke(RevokedReplica copy) {
+    revoked.computeIfAbsent(copy.worker(), _ -> new LinkedHashMap<>()).put(copy.file(), copy);
+  }
+
+  private Map<FileId, RevokedReplica> revokedOn(WorkerId worker) {
+    return revoked.getOrDefault(worker, new HashMap<>());
+  }
+
+  private static List<WorkerId> with(Collection<WorkerId> workers, List<WorkerId> holders) {
+    return holders.containsAll(workers)
+        ? holders
+        : Stream.concat(holders.stream(), workers.stream()).distinct().toList();
+  }
+
+  private static List<WorkerId> without(WorkerId worker, List<WorkerId> holders) {
+    return holders.stream().filter(holder -> !holder.equals(worker)).toList();
+  }
+}

@@ -1,0 +1,73 @@
+package io.stowage.catalog.state;
+
+import io.stowage.catalog.access.AccessControl;
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.table.TableMetadataStore;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import java.util.Optional;
+
+/**
+ * Enforces the users' limits on what the catalog itself counts: idempotency keys and stored bytes.
+ */
+record UserQuotaChecker(
+    AccessControl accessControl, TableMetadataStore tables, JobRecordStore jobStore) {
+  /**
+   * Beyond this many keys in total, only users who have few keys get more, so that a few users
+   * cannot lock out the rest.
+   */
+  private static final int CROWDED_KEYS = 1_000_000;
+
+  private static final int FEW_KEYS = 2_000;
+  private static final int MAX_KEYS = 1_500_000;
+
+  /** Returns the reason to refuse a keyed job that has just been added, if there is one. */
+  Optional<JobFailure> refusalOfKey(CatalogUser user) {
+    int own = jobStore.keysOf(user.since());
+    long limit = user.limit(UserLimit.MAX_JOB_KEYS);
+    if (own > limit) {
+      return refusal(
+          "user \"%s\" has used %,d job keys in 24 hours; wait, or send the job without a key; %s"
+              .formatted(user.name(), limit, UserLimit.MAX_JOB_KEYS.advice(user.name())));
+    }
+    if (jobStore.keys() > (own <= FEW_KEYS ? MAX_KEYS : CROWDED_KEYS)) {
+      return refusal(
+          "the catalog is full, with %,d job keys; wait, or send the job without a key"
+              .formatted(jobStore.keys() - 1));
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Throws if a change would take the table's owner beyond the limit. One that adds no rows, or
+   * makes the table no larger, is always allowed.
+   */
+  void requireRoom(String writer, String table, TableChange change) {
+    String name = tables.table(table).isPresent() ? accessControl.ownerOf(table) : writer;
+    long limit = accessControl.find(name).orElseThrow().limit(UserLimit.MAX_STORED_BYTES);
+    if (limit == UserLimit.UNLIMITED) {
+      return;
+    }
+    long written = change.files().stream().mapToLong(DataFile::size).sum();
+    long growth =
+        switch (change) {
+          case TableChange.Create _, TableChange.Append _ -> written;
+          case TableChange.Replace _ -> written - tables.bytes(table);
+          case TableChange.Rewrite _, TableChange.Drop _ -> 0;
+        };
+    if (growth > 0 && growth > limit - accessControl.ownedBy(name).mapToLong(tables::bytes).sum()) {
+      throw new StowageException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "with table \"%s\", user \"%s\" would own more than %,d bytes; drop some tables; %s"
+              .formatted(table, name, limit, UserLimit.MAX_STORED_BYTES.advice(name)));
+    }
+  }
+
+  private static Optional<JobFailure> refusal(String message) {
+    return Optional.of(new JobFailure(SqlState.INSUFFICIENT_RESOURCES, message));
+  }
+}

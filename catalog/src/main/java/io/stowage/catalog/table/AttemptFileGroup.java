@@ -1,0 +1,149 @@
+package io.stowage.catalog.table;
+
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * The files that one attempt published, in the order of their ids. It is immutable.
+ *
+ * <p>To save memory, a file is not an object but a position in a few arrays, and its interval is
+ * two positions in a shared list of bounds, called the edges.
+ */
+public final class AttemptFileGroup {
+  /**
+   * The attributes of the files that never change, with one array element for each file.
+   *
+   * @param names task and sequence, as one number
+   * @param first the first partition of the edges that a file covers; without edges, its partition
+   * @param last the last such partition
+   */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared, and never leaves the package.
+  record FileAttributeArrays(
+      long[] names, int[] first, int[] last, long[] rows, long[] sizes, int[] checksums) {
+    FileAttributeArrays(int files) {
+      this(
+          new long[files],
+          new int[files],
+          new int[files],
+          new long[files],
+          new long[files],
+          new int[files]);
+    }
+  }
+
+  final long attempt;
+  final Optional<Scheme> edges;
+  final FileAttributeArrays columns;
+  private final List<List<WorkerId>> holders;
+
+  AttemptFileGroup(
+      long attempt,
+      Optional<Scheme> edges,
+      FileAttributeArrays columns,
+      List<List<WorkerId>> holders) {
+    this.attempt = attempt;
+    this.edges = edges;
+    this.columns = columns;
+    this.holders = List.copyOf(holders);
+  }
+
+  static AttemptFileGroup of(
+      long attempt, TablePartitioning partitioning, List<DataFile> unordered) {
+    List<DataFile> files =
+        unordered.stream().sorted(Comparator.comparingLong(file -> name(file.id()))).toList();
+    Optional<Scheme> edges =
+        partitioning instanceof TablePartitioning.Partitioned partitioned
+            ? Optional.of(
+                MetadataInterner.scheme(
+                    partitioned
+                        .cuts()
+                        .cutAt(files.stream().flatMap(AttemptFileGroup::ends).toList())))
+            : Optional.empty();
+    FileAttributeArrays columns = new FileAttributeArrays(files.size());
+    for (int i = 0; i < files.size(); i++) {
+      DataFile file = files.get(i);
+      columns.names[i] = name(file.id());
+      columns.first[i] = file.partition();
+      columns.last[i] = file.partition();
+      if (edges.isPresent()) {
+        Scheme scheme = edges.get();
+        columns.first[i] = file.interval().from().map(scheme::partitionOf).orElse(0);
+        columns.last[i] =
+            file.interval().to().map(scheme::partitionOf).orElse(scheme.partitions()) - 1;
+      }
+      columns.rows[i] = file.rows();
+      columns.sizes[i] = file.size();
+      columns.checksums[i] = file.checksum();
+    }
+    return new AttemptFileGroup(
+        attempt,
+        edges,
+        columns,
+        files.stream().map(file -> MetadataInterner.holders(file.holders())).toList());
+  }
+
+  public int size() {
+    return holders.size();
+  }
+
+  /** The position of one of this attempt's files; negative if it was not published. */
+  public int indexOf(FileId id) {
+    return Arrays.binarySearch(columns.names, name(id));
+  }
+
+  public List<WorkerId> holders(int index) {
+    return holders.get(index);
+  }
+
+  public FileId id(int index) {
+    return new FileId(
+        attempt, (int) (columns.names[index] >> Integer.SIZE), (int) columns.names[index]);
+  }
+
+  public DataFile file(int index) {
+    RoutingInterval interval =
+        edges
+            .map(
+                scheme ->
+                    new RoutingInterval(
+                        scheme.interval(columns.first[index]).from(),
+                        scheme.interval(columns.last[index]).to()))
+            .orElse(RoutingInterval.ALL);
+    int partition = edges.isPresent() ? 0 : columns.first[index];
+    return new DataFile(
+        id(index),
+        interval,
+        partition,
+        columns.rows[index],
+        columns.sizes[index],
+        columns.checksums[index],
+        holders(index));
+  }
+
+  /** The same files, with new holders at some positions. */
+  AttemptFileGroup withHolders(Map<Integer, List<WorkerId>> changes) {
+    List<List<WorkerId>> changed = new ArrayList<>(holders);
+    changes.forEach((index, workers) -> changed.set(index, MetadataInterner.holders(workers)));
+    return new AttemptFileGroup(attempt, edges, columns, changed);
+  }
+
+  private static long name(FileId id) {
+    return (long) id.task() << Integer.SIZE | Integer.toUnsignedLong(id.sequence());
+  }
+
+  private static Stream<RoutingPoint> ends(DataFile file) {
+    return Stream.concat(file.interval().from().stream(), file.interval().to().stream());
+  }
+}

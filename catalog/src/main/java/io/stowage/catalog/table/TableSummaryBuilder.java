@@ -1,0 +1,72 @@
+package io.stowage.catalog.table;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/** Builds the rows of {@code system.tables} and {@code system.partitions}. */
+public final class TableSummaryBuilder {
+  private TableSummaryBuilder() {}
+
+  public static TableSummary table(
+      TableVersionSet versionSet, String owner, ClusterTopology topology) {
+    TableVersion version = versionSet.current().orElseThrow();
+    List<DataFile> files = versionSet.files(version).toList();
+    int wanted = topology.spares(List.of(), Copyset.COPIES).size();
+    Map<List<WorkerId>, Long> bytesByHolders =
+        files.stream()
+            .collect(
+                Collectors.groupingBy(DataFile::holders, Collectors.summingLong(DataFile::size)));
+    int minCopies = files.isEmpty() ? wanted : Integer.MAX_VALUE;
+    long pending = 0;
+    for (var group : bytesByHolders.entrySet()) {
+      int copies = topology.liveMachines(group.getKey()).size();
+      minCopies = Math.min(minCopies, copies);
+      pending += Math.max(0, wanted - copies) * group.getValue();
+    }
+    return new TableSummary(
+        version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies, pending);
+  }
+
+  public static List<PartitionSummary> partitions(
+      TableManifest manifest, ClusterTopology topology) {
+    TablePartitioning partitioning = manifest.table().layout().partitioning();
+    Map<Integer, List<DataFile>> byPartition =
+        manifest.files().stream()
+            .collect(
+                Collectors.groupingBy(
+                    file ->
+                        partitioning instanceof TablePartitioning.Partitioned partitioned
+                            ? file.interval()
+                                .from()
+                                .map(partitioned.scheme()::partitionOf)
+                                .orElse(0)
+                            : file.partition()));
+    return IntStream.concat(
+            byPartition.keySet().stream().mapToInt(Integer::intValue),
+            IntStream.of(partitioning.partitions() - 1))
+        .sorted()
+        .distinct()
+        .mapToObj(index -> partition(index, byPartition.getOrDefault(index, List.of()), topology))
+        .toList();
+  }
+
+  private static PartitionSummary partition(
+      int index, List<DataFile> files, ClusterTopology topology) {
+    List<WorkerId> holders = files.stream().flatMap(file -> file.holders().stream()).toList();
+    return new PartitionSummary(
+        index,
+        files.stream().mapToLong(DataFile::rows).sum(),
+        files.stream().mapToLong(DataFile::size).sum(),
+        List.copyOf(topology.liveMachines(holders)));
+  }
+}

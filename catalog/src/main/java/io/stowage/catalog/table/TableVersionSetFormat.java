@@ -1,0 +1,144 @@
+package io.stowage.catalog.table;
+
+import com.google.protobuf.ByteString;
+import io.stowage.catalog.codec.ImageProto;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.wire.LayoutMessageCodec;
+import io.stowage.protocol.wire.TableMessageCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+
+/**
+ * Encodes and decodes the tables of a snapshot. A scheme or a list of holders is written in full
+ * where it first occurs, and by number after that, so one encoder or decoder must handle a whole
+ * snapshot, in order.
+ */
+public final class TableVersionSetFormat {
+  private TableVersionSetFormat() {}
+
+  /** Turns the tables of one snapshot into messages. */
+  public static final class Encoder {
+    private final IdentityHashMap<Scheme, Integer> schemes = new IdentityHashMap<>();
+    private final IdentityHashMap<List<WorkerId>, Integer> holderLists = new IdentityHashMap<>();
+
+    public ImageProto.TableVersionSet encode(TableVersionSet versionSet) {
+      var message = ImageProto.TableVersionSet.newBuilder();
+      versionSet.current().map(Encoder::version).ifPresent(message::setCurrent);
+      versionSet.versions().stream()
+          .skip(message.hasCurrent() ? 1 : 0)
+          .map(Encoder::version)
+          .forEach(message::addRetired);
+      for (AttemptFileGroup group : new TreeMap<>(versionSet.groups()).values()) {
+        message.addGroups(group(group, message));
+      }
+      return message.build();
+    }
+
+    private static ImageProto.TableVersionSet.TableVersion version(TableVersion version) {
+      var message =
+          ImageProto.TableVersionSet.TableVersion.newBuilder()
+              .setTable(TableMessageCodec.encode(version.table()));
+      version
+          .members()
+          .forEach(
+              (attempt, bits) ->
+                  message.putMembers(attempt, ByteString.copyFrom(bits.toByteArray())));
+      return message.build();
+    }
+
+    private ImageProto.TableVersionSet.AttemptFileGroup group(
+        AttemptFileGroup group, ImageProto.TableVersionSet.Builder lineage) {
+      Consumer<Scheme> addScheme =
+          scheme -> lineage.addNewSchemes(LayoutMessageCodec.encode(scheme));
+      Consumer<List<WorkerId>> addHolders =
+          holders ->
+              lineage
+                  .addNewHoldersBuilder()
+                  .addAllWorkers(holders.stream().map(WorkerId::name).toList());
+      var message =
+          ImageProto.TableVersionSet.AttemptFileGroup.newBuilder().setAttempt(group.attempt);
+      group.edges.ifPresent(edges -> message.setEdges(number(schemes, edges, addScheme)));
+      AttemptFileGroup.FileAttributeArrays columns = group.columns;
+      for (int i = 0; i < group.size(); i++) {
+        message
+            .addNameSteps(columns.names()[i] - (i == 0 ? 0 : columns.names()[i - 1]))
+            .addFirstPartitions(columns.first()[i])
+            .addFurtherPartitions(columns.last()[i] - columns.first()[i])
+            .addRows(columns.rows()[i])
+            .addSizes(columns.sizes()[i])
+            .addChecksums(columns.checksums()[i])
+            .addHolders(number(holderLists, group.holders(i), addHolders));
+      }
+      return message.build();
+    }
+
+    private static <T> int number(IdentityHashMap<T, Integer> seen, T value, Consumer<T> ifNew) {
+      int next = seen.size();
+      int number = seen.computeIfAbsent(value, _ -> next);
+      if (number == next) {
+        ifNew.accept(value);
+      }
+      return number;
+    }
+  }
+
+  /** Turns the messages of one snapshot into tables. */
+  public static final class Decoder {
+    private final List<Scheme> schemes = new ArrayList<>();
+    private final List<List<WorkerId>> holderLists = new ArrayList<>();
+
+    public TableVersionSet decode(ImageProto.TableVersionSet message) {
+      for (var scheme : message.getNewSchemesList()) {
+        schemes.add(MetadataInterner.scheme(LayoutMessageCodec.decode(scheme)));
+      }
+      for (var holders : message.getNewHoldersList()) {
+        holderLists.add(
+            MetadataInterner.holders(
+                holders.getWorkersList().stream().map(WorkerId::new).toList()));
+      }
+      Map<Long, AttemptFileGroup> groups = new HashMap<>();
+      message.getGroupsList().forEach(group -> groups.put(group.getAttempt(), group(group)));
+      return new TableVersionSet(
+          message.hasCurrent() ? Optional.of(version(message.getCurrent())) : Optional.empty(),
+          message.getRetiredList().stream().map(Decoder::version).toList(),
+          groups);
+    }
+
+    private static TableVersion version(ImageProto.TableVersionSet.TableVersion message) {
+      SortedMap<Long, BitSet> members = new TreeMap<>();
+      message
+          .getMembersMap()
+          .forEach((attempt, bits) -> members.put(attempt, BitSet.valueOf(bits.toByteArray())));
+      return new TableVersion(TableMessageCodec.decode(message.getTable()), members);
+    }
+
+    private AttemptFileGroup group(ImageProto.TableVersionSet.AttemptFileGroup message) {
+      int size = message.getNameStepsCount();
+      AttemptFileGroup.FileAttributeArrays columns = new AttemptFileGroup.FileAttributeArrays(size);
+      List<List<WorkerId>> holders = new ArrayList<>(size);
+      for (int i = 0; i < size; i++) {
+        columns.names()[i] = message.getNameSteps(i) + (i == 0 ? 0 : columns.names()[i - 1]);
+        columns.first()[i] = message.getFirstPartitions(i);
+        columns.last()[i] = message.getFirstPartitions(i) + message.getFurtherPartitions(i);
+        columns.rows()[i] = message.getRows(i);
+        columns.sizes()[i] = message.getSizes(i);
+        columns.checksums()[i] = message.getChecksums(i);
+        holders.add(holderLists.get(message.getHolders(i)));
+      }
+      return new AttemptFileGroup(
+          message.getAttempt(),
+          message.hasEdges() ? Optional.of(schemes.get(message.getEdges())) : Optional.empty(),
+          columns,
+          holders);
+    }
+  }
+}

@@ -1,0 +1,202 @@
+package io.stowage.catalog.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCommand.Begin;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Drives a catalog the way coordinators and workers would. */
+public final class CatalogTestDriver {
+  public static final List<Field> FIELDS = List.of(new Field("id", DataType.BIGINT));
+  public static final JobFailure FAILURE = new JobFailure(SqlState.QUERY_CANCELED, "cancelled");
+
+  public final Catalog catalog;
+  public final CoordinatorId coordinator;
+
+  /** A job that has begun. */
+  public record RunningJob(long job, long attempt, BeginReply.Begun begun) {}
+
+  /** Registers a coordinator, and workers w0, w1, ... with a core and a machine each. */
+  public CatalogTestDriver(Catalog catalog, int workers) {
+    this.catalog = catalog;
+    coordinator = coordinator("c0");
+    IntStream.range(0, workers).forEach(i -> join(spec(i, "m" + i), List.of()));
+  }
+
+  public static WorkerId w(int number) {
+    return new WorkerId("w" + number);
+  }
+
+  public static WorkerSpec spec(int number, String machine) {
+    return new WorkerSpec(w(number), NodeAddress.loopback(7000 + number), machine, "", 1, 1 << 30);
+  }
+
+  public CoordinatorId coordinator(String name) {
+    return catalog.call(
+        new NodeCommand.RegisterCoordinator(name, NodeAddress.loopback(6000), "m0", token()));
+  }
+
+  public RegisteredWorker join(WorkerSpec spec, List<FileId> inventory) {
+    RegisteredWorker joining = catalog.call(new NodeCommand.RegisterWorker(spec, token()));
+    return catalog.call(
+        new NodeCommand.ReportInventory(spec.id(), joining.incarnation(), inventory));
+  }
+
+  public RegisteredWorker worker(WorkerId id) {
+    return catalog.topology().worker(id).orElseThrow();
+  }
+
+  public void kill(WorkerId id) {
+    catalog.call(new NodeCommand.DeclareWorkerDead(id, worker(id).incarnation()));
+  }
+
+  public JobSubmission submission(String text, Optional<String> key) {
+    return new JobSubmission(
+        token(),
+        coordinator,
+        key,
+        new SubmissionFingerprint(Integer.toString(text.hashCode()), Optional.empty()),
+        "admin",
+        0,
+        text,
+        List.of(),
+        false,
+        Map.of("planner", "aware"),
+        Optional.empty());
+  }
+
+  public JobReadWriteSet intent(String target, String... inputs) {
+    return new JobReadWriteSet(
+        Arrays.stream(inputs)
+            .map(
+                name ->
+                    new TableVersionAssumption(
+                        name, table(name).layoutVersion(), OptionalLong.empty()))
+            .toList(),
+        Optional.of(target));
+  }
+
+  public RunningJob start(String target, String... inputs) {
+    var recorded =
+        (SubmitReply.Recorded)
+            catalog.call(
+                new JobCommand.Submit(
+                    submission("write " + target, Optional.empty()),
+                    Optional.of(intent(target, inputs))));
+    var begun = (BeginReply.Begun) recorded.beginReply().orElseThrow();
+    return new RunningJob(recorded.job().id(), begun.attempt(), begun);
+  }
+
+  public BeginReply begin(long job, int turn, JobReadWriteSet readWriteSet) {
+    return catalog.call(new Begin(job, coordinator, turn, readWriteSet));
+  }
+
+  public CommitReply commit(RunningJob job, TableChange change) {
+    return catalog.call(
+        new JobCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE));
+  }
+
+  public JobRecord cancel(long job) {
+    return catalog.call(
+        new JobCommand.Abort(job, Optional.empty(), JobState.CANCELLED, FAILURE, JobMetrics.NONE));
+  }
+
+  /** Creates or replaces an unpartitioned table of one file. */
+  public FileId write(String table, WorkerId... holders) {
+    RunningJob job = start(table);
+    DataFile file = file(job, 0, RoutingInterval.ALL, holders);
+    assertThat(commit(job, new TableChange.Replace(unpartitioned(file))))
+        .isInstanceOf(CommitReply.Published.class);
+    return file.id();
+  }
+
+  /** Creates a table with one file at home in each of the placement's slices. */
+  public void writeHashed(String table, ClusterPlacement placement, Layout layout) {
+    RunningJob job = start(table);
+    Scheme slices = ((TablePartitioning.Partitioned) layout.partitioning()).slices();
+    List<DataFile> files =
+        IntStream.range(0, slices.partitions())
+            .mapToObj(
+                i ->
+                    file(job, i, slices.interval(i))
+                        .heldBy(placement.homeOfSlice(slices, i).members()))
+            .toList();
+    assertThat(commit(job, new TableChange.Create(contents(layout, files))))
+        .isInstanceOf(CommitReply.Published.class);
+  }
+
+  public Table table(String name) {
+    return catalog.tables(List.of(name)).get(name);
+  }
+
+  public List<DataFile> files(String table) {
+    return catalog.call(new CatalogQuery.ReadManifest(table)).orElseThrow().files();
+  }
+
+  public static DataFile file(
+      RunningJob job, int task, RoutingInterval interval, WorkerId... holders) {
+    return new DataFile(
+        new FileId(job.attempt(), task, 0), interval, 0, 10, 100, -task, List.of(holders));
+  }
+
+  public static Layout partitioned(Scheme scheme) {
+    return new Layout(new TablePartitioning.Partitioned(scheme, List.of(0), scheme), List.of());
+  }
+
+  public static TableChange.TableContents unpartitioned(DataFile... files) {
+    return contents(new Layout(new TablePartitioning.Unpartitioned(1), List.of()), List.of(files));
+  }
+
+  public static TableChange.TableContents contents(Layout layout, List<DataFile> files) {
+    return new TableChange.TableContents(
+        FIELDS, layout, List.of(List.of(0)), statistics(0, 9), files);
+  }
+
+  public static List<FieldStatistics> statistics(long min, long max) {
+    return List.of(
+        new FieldStatistics(0, 80, 10, new Value.Whole(min), new Value.Whole(max), List.of()));
+  }
+
+  private static String token() {
+    return UUID.randomUUID().toString();
+  }
+}

@@ -1,0 +1,80 @@
+package io.stowage.catalog.codec;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.TypeToken;
+import com.google.protobuf.UnknownFieldSet;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.protocol.wire.ModelProto;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+class CatalogCodecTest {
+  private static final UnknownFieldSet LATER_FIELD =
+      UnknownFieldSet.newBuilder()
+          .addField(999, UnknownFieldSet.Field.newBuilder().addVarint(1).build())
+          .build();
+
+  @Test
+  @SuppressWarnings("unchecked") // Each reply is made from its request's own type argument.
+  void everyRequestAndEveryReplySurvives() {
+    SampleRecordGenerator samples = new SampleRecordGenerator();
+    for (Object sample : samples.of(TypeToken.of(CatalogRequest.class))) {
+      var request = (CatalogRequest<Object>) sample;
+      byte[] bytes = CatalogRequestCodec.encode(request);
+      assertThat(CatalogRequestCodec.decode(bytes)).isEqualTo(request);
+      assertThat(new String(bytes, StandardCharsets.ISO_8859_1))
+          .doesNotContain(request.getClass().getSimpleName());
+      var replyType =
+          TypeToken.of(request.getClass()).resolveType(CatalogRequest.class.getTypeParameters()[0]);
+      for (Object reply : samples.of(replyType)) {
+        assertThat(
+                CatalogRequestCodec.decodeReply(
+                    request, CatalogRequestCodec.encodeReply(request, reply)))
+            .isEqualTo(reply);
+      }
+    }
+  }
+
+  @Test
+  void aRequestOfALaterReleaseIsRefusedHoweverDeepTheNewField() {
+    var deep = RequestsProto.CatalogRequest.newBuilder();
+    deep.getCatalogQueryBuilder()
+        .getFindLayoutsWithSameRoutingBuilder()
+        .setLayout(ModelProto.Layout.newBuilder().setUnknownFields(LATER_FIELD));
+    var newCommand = RequestsProto.CatalogRequest.newBuilder();
+    newCommand.getCatalogCommandBuilder().setUnknownFields(LATER_FIELD);
+    for (var request : List.of(deep, newCommand)) {
+      assertThatThrownBy(() -> CatalogRequestCodec.decode(request.build().toByteArray()))
+          .hasMessageContaining("this release does not know");
+    }
+  }
+
+  @Test
+  void aReplyOfALaterReleaseIsReadWithoutTheNewField() {
+    var reply = RepliesProto.Reply.newBuilder();
+    reply.getListLiveAttemptsBuilder().setAsOf(7).setUnknownFields(LATER_FIELD);
+    assertThat(
+            CatalogRequestCodec.decodeReply(
+                    new CatalogQuery.ListLiveAttempts(), reply.build().toByteArray())
+                .asOf())
+        .isEqualTo(7);
+  }
+
+  @Test
+  void aRecordThatDiffersFromItsMessageCannotBeBound() {
+    record More(String name, long incarnation, int rackNumber) {}
+    record Less(String name) {}
+    record Other(String name, int incarnation) {}
+    var message = RecordsProto.CoordinatorId.getDefaultInstance();
+    assertThatThrownBy(() -> new ProtoCodec<>(More.class, message))
+        .hasMessageContaining("records.proto needs a field rack_number");
+    assertThatThrownBy(() -> new ProtoCodec<>(Less.class, message))
+        .hasMessageContaining("has no place");
+    assertThatThrownBy(() -> new ProtoCodec<>(Other.class, message))
+        .hasMessageContaining("cannot hold");
+  }
+}

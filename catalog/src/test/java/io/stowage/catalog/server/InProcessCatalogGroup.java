@@ -1,0 +1,174 @@
+package io.stowage.catalog.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.io.MoreFiles;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.stowage.catalog.client.RemoteCatalog;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** A catalog's members in this process, on real sockets and folders. */
+final class InProcessCatalogGroup implements AutoCloseable {
+  /**
+   * A port is free until its member starts and while it is stopped, but no other group's to take.
+   */
+  private static final Set<Integer> DRAWN = ConcurrentHashMap.newKeySet();
+
+  final ClusterSecrets secrets = ClusterSecrets.generate();
+  final RpcTransport transport = new RpcTransport(secrets);
+  final List<NodeAddress> seeds;
+  final RemoteCatalog catalog;
+
+  private final Path root;
+  private final Map<Integer, CatalogServer> running = new ConcurrentHashMap<>();
+
+  InProcessCatalogGroup(Path root, int members) {
+    // Relative, as the folder of a local cluster usually is.
+    this.root = Path.of("").toAbsolutePath().relativize(root);
+    seeds =
+        Stream.generate(InProcessCatalogGroup::freeAddress)
+            .distinct()
+            .limit(members)
+            .sorted()
+            .toList();
+    catalog = new RemoteCatalog(transport, seeds, Duration.ofSeconds(60));
+  }
+
+  InProcessCatalogGroup found() {
+    IntStream.range(0, seeds.size())
+        .forEach(member -> running.put(member, CatalogServer.start(config(member, true))));
+    awaitUp();
+    return this;
+  }
+
+  CatalogConfig config(int member, boolean founding) {
+    return new CatalogConfig(
+        "member" + member,
+        "machine" + member,
+        seeds.get(member),
+        seeds.get(member),
+        seeds,
+        folder(member),
+        secrets,
+        founding);
+  }
+
+  Path folder(int member) {
+    return root.resolve("member" + member);
+  }
+
+  void start(int... members) {
+    IntStream.of(members)
+        .forEach(member -> running.put(member, CatalogServer.start(config(member, false))));
+  }
+
+  void stop(int... members) {
+    IntStream.of(members)
+        .parallel()
+        .forEach(member -> Objects.requireNonNull(running.remove(member)).close());
+  }
+
+  int leader() {
+    catalog.topology();
+    return running.keySet().stream()
+        .filter(
+            member ->
+                catalog
+                    .describe(seeds.get(member))
+                    .orElseThrow()
+                    .getLeader()
+                    .equals(seeds.get(member).toString()))
+        .findAny()
+        .orElseThrow();
+  }
+
+  StowageException awaitFatalError(int member) {
+    return Objects.requireNonNull(running.get(member))
+        .fatalError()
+        .orTimeout(60, TimeUnit.SECONDS)
+        .join();
+  }
+
+  void awaitUp() {
+    await(() -> running.values().stream().allMatch(CatalogServer::isUp));
+  }
+
+  void wipe(int member) throws IOException {
+    MoreFiles.deleteRecursively(folder(member));
+  }
+
+  /** Keeps a stopped member's folder as it is, for {@link #rollBack}. */
+  void keepDisk(int member) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder(member))) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, root.resolve("old" + member).resolve(folder(member).relativize(path)));
+      }
+    }
+  }
+
+  void rollBack(int member) throws IOException {
+    wipe(member);
+    Files.move(root.resolve("old" + member), folder(member));
+  }
+
+  List<Path> files(int member, String prefix) throws IOException {
+    try (Stream<Path> paths = Files.walk(folder(member).resolve("raft"))) {
+      return paths
+          .filter(path -> path.getFileName().toString().startsWith(prefix))
+          .sorted()
+          .toList();
+    }
+  }
+
+  static void flipMiddleByte(Path file) throws IOException {
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+
+  static void await(BooleanSupplier condition) {
+    for (int waited = 0; !condition.getAsBoolean(); waited += 10) {
+      assertThat(waited).as("milliseconds waited").isLessThan(60_000);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(10));
+    }
+  }
+
+  @Override
+  public void close() {
+    stop(running.keySet().stream().mapToInt(Integer::intValue).toArray());
+    transport.close();
+  }
+
+  /** Below the ports that outgoing connections take, so that it is still free after a restart. */
+  private static NodeAddress freeAddress() {
+    for (int tries = 0; tries < 100; tries++) {
+      try (ServerSocket socket =
+          new ServerSocket(ThreadLocalRandom.current().nextInt(10_000, 15_000))) {
+        if (DRAWN.add(socket.getLocalPort())) {
+          return NodeAddress.loopback(socket.getLocalPort());
+        }
+      } catch (IOException _) {
+        // Taken; draw another.
+      }
+    }
+    throw new IllegalStateException("no free port");
+  }
+}

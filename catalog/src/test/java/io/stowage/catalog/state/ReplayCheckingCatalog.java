@@ -1,0 +1,76 @@
+package io.stowage.catalog.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.time.CatalogTime;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+
+/**
+ * A catalog that checks, on every request of every test, what replication relies on: requests and
+ * replies survive encoding, a replica loaded from a snapshot answers and ends up the same, and a
+ * command sent twice changes nothing more.
+ */
+final class ReplayCheckingCatalog implements Catalog {
+  CatalogState state = new CatalogState();
+  long now = 1_000;
+
+  /** How far the members' clocks disagree. */
+  long doubt;
+
+  @Override
+  @SuppressWarnings("unchecked")
+  public <R> R call(CatalogRequest<R> original) {
+    CatalogRequest<R> request =
+        (CatalogRequest<R>) CatalogRequestCodec.decode(CatalogRequestCodec.encode(original));
+    assertThat(request).isEqualTo(original);
+    CatalogState replica = new CatalogState(reloaded(state.image()));
+    R reply = run(state, request);
+    assertThat(run(replica, request)).isEqualTo(reply);
+    byte[] after = bytes(state.image());
+    assertThat(bytes(replica.image())).as("a replica's state").isEqualTo(after);
+    R again = run(state, request);
+    assertThat(bytes(state.image())).as("the state after a repeat").isEqualTo(after);
+    if (!(request instanceof ReplicaCommand)) {
+      assertThat(again).isEqualTo(reply);
+    }
+    assertThat(
+            CatalogRequestCodec.decodeReply(
+                request, CatalogRequestCodec.encodeReply(request, reply)))
+        .isEqualTo(reply);
+    return reply;
+  }
+
+  private <R> R run(CatalogState on, CatalogRequest<R> request) {
+    return switch (request) {
+      case CatalogCommand<R> command ->
+          on.apply(command, new CatalogTime(now, now - doubt, now + doubt));
+      case CatalogQuery<R> query -> on.read(query);
+    };
+  }
+
+  private static CatalogImage reloaded(CatalogImage image) {
+    try {
+      return CatalogImage.readFrom(new ByteArrayInputStream(bytes(image)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static byte[] bytes(CatalogImage image) {
+    try (var out = new ByteArrayOutputStream()) {
+      image.writeTo(out);
+      return out.toByteArray();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,206 @@
+package io.stowage.catalog.state;
+
+import static io.stowage.catalog.client.CatalogTestDriver.partitioned;
+import static io.stowage.catalog.client.CatalogTestDriver.spec;
+import static io.stowage.catalog.client.CatalogTestDriver.w;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.reply.TableSummary;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+class ReplicaTrackerTest {
+  private final ReplayCheckingCatalog catalog = new ReplayCheckingCatalog();
+  private final CatalogTestDriver s = new CatalogTestDriver(catalog, 5);
+
+  @Test
+  void onlyWhatTheLogHasMadeDeadIsGarbage() {
+    FileId replaced = s.write("t", w(0), w(1));
+    CatalogTestDriver.RunningJob reader = s.start("out", "t");
+    FileId current = s.write("t", w(0), w(1));
+    FileId uncommitted = new FileId(reader.attempt(), 0, 0);
+    FileId unpublished = new FileId(current.attempt(), 9, 0);
+    List<FileId> onDisk =
+        List.of(replaced, current, uncommitted, unpublished, new FileId(1_000_000, 0, 0));
+
+    assertThat(garbage(w(0), onDisk).dead()).containsExactly(unpublished);
+    assertThat(garbage(w(0), onDisk).unlisted()).isEmpty();
+    assertThat(garbage(w(2), onDisk).unlisted()).containsExactly(replaced, current);
+    s.cancel(reader.job());
+    assertThat(garbage(w(0), onDisk).dead()).containsExactly(replaced, uncommitted, unpublished);
+  }
+
+  @Test
+  void workersArePointedToTheFilesThatHaveJustDied() {
+    s.write("old", w(0), w(1));
+    s.write("old", w(0), w(1));
+    FileId replaced = s.write("t", w(0), w(1));
+    CatalogTestDriver.RunningJob reader = s.start("out", "t");
+    s.write("t", w(0), w(1));
+    var question = new CatalogQuery.FindGarbage(w(0), garbage(w(0), List.of()).asOf(), List.of());
+    assertThat(catalog.call(question).suspects()).isEmpty();
+
+    s.cancel(reader.job());
+
+    assertThat(catalog.call(question).suspects())
+        .containsExactly(replaced.attempt(), reader.attempt());
+  }
+
+  @Test
+  void aRestoredCatalogCollectsNothingAndReusesNoNumber() {
+    CatalogImage backup = catalog.state.image();
+    FileId forgotten = s.write("t", w(0), w(1));
+    catalog.state = new CatalogState(backup.restoredAt(catalog.now));
+
+    assertThat(catalog.topology().up()).isEmpty();
+    assertThat(new CatalogTestDriver(catalog, 2).write("t", w(0), w(1)).attempt())
+        .isGreaterThan(forgotten.attempt());
+    assertThat(garbage(w(0), List.of(forgotten)).dead()).isEmpty();
+    catalog.call(new ReplicaCommand.SuspendGarbageCollection(false));
+    assertThat(garbage(w(0), List.of(forgotten)).dead()).containsExactly(forgotten);
+  }
+
+  @Test
+  void anInventoryCorrectsHoldersAndALateOneIsIgnored() {
+    FileId lost = s.write("a", w(0), w(1));
+    FileId found = s.write("b", w(1), w(2));
+    ReplicaReport lateReceipt = copies(w(0), lost.attempt(), lost);
+    s.join(spec(0, "m0"), List.of(found));
+    catalog.call(new NodeCommand.ReportInventory(w(0), lateReceipt.incarnation(), List.of(lost)));
+    catalog.call(new ReplicaCommand.AddReplicas(List.of(lateReceipt)));
+
+    assertThat(holders("a")).containsExactly(w(1));
+    assertThat(holders("b")).containsExactly(w(1), w(2), w(0));
+    assertThat(catalog.allTables().map(TableSummary::minCopies)).containsExactly(1, 3);
+  }
+
+  @Test
+  void aRevokedReplicaOutlastsItsReadersAndCannotComeBackUntilItIsGone() {
+    FileId file = s.write("t", w(0), w(1), w(2), w(3));
+    CatalogTestDriver.RunningJob reader = s.start("out", "t");
+    ReplicaReport early = copies(w(3), file.attempt(), file);
+    assertThat(
+            catalog.call(
+                new ReplicaCommand.DropSurplusReplicas(
+                    List.of(early, copies(w(2), file.attempt(), file)))))
+        .isEqualTo(1);
+
+    assertThat(garbage(w(3), List.of()).revoked()).isEmpty();
+    s.cancel(reader.job());
+    GarbageFileList verdict = garbage(w(3), List.of());
+    assertThat(verdict.revoked()).containsExactly(file);
+    ReplicaReport raced = copies(w(3), verdict.asOf(), file);
+    assertThat(catalog.call(new ReplicaCommand.AddReplicas(List.of(raced)))).isZero();
+    catalog.call(new ReplicaCommand.ConfirmDiscarded(raced));
+    assertThat(catalog.call(new ReplicaCommand.AddReplicas(List.of(early, raced)))).isZero();
+    assertThat(
+            catalog.call(
+                new ReplicaCommand.AddReplicas(
+                    List.of(copies(w(3), garbage(w(3), List.of()).asOf(), file)))))
+        .isEqualTo(1);
+  }
+
+  @Test
+  void aDamagedCopyIsKeptWhileItsOtherHoldersAreAway() {
+    FileId file = s.write("t", w(0), w(1));
+    s.kill(w(1));
+    catalog.call(
+        new ReplicaCommand.DropDamagedReplicas(List.of(copies(w(0), file.attempt(), file))));
+    assertThat(holders("t")).contains(w(0));
+  }
+
+  @Test
+  void theLastCopyIsKeptEvenIfDamaged() {
+    FileId file = s.write("t", w(0), w(1));
+    catalog.call(
+        new ReplicaCommand.DropDamagedReplicas(
+            List.of(copies(w(0), file.attempt(), file), copies(w(1), file.attempt(), file))));
+    assertThat(holders("t")).containsExactly(w(1));
+  }
+
+  @Test
+  void repairTakesTheMostEndangeredFirstAndCoversPinnedSnapshots() {
+    FileId two = s.write("a", w(1), w(2));
+    FileId one = s.write("z", w(0), w(1));
+    s.start("out", "z");
+    s.commit(s.start("z"), new TableChange.Drop());
+    s.kill(w(0));
+
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(9)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(one, two);
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(1)).repairs())
+        .extracting(repair -> repair.file().id())
+        .containsExactly(one);
+  }
+
+  @Test
+  void repairBringsFilesHomeAfterADeathADrainAndAnArrival() {
+    Scheme slices = Scheme.hash(List.of(DataType.BIGINT), 5);
+    s.writeHashed("t", catalog.topology().placement(), partitioned(slices));
+    s.write("loose", w(0), w(1), w(2));
+    s.kill(w(0));
+    catalog.call(new NodeCommand.Rebalance(60_000));
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs())
+        .as("while the dead worker is awaited")
+        .isEmpty();
+
+    catalog.now += 60_000;
+    catalog.call(new NodeCommand.Rebalance(60_000));
+    catalog.call(new NodeCommand.Drain(w(1), true));
+    s.join(spec(5, "m5"), List.of());
+    repair();
+    repair();
+
+    ClusterTopology topology = catalog.topology();
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+    assertThat(catalog.call(new CatalogQuery.CountReplicasByWorker()))
+        .containsKey(w(5))
+        .doesNotContainKey(w(1));
+    assertThat(catalog.allTables().map(TableSummary::minCopies)).containsExactly(3, 3);
+    List<DataFile> files = s.files("t");
+    for (int i = 0; i < 5; i++) {
+      assertThat(files.get(i).holders().stream().filter(topology::serves))
+          .containsExactlyInAnyOrderElementsOf(
+              topology.placement().homeOfSlice(slices, i).members());
+    }
+  }
+
+  private void repair() {
+    ReplicaRepairList work = catalog.call(new CatalogQuery.FindRepairs(99));
+    for (ReplicaRepairList.FileRepair repair : work.repairs()) {
+      Function<WorkerId, ReplicaReport> report =
+          worker -> copies(worker, work.asOf(), repair.file().id());
+      catalog.call(new ReplicaCommand.AddReplicas(repair.targets().stream().map(report).toList()));
+      catalog.call(
+          new ReplicaCommand.DropSurplusReplicas(repair.surplus().stream().map(report).toList()));
+    }
+  }
+
+  private ReplicaReport copies(WorkerId worker, long asOf, FileId file) {
+    return new ReplicaReport(worker, s.worker(worker).incarnation(), asOf, List.of(file));
+  }
+
+  private GarbageFileList garbage(WorkerId worker, List<FileId> files) {
+    return catalog.call(new CatalogQuery.FindGarbage(worker, 0, files));
+  }
+
+  private List<WorkerId> holders(String table) {
+    return s.files(table).getFirst().holders();
+  }
+}

@@ -1,0 +1,96 @@
+package io.stowage.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.cli.command.CatalogBackupCommand;
+import io.stowage.cli.command.ClusterDownCommand;
+import io.stowage.cli.command.ClusterStatusCommand;
+import io.stowage.cli.command.ClusterUpCommand;
+import io.stowage.cli.command.DrainWorkerCommand;
+import io.stowage.cli.command.ExportTableCommand;
+import io.stowage.cli.command.ImportTableCommand;
+import io.stowage.cli.command.InitSecretsCommand;
+import io.stowage.cli.command.RunJobFilesCommand;
+import io.stowage.cli.command.SqlShellCommand;
+import io.stowage.cli.command.StartNodeCommand;
+import io.stowage.cli.command.TlsCertificatesCommand;
+import io.stowage.cli.command.UpgradeClusterCommand;
+import io.stowage.cli.node.MemorySize;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
+import java.sql.SQLException;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ScopeType;
+
+/**
+ * The entry point of the {@code stowage} command. It exits with 0 on success, 1 on failure and 2 on
+ * a usage error.
+ */
+@Command(
+    name = "stowage",
+    description =
+        "Distributed batch SQL that reuses the partitioning and order its data already has.",
+    subcommands = {
+      ClusterUpCommand.class,
+      ClusterStatusCommand.class,
+      ClusterDownCommand.class,
+      SqlShellCommand.class,
+      RunJobFilesCommand.class,
+      ImportTableCommand.class,
+      ExportTableCommand.class,
+      InitSecretsCommand.class,
+      StartNodeCommand.class,
+      DrainWorkerCommand.class,
+      UpgradeClusterCommand.class,
+      CatalogBackupCommand.class,
+      TlsCertificatesCommand.class
+    },
+    footer = {
+      "  demo     Runs a night of jobs on a temporary cluster, and shows what was saved.",
+      "  bench    Times a workload, and checks every answer against DuckDB."
+    })
+public final class StowageMain {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(execute(args));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int execute(String... args) {
+    return new CommandLine(new StowageMain())
+        .setOut(new PrintWriter(System.out, true, UTF_8))
+        .setErr(new PrintWriter(System.err, true, UTF_8))
+        .setExpandAtFiles(false)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .registerConverter(NodeAddress.class, NodeAddress::parse)
+        .registerConverter(MemorySize.class, MemorySize::parse)
+        .setExecutionExceptionHandler((failure, command, _) -> report(failure, command))
+        .execute(args);
+  }
+
+  private static int report(Exception failure, CommandLine command) throws Exception {
+    String line =
+        switch (failure) {
+          case SQLException refusal -> SqlErrorClassifier.describe(refusal);
+          case FileSystemException file ->
+              "cannot use %s (%s)".formatted(file.getFile(), file.getClass().getSimpleName());
+          case StowageException _, IOException _, UncheckedIOException _ -> failure.getMessage();
+          default -> throw failure;
+        };
+    command.getErr().println("stowage " + command.getCommandName() + ": " + line);
+    return CommandLine.ExitCode.SOFTWARE;
+  }
+}

@@ -1,0 +1,75 @@
+package io.stowage.cli.command;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.cli.local.LocalClusterFolder;
+import io.stowage.cli.local.LocalClusterStatus;
+import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.cli.shell.ResultTablePrinter;
+import java.io.IOException;
+import java.net.URI;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** {@code stowage status}, which lists a local cluster's URLs and nodes. */
+@Command(name = "status", description = "Shows a local cluster's URLs and nodes.")
+public final class ClusterStatusCommand extends CliSubcommand {
+  @Mixin ClusterFolderOption folder;
+
+  @Option(names = "--json", description = "Print JSON.")
+  boolean json;
+
+  record StatusReport(List<URI> urls, URI console, List<NodeStatusRow> nodes) {}
+
+  record NodeStatusRow(
+      String name,
+      String role,
+      String machine,
+      String address,
+      @Nullable Long pid,
+      String dir,
+      String state) {
+    static NodeStatusRow of(LocalClusterStatus.NodeStatus entry) {
+      NodeLaunchSpec node = entry.node();
+      return new NodeStatusRow(
+          node.name(),
+          node.role().toString(),
+          node.machine(),
+          node.advertise().toString(),
+          entry.pid().orElse(null),
+          node.data().toString(),
+          entry.state().toString());
+    }
+
+    List<String> cells() {
+      return List.of(name, role, machine, Objects.toString(pid, ""), state);
+    }
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    LocalClusterFolder cluster = LocalClusterFolder.existing(folder.path());
+    StatusReport report =
+        new StatusReport(
+            cluster.urls(),
+            cluster.console(),
+            LocalClusterStatus.of(cluster).nodes().stream().map(NodeStatusRow::of).toList());
+    if (json) {
+      out().println(new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsString(report));
+    } else {
+      List<ResultTablePrinter.Heading> headings =
+          Stream.of("name", "role", "machine", "pid", "state")
+              .map(title -> new ResultTablePrinter.Heading(title, title.equals("pid")))
+              .toList();
+      new ResultTablePrinter(headings, out())
+          .print(report.nodes().stream().map(NodeStatusRow::cells).toList());
+      out().println();
+      report.urls().forEach(out()::println);
+    }
+    return OK;
+  }
+}

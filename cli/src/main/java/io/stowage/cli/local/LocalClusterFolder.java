@@ -1,0 +1,150 @@
+package io.stowage.cli.local;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.cli.node.ClusterBootstrapPermit;
+import io.stowage.cli.node.MachineResources;
+import io.stowage.cli.node.NodeLaunchSpec;
+import io.stowage.cli.node.NodeRole;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * The files of a local cluster: its configuration and secrets, a folder for each node, and the
+ * logs.
+ */
+public final class LocalClusterFolder {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final Path root;
+
+  private LocalClusterFolder(Path root) {
+    this.root = root;
+  }
+
+  public static LocalClusterFolder create(Path root) throws IOException {
+    Files.createDirectories(root.resolve("logs"));
+    return new LocalClusterFolder(root.toRealPath());
+  }
+
+  public static LocalClusterFolder existing(Path root) throws IOException {
+    if (!Files.exists(new LocalClusterFolder(root).configFile())) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FILE,
+          "there is no cluster in %s; start one with `stowage up`, or name another with --dir"
+              .formatted(root));
+    }
+    return new LocalClusterFolder(root.toRealPath());
+  }
+
+  /** Returns one URL for each coordinator, including the password. */
+  public List<URI> urls() throws IOException {
+    String password = ClusterSecrets.read(secrets()).adminPassword();
+    return config().nodes(NodeRole.COORDINATOR).stream()
+        .map(
+            entry ->
+                URI.create(
+                    "postgresql://admin:%s@%s/stowage"
+                        .formatted(password, NodeAddress.loopback(entry.sqlPort()))))
+        .toList();
+  }
+
+  public URI console() throws IOException {
+    return URI.create(
+        "http://"
+            + NodeAddress.loopback(config().nodes(NodeRole.COORDINATOR).getFirst().httpPort()));
+  }
+
+  /** Keeps other commands from starting or stopping nodes, until the result is closed. */
+  FileChannel lock() throws IOException {
+    FileChannel file =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    file.lock();
+    return file;
+  }
+
+  LocalClusterConfig config() throws IOException {
+    return Files.exists(configFile())
+        ? JSON.readValue(configFile().toFile(), LocalClusterConfig.class)
+        : LocalClusterConfig.EMPTY;
+  }
+
+  /**
+   * Saves the configuration. Secrets are generated only with the first one, because new secrets
+   * would identify another cluster.
+   */
+  void save(LocalClusterConfig config) throws IOException {
+    if (!Files.exists(configFile()) && !Files.exists(secrets())) {
+      new ClusterBootstrapPermit(secrets()).grant(Instant.now());
+    }
+    Path draft = root.resolve("cluster.json.part");
+    Files.write(
+        draft,
+        JSON.writerWithDefaultPrettyPrinter().writeValueAsBytes(config),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.TRUNCATE_EXISTING,
+        StandardOpenOption.SYNC);
+    Files.move(draft, configFile(), StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** The catalog's members first, then the coordinators, then the workers. */
+  public List<NodeLaunchSpec> nodes() throws IOException {
+    return nodes(config());
+  }
+
+  List<NodeLaunchSpec> nodes(LocalClusterConfig config) {
+    MachineResources machine = MachineResources.here();
+    List<NodeAddress> seeds =
+        config.nodes(NodeRole.CATALOG).stream()
+            .map(entry -> NodeAddress.loopback(entry.port()))
+            .toList();
+    return config.nodes().stream()
+        .sorted(Comparator.comparing(LocalClusterConfig.NodeEntry::role))
+        .map(
+            entry ->
+                new NodeLaunchSpec(
+                    entry.role(),
+                    entry.name(),
+                    NodeAddress.loopback(entry.port()),
+                    NodeAddress.loopback(entry.port()),
+                    seeds,
+                    Optional.of(entry.sqlPort())
+                        .filter(port -> port != 0)
+                        .map(NodeAddress::loopback),
+                    NodeLaunchSpec.SqlTls.DEFAULT,
+                    Optional.of(NodeAddress.loopback(entry.httpPort())),
+                    entry.machine(),
+                    "",
+                    root.resolve(entry.name()),
+                    secrets(),
+                    config.cores(entry.role(), machine),
+                    config.memory(entry.role(), machine),
+                    config.maxQueued(),
+                    config.copyDeadlineSeconds()))
+        .toList();
+  }
+
+  Path log(NodeLaunchSpec node) {
+    return root.resolve("logs").resolve(node.name() + ".log");
+  }
+
+  Path secrets() {
+    return root.resolve("secrets");
+  }
+
+  private Path configFile() {
+    return root.resolve("cluster.json");
+  }
+}

@@ -1,0 +1,78 @@
+package io.stowage.cli.maintenance;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongConsumer;
+
+/**
+ * Drains a worker: marks it in the catalog, and waits while repair moves its files to other
+ * workers. Jobs go on meanwhile.
+ */
+public record WorkerDrain(Catalog catalog, WorkerId worker) {
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+
+  /** How long to wait for the next file to be moved. The wait starts again with each file. */
+  private static final Duration PROGRESS_TIMEOUT = Duration.ofMinutes(10);
+
+  public void begin() {
+    ClusterTopology topology = catalog.topology();
+    List<WorkerId> others =
+        topology.up().stream().map(RegisteredWorker::id).filter(id -> !id.equals(worker)).toList();
+    if (topology.liveMachines(others).size() < Copyset.SAFE_COPIES) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "without %s, too few machines are up to keep two copies; add a worker first"
+              .formatted(worker));
+    }
+    catalog.call(new NodeCommand.Drain(worker, true));
+  }
+
+  public void undo() {
+    catalog.call(new NodeCommand.Drain(worker, false));
+  }
+
+  /**
+   * Returns once the catalog relies on none of the worker's files. It reports the number of files
+   * left whenever that falls.
+   */
+  public void await(LongConsumer onProgress) {
+    long fewest = Long.MAX_VALUE;
+    Instant deadline = Instant.MAX;
+    for (long left = filesLeft(); left > 0; left = filesLeft()) {
+      if (!catalog.topology().serves(worker)) {
+        throw stalled("is down, and repair rebuilds its files from their other copies");
+      }
+      if (left < fewest) {
+        fewest = left;
+        deadline = Instant.now().plus(PROGRESS_TIMEOUT);
+        onProgress.accept(left);
+      } else if (Instant.now().isAfter(deadline)) {
+        throw stalled(
+            "has kept %d files for %d minutes".formatted(left, PROGRESS_TIMEOUT.toMinutes()));
+      }
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+    }
+  }
+
+  private long filesLeft() {
+    return catalog.call(new CatalogQuery.CountReplicasByWorker()).getOrDefault(worker, 0L);
+  }
+
+  private StowageException stalled(String how) {
+    return new StowageException(
+        SqlState.IO_ERROR,
+        "%s %s; it stays marked as draining, and min_copies in system.tables shows what is safe"
+            .formatted(worker, how));
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.cli.node;
+
+import io.stowage.coordinator.node.CoordinatorConfig;
+import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.gateway.server.ConnectionLimits;
+import io.stowage.gateway.server.PostgresProtocolServer;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Runs a coordinator, and the gateway in front of it. */
+record CoordinatorNodeService(CoordinatorNode coordinator, PostgresProtocolServer gateway)
+    implements NodeService {
+  static NodeService start(NodeLaunchSpec node, ClusterSecrets secrets) {
+    ClientTlsPolicy tls = clientTls(node, secrets);
+    CoordinatorNode coordinator =
+        CoordinatorNode.start(
+            new CoordinatorConfig(
+                node.name(),
+                node.listen(),
+                node.advertise(),
+                node.seeds(),
+                node.machine(),
+                node.data(),
+                secrets,
+                node.maxQueued(),
+                Duration.ofSeconds(node.copyDeadlineSeconds())));
+    LoginAccounts accounts =
+        new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
+    return new CoordinatorNodeService(
+        coordinator,
+        PostgresProtocolServer.start(
+            node.sql().orElseThrow(),
+            accounts,
+            tls,
+            coordinator::session,
+            ConnectionLimits.DEFAULT));
+  }
+
+  private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
+    NodeAddress sql = node.sql().orElseThrow();
+    List<String> hosts =
+        Stream.concat(
+                node.sqlTls().hosts().stream(),
+                Stream.of(
+                    sql.host(), node.advertise().host(), node.machine(), "localhost", "127.0.0.1"))
+            .map(host -> host.replaceAll("[\\[\\]]", ""))
+            .filter(host -> host.matches("[\\w.:*-]+"))
+            .distinct()
+            .toList();
+    return new ClientTlsPolicy(
+        secrets.keyring(),
+        new ClientTlsPolicy.Options(hosts, node.sqlTls().certificate(), node.sqlTls().optional()),
+        sql.isLoopback());
+  }
+
+  @Override
+  public boolean isUp() {
+    return coordinator.isUp();
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+    coordinator.close();
+  }
+}

@@ -1,0 +1,99 @@
+package io.stowage.cli.node;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the JIT compiler and garbage collector flags of a node's JVM. journal/warm-up.md has the
+ * measurements.
+ */
+record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
+  /**
+   * A coordinator with this many cores serves a large cluster, and has one to spare for the
+   * optimizing compiler.
+   */
+  private static final int CORES_OF_A_BUSY_COORDINATOR = 8;
+
+  private static final List<String> QUICK_COMPILER_ONLY = List.of("-XX:TieredStopAtLevel=1");
+
+  /**
+   * A kernel is called once per batch, so inlining it gains nothing and compiles it again in every
+   * caller.
+   */
+  private static final List<String> MODEST_INLINING =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000", "-XX:MaxInlineLevel=9");
+
+  /**
+   * Large survivor spaces let a job's hash tables and task outputs die in the young generation, as
+   * its batches do.
+   */
+  private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
+
+  /**
+   * On one core, a job's hash tables and task outputs outlive many collections. So they are copied
+   * only once, to the old generation, and large arrays are allocated there. See
+   * journal/worker-cpu.md.
+   */
+  private static final List<String> SERIAL =
+      List.of(
+          "-XX:+UseSerialGC",
+          "-XX:MaxTenuringThreshold=0",
+          "-XX:SurvivorRatio=60",
+          "-XX:PretenureSizeThreshold=1m");
+
+  List<String> flags() {
+    List<String> always = List.of("-XX:ActiveProcessorCount=" + cores, "-Xmx" + budget.heap());
+    return Stream.of(always, whenHeapIsFull(), compilers(), collector())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /**
+   * Catalogs and coordinators exit when the heap is full. A worker fails only the task, because a
+   * task shares no state that it could leave half changed.
+   */
+  private List<String> whenHeapIsFull() {
+    return role == NodeRole.WORKER ? List.of() : List.of("-XX:+ExitOnOutOfMemoryError");
+  }
+
+  /**
+   * The optimizing compiler quickly pays for itself on kernels, but only late on large amounts of
+   * code that is seldom run.
+   */
+  private List<String> compilers() {
+    return switch (role) {
+      case CATALOG -> QUICK_COMPILER_ONLY;
+      // The profiles in its cache would keep each method with the quick compiler.
+      case COORDINATOR ->
+          cores < CORES_OF_A_BUSY_COORDINATOR
+              ? QUICK_COMPILER_ONLY
+              : Stream.concat(MODEST_INLINING.stream(), Stream.of("-XX:-AOTReplayTraining"))
+                  .toList();
+      case WORKER -> budget.isSmall() ? QUICK_COMPILER_ONLY : MODEST_INLINING;
+    };
+  }
+
+  private List<String> collector() {
+    return switch (role) {
+      // A long pause would cause an election, or make the node look dead.
+      case CATALOG, COORDINATOR -> List.of("-XX:+UseG1GC", "-Xms64m");
+      case WORKER -> budget.isSmall() ? forFootprint() : forThroughput();
+    };
+  }
+
+  private static List<String> forFootprint() {
+    return List.of(
+        "-XX:+UseSerialGC",
+        "-Xms16m",
+        "-Xss512k",
+        "-XX:ReservedCodeCacheSize=48m",
+        "-XX:TrimNativeHeapInterval=5000");
+  }
+
+  private List<String> forThroughput() {
+    List<String> heap =
+        List.of(
+            "-Xms" + budget.heap(), "-XX:-UseAdaptiveSizePolicy", "-XX:+UseTransparentHugePages");
+    return Stream.concat(heap.stream(), (cores > 1 ? PARALLEL : SERIAL).stream()).toList();
+  }
+}

@@ -1,0 +1,89 @@
+package io.stowage.cli.node;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Builds the command lines that start nodes.
+ *
+ * @param build the folder that holds the jars, and a list of them for each module
+ */
+public record NodeJvmCommandLine(Path java, Path build) {
+  /**
+   * Every node is started with this option, so that any release can recognize the processes of any
+   * other.
+   */
+  public static final String RELEASE_OPTION = "-Dstowage.release=";
+
+  /** The JVM and the build that this process runs on. */
+  public static NodeJvmCommandLine current() {
+    String build =
+        Objects.requireNonNull(System.getProperty("stowage.build"), "run this through ./stowage");
+    return new NodeJvmCommandLine(
+        Path.of(System.getProperty("java.home"), "bin", "java"), Path.of(build));
+  }
+
+  /**
+   * The class path is passed in the environment, so that the output of {@code ps} stays readable.
+   */
+  public List<String> command(NodeLaunchSpec node) throws IOException {
+    NodeMemoryBudget budget = new NodeMemoryBudget(node.memory());
+    List<String> command = new ArrayList<>(List.of("env", "CLASSPATH=" + classPath(node.role())));
+    command.add("MALLOC_ARENA_MAX=" + (budget.isSmall() ? 1 : 2 * node.cores()));
+    command.add(java.toString());
+    command.add("@" + build.resolve("jvm.options"));
+    command.add(RELEASE_OPTION + build.getFileName());
+    command.addAll(cacheFlags(node));
+    command.addAll(new JvmTuningFlags(node.role(), node.cores(), budget).flags());
+    String extra = System.getenv().getOrDefault("STOWAGE_JAVA_OPTIONS", "");
+    Pattern.compile("\\S+").matcher(extra).results().forEach(flag -> command.add(flag.group()));
+    command.add(NodeMain.class.getName());
+    command.addAll(node.toArguments());
+    return command;
+  }
+
+  /**
+   * A role's ahead-of-time cache holds its classes, loaded and linked, and the profiles of its hot
+   * methods. The first node of the role writes it during the training run. The JVM ignores a cache
+   * that does not match.
+   */
+  private List<String> cacheFlags(NodeLaunchSpec node) {
+    Path cache = build.resolve(node.role() + ".aot");
+    if (Boolean.getBoolean("stowage.training") && node.name().equals(node.role() + "-0")) {
+      return List.of("-XX:AOTCacheOutput=" + cache);
+    }
+    return Files.exists(cache) ? List.of("-XX:AOTCache=" + cache) : List.of();
+  }
+
+  /**
+   * The role's own module with its libraries, plus this module's jar for the entry point, and the
+   * logging library.
+   */
+  private String classPath(NodeRole role) throws IOException {
+    String module =
+        switch (role) {
+          case CATALOG -> "catalog";
+          case COORDINATOR -> "gateway";
+          case WORKER -> "worker";
+        };
+    return Stream.concat(
+            jars(module).stream(),
+            jars("cli").stream()
+                .filter(jar -> jar.startsWith("stowage-cli") || jar.startsWith("slf4j")))
+        .distinct()
+        .map(jar -> build.resolve(jar).toString())
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private List<String> jars(String module) throws IOException {
+    return Files.readAllLines(build.resolve(module + ".jars"));
+  }
+}

@@ -1,0 +1,109 @@
+package io.stowage.cli.node;
+
+import static java.util.function.Predicate.not;
+
+import io.stowage.protocol.rpc.NodeAddress;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The settings that a node's process is started with.
+ *
+ * @param seeds the members of the catalog
+ * @param sql the address at which a coordinator accepts clients
+ * @param sqlTls how a coordinator encrypts its clients' connections
+ * @param http the address of the health and metrics endpoint
+ * @param memory the memory that the whole process may use
+ */
+public record NodeLaunchSpec(
+    NodeRole role,
+    String name,
+    NodeAddress listen,
+    NodeAddress advertise,
+    List<NodeAddress> seeds,
+    Optional<NodeAddress> sql,
+    SqlTls sqlTls,
+    Optional<NodeAddress> http,
+    String machine,
+    String rack,
+    Path data,
+    Path secrets,
+    int cores,
+    MemorySize memory,
+    int maxQueued,
+    int copyDeadlineSeconds) {
+
+  /** The options of {@code node} for a coordinator's clients. */
+  public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
+    public static final SqlTls DEFAULT = new SqlTls(List.of(), Optional.empty(), false);
+  }
+
+  public NodeLaunchSpec {
+    seeds = List.copyOf(seeds);
+  }
+
+  /** The argument that tells this node's process from every other on the machine. */
+  public String identifyingArgument() {
+    return "data=" + data;
+  }
+
+  List<String> toArguments() {
+    return List.of(
+        "role=" + role.name(),
+        "name=" + name,
+        identifyingArgument(),
+        "listen=" + listen,
+        "advertise=" + advertise,
+        "seeds=" + seeds.stream().map(NodeAddress::toString).collect(Collectors.joining(",")),
+        "sql=" + sql.map(NodeAddress::toString).orElse(""),
+        "sqlHosts=" + String.join(",", sqlTls.hosts()),
+        "sqlCertificate=" + sqlTls.certificate().map(Path::toString).orElse(""),
+        "sqlTlsOptional=" + sqlTls.optional(),
+        "http=" + http.map(NodeAddress::toString).orElse(""),
+        "machine=" + machine,
+        "rack=" + rack,
+        "secrets=" + secrets,
+        "cores=" + cores,
+        "memory=" + memory,
+        "maxQueued=" + maxQueued,
+        "copyDeadline=" + copyDeadlineSeconds);
+  }
+
+  static NodeLaunchSpec fromArguments(List<String> arguments) {
+    Map<String, String> values =
+        arguments.stream()
+            .map(argument -> argument.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    UnaryOperator<String> value = key -> Objects.requireNonNull(values.get(key), key);
+    return new NodeLaunchSpec(
+        NodeRole.valueOf(value.apply("role")),
+        value.apply("name"),
+        NodeAddress.parse(value.apply("listen")),
+        NodeAddress.parse(value.apply("advertise")),
+        Stream.of(value.apply("seeds").split(",")).map(NodeAddress::parse).toList(),
+        optionalAddress(value.apply("sql")),
+        new SqlTls(
+            Stream.of(value.apply("sqlHosts").split(",")).filter(not(String::isEmpty)).toList(),
+            Optional.of(value.apply("sqlCertificate")).filter(not(String::isEmpty)).map(Path::of),
+            Boolean.parseBoolean(value.apply("sqlTlsOptional"))),
+        optionalAddress(value.apply("http")),
+        value.apply("machine"),
+        value.apply("rack"),
+        Path.of(value.apply("data")),
+        Path.of(value.apply("secrets")),
+        Integer.parseInt(value.apply("cores")),
+        MemorySize.parse(value.apply("memory")),
+        Integer.parseInt(value.apply("maxQueued")),
+        Integer.parseInt(value.apply("copyDeadline")));
+  }
+
+  private static Optional<NodeAddress> optionalAddress(String text) {
+    return text.isEmpty() ? Optional.empty() : Optional.of(NodeAddress.parse(text));
+  }
+}

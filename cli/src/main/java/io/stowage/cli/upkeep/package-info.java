@@ -1,8 +1,0 @@
-/**
- * Maintenance operations that take the cluster some time: draining a worker, and rotating
- * certificates.
- */
-@NullMarked
-package io.stowage.cli.upkeep;
-
-import org.jspecify.annotations.NullMarked;

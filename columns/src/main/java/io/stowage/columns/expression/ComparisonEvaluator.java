@@ -1,0 +1,135 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.compare.KeyEquality;
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.ValueComparators;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+
+/**
+ * Compares two values of one key type.
+ *
+ * @param accepted which of {@link #LESS}, {@link #EQUAL} and {@link #GREATER} make it true
+ */
+record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, int accepted)
+    implements ExpressionEvaluator, PredicateEvaluator {
+  static final int LESS = 1;
+  static final int EQUAL = 2;
+  static final int GREATER = 4;
+
+  /** Puts a constant on the right, where the fastest loop expects it. */
+  static ComparisonEvaluator of(ExpressionEvaluator left, ExpressionEvaluator right, int accepted) {
+    int mirrored = (accepted & LESS) << 2 | (accepted & EQUAL) | accepted >> 2;
+    return left instanceof ConstantEvaluator
+        ? new ComparisonEvaluator(right, left, mirrored)
+        : new ComparisonEvaluator(left, right, accepted);
+  }
+
+  ComparisonEvaluator negated() {
+    return new ComparisonEvaluator(left, right, accepted ^ (LESS | EQUAL | GREATER));
+  }
+
+  @Override
+  public Vector evaluate(EvaluationContext context) {
+    int size = context.rows();
+    int[] all = SelectionVectors.all(size);
+    EvaluationContext.SelectedValues a = context.values(left, all, size);
+    EvaluationContext.SelectedValues b = context.values(right, all, size);
+    int[] kept = new int[size];
+    return SelectionVectors.toTruths(kept, select(a, b, all, size, kept), size)
+        .withNulls(NullMasks.either(a.vector.nulls(), b.vector.nulls(), size));
+  }
+
+  @Override
+  public int select(EvaluationContext context, int[] rows, int count, int[] kept) {
+    return select(
+        context.values(left, rows, count), context.values(right, rows, count), rows, count, kept);
+  }
+
+  private int select(
+      EvaluationContext.SelectedValues a,
+      EvaluationContext.SelectedValues b,
+      int[] rows,
+      int count,
+      int[] kept) {
+    if (a.vector instanceof LongVector && b.vector instanceof LongVector longs) {
+      return right instanceof ConstantEvaluator && !longs.isNull(0)
+          ? againstScalar(a, longs.values()[0], rows, count, kept)
+          : betweenLongs(a, b, rows, count, kept);
+    }
+    RowComparator order = comparator(a.vector, b.vector);
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = a.positions[i];
+      int y = b.positions[i];
+      kept[passed] = rows[i];
+      passed +=
+          accepts(order.compare(x, y), 0)
+              & SelectionVectors.present(a.vector.nulls(), x)
+              & SelectionVectors.present(b.vector.nulls(), y);
+    }
+    return passed;
+  }
+
+  /**
+   * Compares with a constant by one range check. The operators =, &lt;= and &gt;= accept a range of
+   * values, and the others accept everything outside one.
+   */
+  private int againstScalar(
+      EvaluationContext.SelectedValues a, long scalar, int[] rows, int count, int[] kept) {
+    int flip = (accepted & EQUAL) == 0 ? -1 : 0;
+    long least = ((accepted ^ flip) & LESS) == 0 ? scalar : Long.MIN_VALUE;
+    long most = ((accepted ^ flip) & GREATER) == 0 ? scalar : Long.MAX_VALUE;
+    long shift = Long.MIN_VALUE - least;
+    long limit = most + shift;
+    long[] values = ((LongVector) a.vector).values();
+    boolean[] nulls = a.vector.nulls();
+    int[] at = a.positions;
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = at[i];
+      kept[passed] = rows[i];
+      passed += ((values[x] + shift <= limit ? 1 : 0) ^ flip) & SelectionVectors.present(nulls, x);
+    }
+    return passed;
+  }
+
+  private int betweenLongs(
+      EvaluationContext.SelectedValues a,
+      EvaluationContext.SelectedValues b,
+      int[] rows,
+      int count,
+      int[] kept) {
+    long[] aValues = ((LongVector) a.vector).values();
+    long[] bValues = ((LongVector) b.vector).values();
+    boolean[] aNulls = a.vector.nulls();
+    boolean[] bNulls = b.vector.nulls();
+    int passed = 0;
+    for (int i = 0; i < count; i++) {
+      int x = a.positions[i];
+      int y = b.positions[i];
+      kept[passed] = rows[i];
+      passed +=
+          accepts(aValues[x], bValues[y])
+              & SelectionVectors.present(aNulls, x)
+              & SelectionVectors.present(bNulls, y);
+    }
+    return passed;
+  }
+
+  /** Returns a number whose lowest bit says whether the comparison is true. */
+  private int accepts(long a, long b) {
+    return accepted >> ((a >= b ? 1 : 0) + (a > b ? 1 : 0));
+  }
+
+  /** For equality of texts, different lengths decide without comparing any bytes. */
+  private RowComparator comparator(Vector a, Vector b) {
+    boolean orderless = accepted == EQUAL || accepted == (LESS | GREATER);
+    if (orderless && a instanceof TextVector x && b instanceof TextVector y) {
+      return (i, j) -> KeyEquality.equalText(x, i, y, j) ? 0 : 1;
+    }
+    return ValueComparators.between(a, b);
+  }
+}

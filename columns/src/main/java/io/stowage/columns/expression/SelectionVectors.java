@@ -1,0 +1,59 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Operations on selection vectors, which are ascending row numbers at the start of an array. */
+public final class SelectionVectors {
+  private static final int[] COUNTING = IntStream.range(0, 4 * Batch.TARGET_ROWS).toArray();
+
+  private SelectionVectors() {}
+
+  /** Selects every row. The array is shared, so the caller must not write to it. */
+  public static int[] all(int count) {
+    return count <= COUNTING.length ? COUNTING : IntStream.range(0, count).toArray();
+  }
+
+  /** Selects every row, in a new array that the caller may change. */
+  static int[] copyOfAll(int count) {
+    return Arrays.copyOf(all(count), count);
+  }
+
+  /**
+   * Writes the selection minus the removed rows, possibly in place, and returns how many rows
+   * remain.
+   */
+  static int subtract(int[] rows, int count, int[] removed, int removedCount, int[] remaining) {
+    if (count == removedCount) {
+      return 0;
+    }
+    boolean[] gone = new boolean[rows[count - 1] + 1];
+    for (int i = 0; i < removedCount; i++) {
+      gone[removed[i]] = true;
+    }
+    int left = 0;
+    for (int i = 0; i < count; i++) {
+      int row = rows[i];
+      remaining[left] = row;
+      left += gone[row] ? 0 : 1;
+    }
+    return left;
+  }
+
+  /** 1 if the row is not NULL, and otherwise 0. */
+  static int present(boolean @Nullable [] nulls, int row) {
+    return nulls == null || !nulls[row] ? 1 : 0;
+  }
+
+  /** A BOOLEAN that is true at these rows. */
+  static LongVector toTruths(int[] rows, int count, int size) {
+    long[] truths = new long[size];
+    for (int i = 0; i < count; i++) {
+      truths[rows[i]] = 1;
+    }
+    return LongVector.of(truths);
+  }
+}

@@ -1,0 +1,133 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.number.DecimalArithmetic;
+import io.stowage.columns.number.DoubleArithmetic;
+import io.stowage.columns.time.DateTimeArithmetic;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.TextVectorBuilder;
+import io.stowage.columns.vector.Vector;
+import io.stowage.columns.vector.VectorBuilder;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.util.Optional;
+
+/** The kernels for CAST, between every two types that PostgreSQL converts. */
+final class CastKernels {
+  /** A number with this many digits cannot overflow a long. */
+  private static final int SAFE_DIGITS = 18;
+
+  private CastKernels() {}
+
+  static ScalarKernel between(DataType from, DataType to) {
+    if (from.equals(to)) {
+      return in -> in.vector(0);
+    }
+    Optional<ScalarKernel> kernel =
+        to.equals(DataType.TEXT)
+            ? Optional.of(in -> format(in.vector(0), from))
+            : convert(from, to);
+    return kernel.orElse(
+        _ -> {
+          throw new StowageException(
+              SqlState.DATATYPE_MISMATCH, "cannot cast type %s to %s".formatted(from, to));
+        });
+  }
+
+  private static Optional<ScalarKernel> convert(DataType from, DataType to) {
+    boolean toExact = to.isInteger() || to.kind() == DataType.Kind.DECIMAL;
+    return switch (from.kind()) {
+      case TEXT -> Optional.of(in -> parse(in.texts(0), to));
+      case BOOLEAN -> when(to.isInteger(), in -> in.vector(0));
+      case SMALLINT, INTEGER, BIGINT, DECIMAL ->
+          when(toExact, in -> new DecimalArithmetic(in.vector(0), from.scale()).to(to))
+              .or(
+                  () ->
+                      when(
+                          to.equals(DataType.DOUBLE),
+                          in -> new DecimalArithmetic(in.vector(0), from.scale()).toDoubles()))
+              .or(
+                  () ->
+                      when(
+                          from.isInteger() && to.equals(DataType.BOOLEAN),
+                          NumericKernels.whole(x -> x == 0 ? 0 : 1)));
+      case DOUBLE -> when(toExact, in -> DoubleArithmetic.toExact(in.doubles(0), in.rows(), to));
+      case DATE ->
+          when(
+              to.equals(DataType.TIMESTAMP), NumericKernels.whole(DateTimeArithmetic::toTimestamp));
+      case TIMESTAMP ->
+          when(to.equals(DataType.DATE), NumericKernels.whole(DateTimeArithmetic::toDate));
+      case BYTES -> Optional.empty();
+    };
+  }
+
+  private static Optional<ScalarKernel> when(boolean applies, ScalarKernel kernel) {
+    return applies ? Optional.of(kernel) : Optional.empty();
+  }
+
+  private static Vector format(Vector values, DataType type) {
+    TextVectorBuilder out = new TextVectorBuilder(values.size(), 8L * values.size());
+    byte[] scratch = new byte[SAFE_DIGITS + 2];
+    for (int row = 0; row < values.size(); row++) {
+      if (type.isInteger()) {
+        out.append(scratch, digits(((LongVector) values).values()[row], scratch), scratch.length);
+      } else if (type.equals(DataType.BOOLEAN)) {
+        out.append(Boolean.toString(((LongVector) values).values()[row] != 0));
+      } else {
+        out.append(ValueTextFormat.format(type, values.value(row, type)));
+      }
+    }
+    return out.build();
+  }
+
+  /** Writes an integer at the end of the buffer, and returns where it starts. */
+  private static int digits(long value, byte[] buffer) {
+    int at = buffer.length;
+    long rest = value;
+    do {
+      buffer[--at] = (byte) ('0' + Math.abs(rest % 10));
+      rest /= 10;
+    } while (rest != 0);
+    if (value < 0) {
+      buffer[--at] = '-';
+    }
+    return at;
+  }
+
+  private static Vector parse(TextVector text, DataType type) {
+    if (type.isInteger()) {
+      return LongVector.generate(text.size(), row -> parseInteger(text, row, type));
+    }
+    VectorBuilder out = VectorBuilder.of(type, text.size());
+    for (int row = 0; row < text.size(); row++) {
+      WorkLimits.checkCancelled();
+      out.append(ValueTextFormat.parse(type, text.string(row)));
+    }
+    return out.build();
+  }
+
+  /**
+   * Reads plain digits itself, and leaves every other form and every error to {@link
+   * ValueTextFormat}.
+   */
+  private static long parseInteger(TextVector text, int row, DataType type) {
+    byte[] bytes = text.bytes();
+    int end = text.end(row);
+    boolean negative = text.length(row) > 0 && bytes[text.start(row)] == '-';
+    int at = text.start(row) + (negative ? 1 : 0);
+    boolean plain = at < end && end - at <= SAFE_DIGITS;
+    long magnitude = 0;
+    for (; plain && at < end; at++) {
+      plain = '0' <= bytes[at] && bytes[at] <= '9';
+      magnitude = 10 * magnitude + bytes[at] - '0';
+    }
+    if (plain && magnitude >> (Byte.SIZE * type.width() - 1) == 0) {
+      return negative ? -magnitude : magnitude;
+    }
+    return ((Value.Whole) ValueTextFormat.parse(type, text.string(row))).value();
+  }
+}

@@ -1,0 +1,109 @@
+package io.stowage.columns.function;
+
+import io.stowage.columns.text.LikePattern;
+import io.stowage.columns.text.RegexMatcher;
+import io.stowage.columns.text.Utf8Slice;
+import io.stowage.columns.time.TimestampFormatter;
+import io.stowage.columns.vector.TextEntryBuffer;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.TextVectorBuilder;
+import io.stowage.model.limit.WorkLimits;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Kernels whose second argument is a pattern. It is compiled again only when it changes. */
+final class PatternMatchKernels {
+  private PatternMatchKernels() {}
+
+  static ScalarKernel like() {
+    CompiledPatternCache<LikePattern> patterns = new CompiledPatternCache<>(2, LikePattern::new);
+    ScalarKernel rowByRow =
+        TextKernels.returningLong(
+            (in, row) -> patterns.at(in, row).matches(in.text(0, row)) ? 1 : 0);
+    return in ->
+        in.texts(1).entries().count() == 1 && in.texts(2).entries().count() == 1
+            ? patterns.at(in, 0).matchAll(in.texts(0))
+            : rowByRow.apply(in);
+  }
+
+  static ScalarKernel regexLike() {
+    CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(2, RegexMatcher::new);
+    return TextKernels.returningLong(
+        (in, row) -> patterns.at(in, row).isFoundIn(in.texts(0).string(row)) ? 1 : 0);
+  }
+
+  static ScalarKernel regexReplace() {
+    CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(3, RegexMatcher::new);
+    return TextKernels.writingText(
+        (in, row, out) ->
+            patterns.at(in, row).replace(in.texts(0).string(row), in.texts(2).string(row), out));
+  }
+
+  static ScalarKernel regexGroup() {
+    CompiledPatternCache<RegexMatcher> patterns = new CompiledPatternCache<>(2, RegexMatcher::new);
+    return in -> {
+      TextVectorBuilder out = new TextVectorBuilder(in.rows());
+      for (int row = 0; row < in.rows(); row++) {
+        patterns
+            .at(in, row)
+            .group(in.texts(0).string(row), in.longs(3)[row])
+            .ifPresentOrElse(out::append, out::appendNull);
+      }
+      return out.build();
+    };
+  }
+
+  static ScalarKernel toChar() {
+    CompiledPatternCache<TimestampFormatter> patterns =
+        new CompiledPatternCache<>(1, (text, _) -> new TimestampFormatter(text));
+    return TextKernels.returningText(
+        (in, row) -> Utf8Slice.of(patterns.at(in, row).format(in.longs(0)[row])));
+  }
+
+  /**
+   * Caches the last compiled pattern. It recognizes the pattern by its entry, so a constant
+   * pattern's bytes are never compared again.
+   */
+  private static final class CompiledPatternCache<T> {
+    private final int optionsArgument;
+    private final BiFunction<String, String, T> compiler;
+    private final LastSeenText pattern = new LastSeenText();
+    private final LastSeenText options = new LastSeenText();
+    private @Nullable T compiled;
+
+    CompiledPatternCache(int optionsArgument, BiFunction<String, String, T> compiler) {
+      this.optionsArgument = optionsArgument;
+      this.compiler = compiler;
+    }
+
+    T at(KernelArguments in, int row) {
+      boolean samePattern = pattern.isUnchangedAt(in.texts(1), row);
+      boolean sameOptions = options.isUnchangedAt(in.texts(optionsArgument), row);
+      if (!samePattern || !sameOptions || compiled == null) {
+        // If compiling fails, the pattern before must not stand in for this one.
+        compiled = null;
+        WorkLimits.checkCancelled();
+        compiled = compiler.apply(pattern.text, options.text);
+      }
+      return compiled;
+    }
+  }
+
+  private static final class LastSeenText {
+    private @Nullable TextEntryBuffer entries;
+    private int entry;
+    String text = "";
+
+    /** Remembers this row's text, and returns whether it equals the previous one. */
+    boolean isUnchangedAt(TextVector vector, int row) {
+      if (vector.entries() == entries && vector.entry(row) == entry) {
+        return true;
+      }
+      String before = text;
+      entries = vector.entries();
+      entry = vector.entry(row);
+      text = vector.string(row);
+      return text.equals(before);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.stowage.columns.number;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.Int128VectorBuilder;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.IntFunction;
+
+/**
+ * Exact arithmetic on a vector of integers or DECIMALs, which differ only in scale and range. Each
+ * operation computes the exact result, rounds it once to the result type's scale, and checks it
+ * against that type's range.
+ */
+public record DecimalArithmetic(Vector unscaled, int scale) {
+  /**
+   * Up to this magnitude a long is an exact double. So is a power of ten, and one division
+   * therefore rounds correctly.
+   */
+  private static final long MAX_EXACT_DOUBLE = 1L << 53;
+
+  /** Rounding to more places than this, either way, is like rounding to this many. */
+  private static final int MAX_PLACES = 2 * DataType.MAX_PRECISION;
+
+  public Vector add(DecimalArithmetic other, DataType type) {
+    return finish(
+        aligned(other, type, UnscaledDecimalArithmetic::add), type, i -> at(i).add(other.at(i)));
+  }
+
+  public Vector subtract(DecimalArithmetic other, DataType type) {
+    return finish(
+        aligned(other, type, UnscaledDecimalArithmetic::subtract),
+        type,
+        i -> at(i).subtract(other.at(i)));
+  }
+
+  public Vector multiply(DecimalArithmetic other, DataType type) {
+    Optional<Vector> products =
+        UnscaledDecimalArithmetic.multiply(unscaled, other.unscaled)
+            .flatMap(
+                product ->
+                    new DecimalArithmetic(product, scale + other.scale).atScale(type.scale()));
+    return finish(products, type, i -> at(i).multiply(other.at(i)));
+  }
+
+  /** An integer quotient is truncated. */
+  public Vector divide(DecimalArithmetic other, DataType type) {
+    other.requireNoZero();
+    RoundingRule rounding = type.isInteger() ? RoundingRule.TOWARD_ZERO : RoundingRule.HALF_AWAY;
+    int dividendScale = Math.max(scale, other.scale + type.scale());
+    Optional<Vector> divisors = other.atScale(dividendScale - type.scale());
+    Optional<Vector> quotients =
+        atScale(dividendScale)
+            .flatMap(a -> divisors.flatMap(b -> UnscaledDecimalArithmetic.divide(a, b, rounding)));
+    return finish(quotients, type, i -> at(i).divide(other.at(i), type.scale(), rounding.mode));
+  }
+
+  public Vector modulo(DecimalArithmetic other, DataType type) {
+    other.requireNoZero();
+    return finish(
+        aligned(other, type, UnscaledDecimalArithmetic::remainder),
+        type,
+        i -> at(i).remainder(other.at(i)));
+  }
+
+  public Vector negate(DataType type) {
+    return new DecimalArithmetic(LongVector.of(new long[unscaled.size()]), scale)
+        .subtract(this, type);
+  }
+
+  public Vector abs(DataType type) {
+    return multiply(new DecimalArithmetic(UnscaledDecimalArithmetic.signs(unscaled), 0), type);
+  }
+
+  public Vector sign(DataType type) {
+    return new DecimalArithmetic(UnscaledDecimalArithmetic.signs(unscaled), 0).to(type);
+  }
+
+  public Vector round(long places, RoundingRule rounding, DataType type) {
+    int kept = Math.clamp(places, -MAX_PLACES, scale);
+    Optional<Vector> rounded =
+        UnscaledDecimalArithmetic.shift(unscaled, kept - scale, rounding)
+            .flatMap(values -> new DecimalArithmetic(values, kept).atScale(type.scale()));
+    return finish(rounded, type, i -> at(i).setScale(kept, rounding.mode));
+  }
+
+  /** Rounds each row to its own number of places. */
+  public Vector round(long[] places, RoundingRule rounding, DataType type) {
+    if (Arrays.stream(places, 0, unscaled.size()).allMatch(each -> each == places[0])) {
+      return round(places[0], rounding, type);
+    }
+    return generate(
+        unscaled.size(),
+        type,
+        i -> at(i).setScale(Math.clamp(places[i], -MAX_PLACES, scale), rounding.mode));
+  }
+
+  /** Casts to an integer or DECIMAL type. */
+  public Vector to(DataType type) {
+    return finish(atScale(type.scale()), type, this::at);
+  }
+
+  public DoubleVector toDoubles() {
+    int size = unscaled.size();
+    if (unscaled instanceof LongVector narrow
+        && (scale == 0
+            || (scale <= UnscaledDecimalArithmetic.LONG_DIGITS
+                && Int64Arithmetic.within(
+                    narrow.values(), size, -MAX_EXACT_DOUBLE, MAX_EXACT_DOUBLE)))) {
+      long[] values = narrow.values();
+      double unit = (double) UnscaledDecimalArithmetic.POWERS.low()[scale];
+      double[] doubles = new double[size];
+      for (int i = 0; i < size; i++) {
+        doubles[i] = (double) values[i] / unit;
+      }
+      return DoubleVector.of(doubles);
+    }
+    return DoubleVector.generate(size, i -> at(i).doubleValue());
+  }
+
+  /**
+   * Rescales the values to a greater scale, for comparisons only. A value that would overflow every
+   * DECIMAL is clamped to one just outside their range.
+   */
+  public Vector comparableAt(int greaterScale) {
+    return atScale(greaterScale)
+        .orElseGet(
+            () -> {
+              BigInteger beyond = UnscaledDecimalArithmetic.POWERS.unscaled(DataType.MAX_PRECISION);
+              Int128VectorBuilder builder = new Int128VectorBuilder(unscaled.size());
+              for (int i = 0; i < unscaled.size(); i++) {
+                BigInteger value = at(i).setScale(greaterScale).unscaledValue();
+                builder.append(value.min(beyond).max(beyond.negate()));
+              }
+              return builder.build();
+            });
+  }
+
+  /**
+   * Computes row by row in BigDecimal, for operations whose intermediate values do not fit 128
+   * bits.
+   */
+  static Vector generate(int size, DataType type, IntFunction<BigDecimal> valueOfRow) {
+    Int128VectorBuilder builder = new Int128VectorBuilder(size);
+    for (int i = 0; i < size; i++) {
+      BigInteger value =
+          valueOfRow.apply(i).setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue();
+      if (value.bitLength() >= 2 * Long.SIZE) {
+        throw NumericRangeChecks.outOfRange(type);
+      }
+      builder.append(value);
+    }
+    return NumericRangeChecks.require(builder.build(), type);
+  }
+
+  private Vector finish(Optional<Vector> fast, DataType type, IntFunction<BigDecimal> slow) {
+    return fast.isPresent()
+        ? NumericRangeChecks.require(fast.get(), type)
+        : generate(unscaled.size(), type, slow);
+  }
+
+  /** Applies an operation at the greater of the two scales. */
+  private Optional<Vector> aligned(
+      DecimalArithmetic other,
+      DataType type,
+      BiFunction<Vector, Vector, Optional<Vector>> operation) {
+    int common = Math.max(scale, other.scale);
+    return atScale(common)
+        .flatMap(a -> other.atScale(common).flatMap(b -> operation.apply(a, b)))
+        .flatMap(result -> new DecimalArithmetic(result, common).atScale(type.scale()));
+  }
+
+  private Optional<Vector> atScale(int newScale) {
+    return UnscaledDecimalArithmetic.shift(unscaled, newScale - scale, RoundingRule.HALF_AWAY);
+  }
+
+  private BigDecimal at(int row) {
+    return unscaled instanceof Int128Vector wide
+        ? new BigDecimal(wide.unscaled(row), scale)
+        : BigDecimal.valueOf(((LongVector) unscaled).values()[row], scale);
+  }
+
+  private void requireNoZero() {
+    if (UnscaledDecimalArithmetic.hasZero(unscaled)) {
+      throw NumericRangeChecks.divisionByZero();
+    }
+  }
+}

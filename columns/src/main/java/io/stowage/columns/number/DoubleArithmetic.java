@@ -1,0 +1,148 @@
+package io.stowage.columns.number;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.math.MathContext;
+import java.math.RoundingMode;
+import java.util.Arrays;
+import java.util.function.IntToLongFunction;
+
+/** Arithmetic on DOUBLEs. As in PostgreSQL, overflow and underflow to zero are errors. */
+public final class DoubleArithmetic {
+  /** PostgreSQL makes a DECIMAL from this many of a double's digits. */
+  private static final MathContext SIGNIFICANT = new MathContext(15, RoundingMode.HALF_EVEN);
+
+  private DoubleArithmetic() {}
+
+  public static Vector add(double[] a, double[] b, int size) {
+    double[] sums = new double[size];
+    for (int i = 0; i < size; i++) {
+      sums[i] = a[i] + b[i];
+    }
+    return checked(sums, a, b, false);
+  }
+
+  public static Vector subtract(double[] a, double[] b, int size) {
+    double[] differences = new double[size];
+    for (int i = 0; i < size; i++) {
+      differences[i] = a[i] - b[i];
+    }
+    return checked(differences, a, b, false);
+  }
+
+  public static Vector multiply(double[] a, double[] b, int size) {
+    double[] products = new double[size];
+    for (int i = 0; i < size; i++) {
+      products[i] = a[i] * b[i];
+    }
+    return checked(products, a, b, true);
+  }
+
+  public static Vector divide(double[] a, double[] b, int size) {
+    double[] quotients = new double[size];
+    for (int i = 0; i < size; i++) {
+      quotients[i] = a[i] / divisor(a[i], b[i]);
+    }
+    return checked(quotients, a, b, true);
+  }
+
+  public static Vector modulo(double[] a, double[] b, int size) {
+    return DoubleVector.generate(size, i -> a[i] % divisor(a[i], b[i]));
+  }
+
+  /** Rounds half away from zero or truncates, at so many decimal places. */
+  public static double round(double value, long places, RoundingRule rounding) {
+    double unit = Math.pow(10, Math.abs((double) places));
+    double scaled = Math.abs(places < 0 ? value / unit : value * unit);
+    if (!(scaled < 0x1p52)) {
+      return value;
+    }
+    double whole =
+        rounding == RoundingRule.HALF_AWAY ? (double) Math.round(scaled) : Math.floor(scaled);
+    double magnitude = places < 0 && whole != 0 ? whole * unit : whole / unit;
+    return finite(Math.copySign(magnitude, value), value);
+  }
+
+  /**
+   * Casts to an integer type, with ties to even, or to a DECIMAL type, with ties away from zero.
+   */
+  public static Vector toExact(double[] values, int size, DataType type) {
+    double unit = Math.pow(10, type.scale());
+    if (type.precision() > UnscaledDecimalArithmetic.LONG_DIGITS
+        && !Arrays.stream(values, 0, size).allMatch(value -> Math.abs(value * unit) < 1e18)) {
+      return DecimalArithmetic.generate(size, type, i -> toDecimal(values[i], type));
+    }
+    IntToLongFunction cast =
+        type.isInteger() ? i -> toLong(values[i], type) : i -> toUnscaled(values[i], unit, type);
+    return NumericRangeChecks.require(LongVector.generate(size, cast), type);
+  }
+
+  /**
+   * Returns the result, or throws an overflow error if it is infinite while its argument was not.
+   */
+  static double finite(double result, double argument) {
+    if (Double.isInfinite(result) && !Double.isInfinite(argument)) {
+      throw outOfRange("overflow");
+    }
+    return result;
+  }
+
+  static StowageException outOfRange(String how) {
+    return new StowageException(SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "value out of range: " + how);
+  }
+
+  private static long toLong(double value, DataType type) {
+    if (!(-0x1p63 <= value && value < 0x1p63)) {
+      throw NumericRangeChecks.outOfRange(type);
+    }
+    return (long) Math.rint(value);
+  }
+
+  private static long toUnscaled(double value, double unit, DataType type) {
+    double scaled = value * unit;
+    double nearest = Math.rint(scaled);
+    // Below 1e13, cutting to 15 digits first moves a value by 0.005 at most: not across a tie.
+    if (Math.abs(scaled) < 1e13 && Math.abs(scaled - nearest) < 0.48) {
+      return (long) nearest;
+    }
+    BigInteger unscaled =
+        toDecimal(value, type).setScale(type.scale(), RoundingMode.HALF_UP).unscaledValue();
+    if (unscaled.bitLength() >= Long.SIZE) {
+      throw NumericRangeChecks.outOfRange(type);
+    }
+    return unscaled.longValue();
+  }
+
+  private static BigDecimal toDecimal(double value, DataType type) {
+    if (!Double.isFinite(value)) {
+      throw NumericRangeChecks.outOfRange(type);
+    }
+    return new BigDecimal(value, SIGNIFICANT);
+  }
+
+  private static double divisor(double dividend, double divisor) {
+    if (divisor == 0 && !Double.isNaN(dividend)) {
+      throw NumericRangeChecks.divisionByZero();
+    }
+    return divisor;
+  }
+
+  private static Vector checked(double[] results, double[] a, double[] b, boolean mayUnderflow) {
+    for (int i = 0; i < results.length; i++) {
+      double magnitude = Math.abs(results[i]);
+      if (magnitude > Double.MAX_VALUE && Double.isFinite(a[i]) && Double.isFinite(b[i])) {
+        throw outOfRange("overflow");
+      }
+      if (mayUnderflow && magnitude == 0 && a[i] != 0 && b[i] != 0 && Double.isFinite(b[i])) {
+        throw outOfRange("underflow");
+      }
+    }
+    return DoubleVector.of(results);
+  }
+}

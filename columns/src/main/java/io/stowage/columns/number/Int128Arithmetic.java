@@ -1,0 +1,149 @@
+package io.stowage.columns.number;
+
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.Vector;
+import java.util.Optional;
+
+/** Arithmetic loops over 128-bit integers. Each returns an empty result if any row overflows. */
+final class Int128Arithmetic {
+  private static final long HALF_MASK = 0xFFFF_FFFFL;
+
+  private final long[] high;
+  private final long[] low;
+
+  private Int128Arithmetic(int size) {
+    high = new long[size];
+    low = new long[size];
+  }
+
+  static Optional<Vector> add(Int128Vector a, Int128Vector b) {
+    Int128Arithmetic sums = new Int128Arithmetic(a.size());
+    long overflow = 0;
+    for (int i = 0; i < a.size(); i++) {
+      long low = a.low()[i] + b.low()[i];
+      long high = a.high()[i] + b.high()[i] + (Long.compareUnsigned(low, a.low()[i]) < 0 ? 1 : 0);
+      overflow |= (a.high()[i] ^ high) & (b.high()[i] ^ high);
+      sums.set(i, high, low, 0);
+    }
+    return sums.unless(overflow < 0);
+  }
+
+  static Optional<Vector> subtract(Int128Vector a, Int128Vector b) {
+    Int128Arithmetic differences = new Int128Arithmetic(a.size());
+    long overflow = 0;
+    for (int i = 0; i < a.size(); i++) {
+      long borrow = Long.compareUnsigned(a.low()[i], b.low()[i]) < 0 ? 1 : 0;
+      long high = a.high()[i] - b.high()[i] - borrow;
+      overflow |= (a.high()[i] ^ b.high()[i]) & (a.high()[i] ^ high);
+      differences.set(i, high, a.low()[i] - b.low()[i], 0);
+    }
+    return differences.unless(overflow < 0);
+  }
+
+  /** Multiplies 64-bit factors, whose product always fits. */
+  static Vector multiply(long[] a, long[] b, int size) {
+    Int128Arithmetic products = new Int128Arithmetic(size);
+    for (int i = 0; i < size; i++) {
+      products.set(i, Math.multiplyHigh(a[i], b[i]), a[i] * b[i], 0);
+    }
+    return products.vector();
+  }
+
+  static Optional<Vector> multiply(Int128Vector a, Int128Vector b) {
+    Int128Arithmetic products = new Int128Arithmetic(a.size());
+    for (int i = 0; i < a.size(); i++) {
+      long aHigh = magnitudeHigh(a, i);
+      long bHigh = magnitudeHigh(b, i);
+      long aLow = magnitudeLow(a, i);
+      long bLow = magnitudeLow(b, i);
+      // At most one factor may have a high word, which is multiplied by the other's low word.
+      long big = aHigh | bHigh;
+      long small = aHigh != 0 ? bLow : aLow;
+      long carried = Math.unsignedMultiplyHigh(aLow, bLow);
+      long high = big * small + carried;
+      if ((aHigh != 0 && bHigh != 0)
+          || Math.unsignedMultiplyHigh(big, small) != 0
+          || (big * small | carried | high) < 0) {
+        return Optional.empty();
+      }
+      products.set(i, high, aLow * bLow, (a.high()[i] ^ b.high()[i]) >> 63);
+    }
+    return Optional.of(products.vector());
+  }
+
+  /** No divisor may be zero. */
+  static Vector divide(Int128Vector a, long[] b, RoundingRule rounding) {
+    Int128Arithmetic quotients = new Int128Arithmetic(a.size());
+    for (int i = 0; i < a.size(); i++) {
+      long divisor = Math.abs(b[i]);
+      long aHigh = magnitudeHigh(a, i);
+      long aLow = magnitudeLow(a, i);
+      long high = Long.divideUnsigned(aHigh, divisor);
+      long low = divide(aHigh - high * divisor, aLow, divisor);
+      long sign = (a.high()[i] ^ b[i]) >> 63;
+      if (rounding.goesAway(aLow - low * divisor, divisor, sign < 0)) {
+        low++;
+        high += low == 0 ? 1 : 0;
+      }
+      quotients.set(i, high, low, sign);
+    }
+    return quotients.vector();
+  }
+
+  /** Unsigned long division in base 2^32, of a number whose high word is below the divisor. */
+  private static long divide(long high, long low, long divisor) {
+    if (high == 0) {
+      return Long.divideUnsigned(low, divisor);
+    }
+    int shift = Long.numberOfLeadingZeros(divisor);
+    long normalized = divisor << shift;
+    long top = high << shift | low >>> 1 >>> (63 - shift);
+    long rest = low << shift;
+    long first = digit(top, rest >>> 32, normalized);
+    long remainder = (top << 32 | rest >>> 32) - first * normalized;
+    return first << 32 | digit(remainder, rest & HALF_MASK, normalized);
+  }
+
+  /**
+   * Computes one quotient digit. The first estimate uses only the divisor's top half, and is too
+   * large by at most two.
+   */
+  private static long digit(long top, long next, long divisor) {
+    long guess = Long.divideUnsigned(top, divisor >>> 32);
+    long rest = top - guess * (divisor >>> 32);
+    while (rest <= HALF_MASK
+        && (guess > HALF_MASK
+            || Long.compareUnsigned(guess * (divisor & HALF_MASK), rest << 32 | next) > 0)) {
+      guess--;
+      rest += divisor >>> 32;
+    }
+    return guess;
+  }
+
+  static long magnitudeHigh(Int128Vector values, int row) {
+    return negatedHigh(values.high()[row], values.low()[row], values.high()[row] >> 63);
+  }
+
+  static long magnitudeLow(Int128Vector values, int row) {
+    long sign = values.high()[row] >> 63;
+    return (values.low()[row] ^ sign) - sign;
+  }
+
+  private static long negatedHigh(long high, long low, long sign) {
+    return (high ^ sign) - (low == 0 ? sign : 0);
+  }
+
+  /** Stores a number, negated if {@code sign} is all ones. */
+  private void set(int row, long highBits, long lowBits, long sign) {
+    high[row] = negatedHigh(highBits, lowBits, sign);
+    low[row] = (lowBits ^ sign) - sign;
+  }
+
+  private Optional<Vector> unless(boolean overflow) {
+    return overflow ? Optional.empty() : Optional.of(vector());
+  }
+
+  private Vector vector() {
+    return new Int128Vector(high, low, null, low.length).narrow();
+  }
+}

@@ -1,0 +1,120 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unscaled DECIMALs of 128 bits, in two's complement. A column of more than 18 digits may come in
+ * this form or as a {@link LongVector}, batch by batch; one of fewer digits never comes in this.
+ */
+public final class Int128Vector extends Vector {
+  private final long[] high;
+  private final long[] low;
+
+  public Int128Vector(long[] high, long[] low, boolean @Nullable [] nulls, int size) {
+    super(size, nulls);
+    Objects.checkFromToIndex(0, size, Math.min(high.length, low.length));
+    this.high = high;
+    this.low = low;
+  }
+
+  /** DECIMALs of either form, in this one. */
+  public static Int128Vector widen(Vector decimals) {
+    if (decimals instanceof Int128Vector wide) {
+      return wide;
+    }
+    long[] low = ((LongVector) decimals).values();
+    long[] high = new long[decimals.size()];
+    for (int i = 0; i < high.length; i++) {
+      high[i] = low[i] >> 63;
+    }
+    return new Int128Vector(high, low, decimals.nulls(), high.length);
+  }
+
+  /** A {@link LongVector} if every value fits one, and otherwise this. */
+  public Vector narrow() {
+    for (int i = 0; i < size(); i++) {
+      if (high[i] != low[i] >> 63 && !isNull(i)) {
+        return this;
+      }
+    }
+    return new LongVector(low, nulls(), size());
+  }
+
+  public long[] high() {
+    return high;
+  }
+
+  public long[] low() {
+    return low;
+  }
+
+  public BigInteger unscaled(int row) {
+    return high[row] == low[row] >> 63
+        ? BigInteger.valueOf(low[row])
+        : new BigInteger(ByteBuffer.allocate(16).putLong(high[row]).putLong(low[row]).array());
+  }
+
+  @Override
+  public Int128Vector withNulls(boolean @Nullable [] replacement) {
+    return new Int128Vector(high, low, replacement, size());
+  }
+
+  @Override
+  public Int128Vector gather(int[] rows, int count) {
+    return new Int128Vector(
+        LongVector.gather(high, rows, count),
+        LongVector.gather(low, rows, count),
+        NullMasks.gather(nulls(), rows, count),
+        count);
+  }
+
+  @Override
+  public Int128Vector slice(int from, int to) {
+    return new Int128Vector(
+        Arrays.copyOfRange(high, from, to),
+        Arrays.copyOfRange(low, from, to),
+        NullMasks.slice(nulls(), from, to),
+        to - from);
+  }
+
+  @Override
+  public Int128Vector head(int count) {
+    return new Int128Vector(high, low, nulls(), count);
+  }
+
+  @Override
+  public Int128Vector repeat(int row, int count) {
+    return new Int128Vector(
+        LongVector.filled(high[row], count),
+        LongVector.filled(low[row], count),
+        NullMasks.repeat(isNull(row), count),
+        count);
+  }
+
+  @Override
+  public Vector compact() {
+    return (wastesSpace(low.length) ? slice(0, size()) : this).narrow();
+  }
+
+  @Override
+  public long retainedBytes() {
+    return overheadBytes() + Long.BYTES * ((long) high.length + low.length);
+  }
+
+  @Override
+  Value presentValue(int row, DataType type) {
+    return new Value.Exact(new BigDecimal(unscaled(row), type.scale()));
+  }
+
+  @Override
+  Vector blank(int count) {
+    return LongVector.of(new long[count]);
+  }
+}

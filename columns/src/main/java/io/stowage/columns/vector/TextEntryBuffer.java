@@ -1,0 +1,71 @@
+package io.stowage.columns.vector;
+
+import io.stowage.model.layout.KeyHash;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Byte strings that are stored contiguously: entry {@code e} runs from {@code offsets[e]} to {@code
+ * offsets[e + 1]}. Entries may repeat. Vectors that share a dictionary share the same instance, so
+ * results computed per entry can be cached by its identity.
+ */
+public final class TextEntryBuffer {
+  static final TextEntryBuffer ONE_EMPTY = new TextEntryBuffer(new byte[0], new int[2], 1);
+
+  private final byte[] bytes;
+  private final int[] offsets;
+  private final int count;
+  private volatile long @Nullable [] words;
+
+  // Negative until it is known. Racing readers may each compute it, which is harmless.
+  private int longest = -1;
+
+  public TextEntryBuffer(byte[] bytes, int[] offsets, int count) {
+    Objects.checkIndex(count, offsets.length);
+    this.bytes = bytes;
+    this.offsets = offsets;
+    this.count = count;
+  }
+
+  public byte[] bytes() {
+    return bytes;
+  }
+
+  public int[] offsets() {
+    return offsets;
+  }
+
+  public int count() {
+    return count;
+  }
+
+  /** Each entry's {@link KeyHash} word, computed on first use. */
+  public long[] words() {
+    long[] known = words;
+    if (known == null) {
+      known = new long[count];
+      for (int e = 0; e < count; e++) {
+        known[e] = KeyHash.word(bytes, offsets[e], offsets[e + 1]);
+      }
+      words = known;
+    }
+    return known;
+  }
+
+  /** The length of the longest entry, computed on first use. */
+  int longest() {
+    int known = longest;
+    if (known < 0) {
+      known = 0;
+      for (int e = 0; e < count; e++) {
+        known = Math.max(known, offsets[e + 1] - offsets[e]);
+      }
+      longest = known;
+    }
+    return known;
+  }
+
+  long retainedBytes() {
+    return 64L + bytes.length + (long) Integer.BYTES * offsets.length;
+  }
+}

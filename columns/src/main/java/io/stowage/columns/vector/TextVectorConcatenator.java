@@ -1,0 +1,65 @@
+package io.stowage.columns.vector;
+
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Concatenates text vectors. If their dictionaries are small, the result is dictionary-encoded too,
+ * so that its readers can still work once per entry.
+ */
+final class TextVectorConcatenator {
+  private static final int FEWEST_ROWS_PER_ENTRY = 2;
+
+  private TextVectorConcatenator() {}
+
+  static Vector of(List<TextVector> parts, int size) {
+    IdentityHashMap<TextEntryBuffer, Integer> firstCodes = new IdentityHashMap<>(4);
+    List<TextVector> dictionaries = new ArrayList<>();
+    long entries = 0;
+    for (TextVector part : parts) {
+      TextEntryBuffer own = part.entries();
+      if (firstCodes.putIfAbsent(own, (int) entries) == null) {
+        dictionaries.add(new TextVector(own, null, null, own.count()));
+        entries += own.count();
+      }
+    }
+    long length = lengthOf(dictionaries);
+    if (entries * FEWEST_ROWS_PER_ENTRY > size || length > VectorBuilder.MAX_ARRAY_LENGTH) {
+      return Vector.copy(parts, new TextVectorBuilder(size, lengthOf(parts)));
+    }
+    TextEntryBuffer all =
+        dictionaries.size() == 1
+            ? parts.getFirst().entries()
+            : ((TextVector) Vector.copy(dictionaries, new TextVectorBuilder((int) entries, length)))
+                .entries();
+    int[] codes = new int[size];
+    boolean[] nulls = null;
+    int at = 0;
+    for (TextVector part : parts) {
+      recode(part, Objects.requireNonNull(firstCodes.get(part.entries())), codes, at);
+      boolean[] own = part.nulls();
+      if (own != null) {
+        nulls = nulls == null ? new boolean[size] : nulls;
+        System.arraycopy(own, 0, nulls, at, part.size());
+      }
+      at += part.size();
+    }
+    return new TextVector(all, codes, nulls, size);
+  }
+
+  private static void recode(TextVector part, int firstCode, int[] codes, int at) {
+    for (int row = 0; row < part.size(); row++) {
+      codes[at + row] = firstCode + part.entry(row);
+    }
+  }
+
+  private static long lengthOf(List<TextVector> texts) {
+    long length = 0;
+    for (TextVector text : texts) {
+      length += text.totalLength();
+    }
+    return length;
+  }
+}

@@ -1,0 +1,265 @@
+package io.stowage.coordinator.adaptive;
+
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.coordinator.dispatch.TaskDispatcher;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.TaskPlanner;
+import io.stowage.coordinator.taskplanning.TaskPlanningResult;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataSize;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.PlannerMode;
+import io.stowage.protocol.engine.AttemptExecution;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Runs the plan of one attempt, in waves. A wave runs every stage whose inputs are ready, and
+ * leaves each stage's output on the workers that produced it. Those outputs are then measured, and
+ * the rest of the job is planned and checked again before any of their bytes move.
+ */
+public final class AdaptivePlanRunner {
+  private static final int MOST_STEPS = 10_000;
+
+  /**
+   * An output that has been read is kept, for cheap recovery, if this many of its size would fit in
+   * a worker's memory.
+   */
+  private static final int LINGERING_OUTPUTS = 32;
+
+  /** Stages that only count rows have ids of their own, apart from the plan's. */
+  private static final int FIRST_COUNT_ID = 1 << 20;
+
+  private final long attempt;
+  private final AttemptDataTracker data;
+  private final OptimizerSettings settings;
+  private final AdaptiveThresholds thresholds;
+  private final TaskDispatcher dispatcher;
+  private final ShuffleBudget budget;
+  private final MidQueryReplanner replanner;
+  private TaskCounters counters = TaskCounters.ZERO;
+  private long excessBytes;
+  private int nextCountId = FIRST_COUNT_ID;
+
+  /**
+   * What an attempt works with.
+   *
+   * @param data the inputs that Begin pinned
+   * @param firstTask the lowest task id that the attempt has not used yet
+   */
+  public record Context(
+      long attempt,
+      AttemptExecution execution,
+      AttemptDataTracker data,
+      OptimizerSettings settings,
+      AdaptiveThresholds thresholds,
+      DispatchClock clock,
+      int firstTask) {}
+
+  private AdaptivePlanRunner(JobPlan plan, Context context) {
+    attempt = context.attempt();
+    data = context.data();
+    settings = context.settings();
+    thresholds = context.thresholds();
+    dispatcher =
+        new TaskDispatcher(
+            attempt, context.execution(), data, context.clock(), context.firstTask());
+    budget = new ShuffleBudget(data);
+    ClusterShape cluster = data.topology().cluster(1);
+    replanner =
+        new MidQueryReplanner(
+            plan,
+            data,
+            new ClusterShape(cluster.workers(), cluster.sliceBounds(), thresholds.workerMemory()),
+            settings,
+            context.clock());
+  }
+
+  /**
+   * Runs a checked plan. The caller closes the execution when it is done with the output.
+   *
+   * @throws WorkersUnavailableException if another attempt may succeed where this one could not
+   * @throws InterruptedException if the thread is interrupted, which is how a job is cancelled
+   */
+  public static ExecutedPlan run(JobPlan plan, Context context) throws InterruptedException {
+    return new AdaptivePlanRunner(plan, context).run();
+  }
+
+  private ExecutedPlan run() throws InterruptedException {
+    for (int step = 0; step < MOST_STEPS; step++) {
+      List<StageExecution> wave = nextWave();
+      if (wave.isEmpty()) {
+        continue;
+      }
+      dispatcher.run(wave, thresholds.maxExchangePeers());
+      excessBytes += budget.charge(wave);
+      wave.forEach(this::count);
+      if (PlanFragmenter.isSame(wave.getLast().plan(), replanner.plan().root())) {
+        return finish(wave.getLast());
+      }
+      replanner.advance(wave, thresholds.replanning());
+      dispatcher.releaseAllBut(
+          PlanFragmenter.stillRead(replanner.plan(), replanner.finished()),
+          thresholds.workerMemory() / LINGERING_OUTPUTS);
+    }
+    throw new StowageException(
+        SqlState.INTERNAL_ERROR,
+        "the job was re-planned %d times without coming to an end".formatted(MOST_STEPS));
+  }
+
+  /** The stages that may run now; none if the plan had to change first. */
+  private List<StageExecution> nextWave() throws InterruptedException {
+    FragmentAdapter before = newAdapter();
+    List<PlanFragmenter.Fragment> ready =
+        PlanFragmenter.ready(replanner.plan(), replanner.finished(), before::isInputReady);
+    dispatcher.recomputeLostOutputs(
+        ready.stream()
+            .flatMap(fragment -> PlanFragmenter.materializedInputs(fragment.plan()).stream())
+            .distinct()
+            .toList());
+    List<StageExecution> wave = new ArrayList<>();
+    for (PlanFragmenter.Fragment fragment : ready) {
+      FragmentDecision decision = newAdapter().decide(fragment);
+      while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
+        countFirstRows(input, bytes);
+        decision = newAdapter().decide(fragment);
+      }
+      if (decision instanceof FragmentDecision.Launch launch) {
+        replanner.adopt(launch);
+        budget.reserve(launch.stage(), launch.assignments());
+        wave.add(
+            new StageExecution(
+                replanner.idFor(launch.stage(), wave.size()),
+                launch.stage(),
+                launch.sampling(),
+                launch.assignments()));
+      } else if (wave.isEmpty() && decision instanceof FragmentDecision.Replan replan) {
+        replanner.apply(replan, thresholds.replanning());
+        break;
+      }
+    }
+    return wave;
+  }
+
+  private FragmentAdapter newAdapter() {
+    boolean mayBroadcast = settings.broadcast() && settings.planner() != PlannerMode.NAIVE;
+    return new FragmentAdapter(data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
+  }
+
+  /**
+   * Reads the first rows of an input in place, until about {@code bytes} are proven. No rows move.
+   */
+  private void countFirstRows(PhysicalPlan input, long bytes) throws InterruptedException {
+    DataSize shown = DataSize.ZERO;
+    PhysicalPlan any = limited(input, 1);
+    if (TaskPlanner.plan(any, data, dispatcher.taskPlacement())
+            instanceof TaskPlanningResult.Planned(List<TaskAssignment> assignments)
+        && !assignments.isEmpty()) {
+      double rowBytes = (double) input.estimate().bytes() / input.estimate().rows();
+      long rowsPerTask = 1 + (long) (2 * bytes / rowBytes / assignments.size());
+      StageExecution stage =
+          new StageExecution(
+              nextCountId++, limited(input, rowsPerTask), Optional.empty(), assignments);
+      dispatcher.run(List.of(stage), thresholds.maxExchangePeers());
+      dispatcher.release(stage);
+      count(stage);
+      shown =
+          stage.reports().stream()
+              .map(report -> report.nodes().get(1))
+              .reduce(DataSize.ZERO, DataSize::plus);
+    }
+    budget.recordLowerBound(input, shown);
+  }
+
+  private static PhysicalPlan limited(PhysicalPlan input, long rows) {
+    return new PhysicalPlan(
+        new PartialLimit(rows), List.of(input), input.delivered(), input.estimate());
+  }
+
+  private void count(StageExecution stage) {
+    counters =
+        stage.reports().stream().map(TaskReport::counters).reduce(counters, TaskCounters::plus);
+  }
+
+  private ExecutedPlan finish(StageExecution last) throws InterruptedException {
+    PlanOutput output;
+    if (last.plan().operator() instanceof TableWrite write) {
+      output = new PlanOutput.Files(contents(write, last));
+    } else {
+      dispatcher.recomputeLostOutputs(List.of(last.id()));
+      List<TaskOutput> outputs =
+          last.taskOutputs().stream().filter(piece -> piece.measure().rows() > 0).toList();
+      output = new PlanOutput.Rows(((ResultSink) last.plan().operator()).fields(), outputs);
+    }
+    return new ExecutedPlan(output, replanner.plan(), budget.measured(), jobMetrics(last));
+  }
+
+  private TableChange.TableContents contents(TableWrite write, StageExecution stage) {
+    Layout layout = write.layout();
+    if (layout.partitioning() instanceof TablePartitioning.Unpartitioned
+        && write.write().partitioning().isEmpty()) {
+      layout =
+          new Layout(
+              new TablePartitioning.Unpartitioned(Math.max(1, stage.assignments().size())),
+              layout.order());
+    }
+    List<Field> fields = write.write().fields();
+    List<DataFile> files =
+        stage.reports().stream().flatMap(report -> report.files().stream()).toList();
+    return new TableChange.TableContents(
+        fields,
+        layout,
+        UniqueKeyDetector.of(write.uniqueKeys(), layout, stage.reports()),
+        FieldStatisticsMerger.merge(stage.reports(), fields.size()),
+        files);
+  }
+
+  private JobMetrics jobMetrics(StageExecution last) {
+    List<PhysicalOperator> operators =
+        replanner.plan().nodes().map(PhysicalPlan::operator).toList();
+    return new JobMetrics(
+        0,
+        replanner.time().toMillis(),
+        0,
+        new TaskCounters(
+            counters.scannedRows(),
+            counters.sortedRows(),
+            counters.spilledBytes(),
+            budget.shuffledBytes(),
+            counters.wireBytes() + dispatcher.relayed().wireBytes(),
+            counters.localWireBytes() + dispatcher.relayed().localWireBytes(),
+            counters.replicaBytes()),
+        budget.naiveBytes(),
+        excessBytes + dispatcher.repeatedBytes(),
+        0,
+        (int) operators.stream().filter(Exchange.class::isInstance).count(),
+        (int) operators.stream().filter(Sort.class::isInstance).count(),
+        last.output().rows(),
+        replanner.changes(),
+        dispatcher.retries(),
+        dispatcher.workers(),
+        Optional.empty());
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.coordinator.adaptive;
+
+import java.time.Duration;
+
+/**
+ * The thresholds that adaptive execution uses.
+ *
+ * @param hotKeyRows the fewest rows of one key that are worth splitting a join or an aggregate for
+ * @param replicatedBytes the size of the largest table that may be replicated
+ * @param workerMemory the memory that one job may count on at one worker
+ * @param maxExchangePeers how many peers a worker may have in an exchange of few bytes before
+ *     relays are used
+ * @param replanning how long a job may spend on re-planning that is optional
+ */
+public record AdaptiveThresholds(
+    long hotKeyRows,
+    long replicatedBytes,
+    long workerMemory,
+    int maxExchangePeers,
+    Duration replanning) {
+  public static final long REPLICATED_BYTES = 256 << 20;
+
+  public static AdaptiveThresholds of(long workerMemory) {
+    return new AdaptiveThresholds(
+        1 << 19, REPLICATED_BYTES, workerMemory, 64, Duration.ofMillis(500));
+  }
+}

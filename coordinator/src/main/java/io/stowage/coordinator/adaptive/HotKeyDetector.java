@@ -1,0 +1,75 @@
+package io.stowage.coordinator.adaptive;
+
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.optimizer.HotKeySplit;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Finds hot keys, which would overload one task, in the samples of rows that are about to be
+ * repartitioned.
+ */
+record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
+  /** A key is hot if it alone would give its task this many times its share. */
+  private static final double HOT_SHARES = 2;
+
+  /**
+   * The hot keys in the inputs of a join or an aggregate that could process their rows without
+   * moving them.
+   */
+  Stream<HotKeySplit> at(PhysicalPlan node) {
+    if (node.operator() instanceof PhysicalJoin joining) {
+      Join join = joining.join();
+      return Stream.of(JoinSide.values())
+          .filter(side -> !join.kind().tracksMatchesOf(side.other()))
+          .flatMap(side -> in(side.of(node.inputs()), join.keysOn(side)).stream());
+    }
+    Optional<Aggregate> aggregate =
+        node.operator() instanceof StreamAggregate stream
+            ? Optional.of(stream.aggregate())
+            : node.operator() instanceof HashAggregate(Aggregate hashed)
+                ? Optional.of(hashed)
+                : Optional.empty();
+    return aggregate
+        .filter(whole -> whole.states().isEmpty())
+        .flatMap(whole -> in(node.input(), whole.keys()))
+        .stream();
+  }
+
+  private Optional<HotKeySplit> in(PhysicalPlan input, List<Column> operatorKeys) {
+    if (input.operator() instanceof Sort) {
+      return in(input.input(), operatorKeys);
+    }
+    if (!(input.operator() instanceof Exchange(ExchangeKind.Repartition movement))) {
+      return Optional.empty();
+    }
+    StageExecution senders = data.stage(((MaterializedScan) input.input().operator()).outputId());
+    List<Column> keys = ExchangeKeySample.columnsOf(movement);
+    double tooMany =
+        Math.max(
+            (double) thresholds.hotKeyRows(),
+            HOT_SHARES * senders.output().rows() / movement.scheme().partitions());
+    return ExchangeKeySample.of(senders, keys)
+        .filter(
+            _ ->
+                !keys.isEmpty()
+                    && operatorKeys.containsAll(keys)
+                    && senders.plan().nodes().noneMatch(HotKeySplit::isHalf))
+        .map(sample -> new HotKeySplit(senders.id(), keys, sample.hashesWithAtLeast(keys, tooMany)))
+        .filter(hot -> !hot.hashes().isEmpty());
+  }
+}

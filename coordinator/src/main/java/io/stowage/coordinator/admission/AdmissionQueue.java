@@ -1,0 +1,222 @@
+package io.stowage.coordinator.admission;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.LongSupplier;
+
+/**
+ * A fair queue that bounds how many jobs run at once and how many wait. The next job to run belongs
+ * to the user with the fewest running jobs. When the queue is full, the user with the most waiting
+ * jobs loses the newest of them, so a flood from one user never displaces another's jobs. A user
+ * who has jobs at n coordinators gets a turn here in every n-th round.
+ */
+public final class AdmissionQueue {
+  /** The weight of the latest job in the moving average of job durations. */
+  private static final double RECENT_WEIGHT = 0.1;
+
+  private static final double LONG_WAIT_NANOS = 1e9;
+
+  private final int maxQueued;
+  private final LongSupplier nanoClock;
+  private final Map<String, UserQueue> userQueues = new HashMap<>();
+  private int capacity;
+  private int running;
+  private int queued;
+  private JobDemand demand = JobDemand.NONE;
+  private long turns;
+  private long round;
+  private double typicalNanos;
+
+  public AdmissionQueue(int capacity, int maxQueued, LongSupplier nanoClock) {
+    this.capacity = capacity;
+    this.maxQueued = maxQueued;
+    this.nanoClock = nanoClock;
+  }
+
+  /** One user's jobs. */
+  private static final class UserQueue {
+    private final String user;
+    private final Deque<Ticket> waiting = new ArrayDeque<>();
+    private int running;
+    private long lastTurn;
+    private long nextRound;
+
+    UserQueue(String user, long lastTurn, long nextRound) {
+      this.user = user;
+      this.nextRound = nextRound;
+      this.lastTurn = lastTurn;
+    }
+  }
+
+  private enum TicketState {
+    WAITING,
+    RUNNING,
+    GONE
+  }
+
+  /**
+   * A job's position, first in the queue and then among the running jobs. Closing it frees that
+   * position.
+   */
+  public final class Ticket implements AutoCloseable {
+    private final UserQueue userQueue;
+    private final CountDownLatch decided = new CountDownLatch(1);
+    private TicketState state = TicketState.WAITING;
+    private long startedAt;
+
+    private Ticket(UserQueue userQueue) {
+      this.userQueue = userQueue;
+    }
+
+    public boolean mayRun() {
+      synchronized (AdmissionQueue.this) {
+        return state == TicketState.RUNNING;
+      }
+    }
+
+    /** Whether its user's other waiting jobs alone should take a second or more. */
+    public boolean isFarBack() {
+      synchronized (AdmissionQueue.this) {
+        return takeLong(userQueue.waiting.size() - 1);
+      }
+    }
+
+    /** Returns when the job may run. Throws SQLSTATE 53000 if it is pushed out of the queue. */
+    public Ticket await() throws InterruptedException {
+      decided.await();
+      synchronized (AdmissionQueue.this) {
+        if (state != TicketState.RUNNING) {
+          throw refusal(userQueue.user);
+        }
+      }
+      return this;
+    }
+
+    @Override
+    public void close() {
+      leave(this);
+    }
+  }
+
+  /**
+   * Queues a job. Throws SQLSTATE 53000 if the queue is full and this user has a fair share of it.
+   */
+  public synchronized Ticket enter(String user) {
+    if (isFull()) {
+      UserQueue own = userQueues.get(user);
+      int share = own == null ? 1 : own.waiting.size() + 1;
+      UserQueue longest =
+          userQueues.values().stream()
+              .max(Comparator.comparingInt(userQueue -> userQueue.waiting.size()))
+              .filter(userQueue -> userQueue.waiting.size() > share)
+              .orElseThrow(() -> refusal(user));
+      leave(longest.waiting.getLast());
+    }
+    Ticket ticket = new Ticket(queueOf(user));
+    ticket.userQueue.waiting.add(ticket);
+    queued++;
+    admit();
+    return ticket;
+  }
+
+  /** Whether a job that came now would probably wait long, or be refused. */
+  public synchronized boolean isCrowded() {
+    return isFull() || takeLong(queued);
+  }
+
+  public synchronized boolean isIdle() {
+    return userQueues.isEmpty();
+  }
+
+  private boolean isFull() {
+    return running >= capacity && queued >= maxQueued;
+  }
+
+  private boolean takeLong(int jobs) {
+    return typicalNanos * jobs / capacity >= LONG_WAIT_NANOS;
+  }
+
+  /** Starts a job that was already admitted by an earlier coordinator, even beyond the capacity. */
+  public synchronized Ticket readmit(String user) {
+    Ticket ticket = new Ticket(queueOf(user));
+    start(ticket);
+    return ticket;
+  }
+
+  /** Changes the capacity. If it shrinks, the jobs that are already running still finish. */
+  public synchronized void resize(int jobsAtOnce, JobDemand everywhere) {
+    capacity = jobsAtOnce;
+    demand = everywhere;
+    admit();
+  }
+
+  private UserQueue queueOf(String user) {
+    return userQueues.computeIfAbsent(user, _ -> new UserQueue(user, turns++, round + 1));
+  }
+
+  private void admit() {
+    while (running < capacity && queued > 0) {
+      UserQueue next =
+          userQueues.values().stream()
+              .filter(userQueue -> !userQueue.waiting.isEmpty())
+              .min(
+                  Comparator.<UserQueue>comparingInt(
+                          userQueue ->
+                              userQueue.running * demand.coordinatorsUsedBy(userQueue.user))
+                      .thenComparingLong(userQueue -> userQueue.nextRound)
+                      .thenComparingLong(userQueue -> userQueue.lastTurn))
+              .orElseThrow();
+      queued--;
+      start(next.waiting.remove());
+    }
+  }
+
+  private void start(Ticket ticket) {
+    running++;
+    ticket.userQueue.running++;
+    ticket.userQueue.lastTurn = turns++;
+    round = Math.max(round, ticket.userQueue.nextRound);
+    ticket.userQueue.nextRound = round + demand.coordinatorsUsedBy(ticket.userQueue.user);
+    ticket.state = TicketState.RUNNING;
+    ticket.startedAt = nanoClock.getAsLong();
+    ticket.decided.countDown();
+  }
+
+  private synchronized void leave(Ticket ticket) {
+    UserQueue userQueue = ticket.userQueue;
+    switch (ticket.state) {
+      case WAITING -> {
+        userQueue.waiting.removeLastOccurrence(ticket);
+        queued--;
+      }
+      case RUNNING -> {
+        running--;
+        userQueue.running--;
+        typicalNanos += RECENT_WEIGHT * (nanoClock.getAsLong() - ticket.startedAt - typicalNanos);
+      }
+      case GONE -> {}
+    }
+    ticket.state = TicketState.GONE;
+    ticket.decided.countDown();
+    if (userQueue.running == 0 && userQueue.waiting.isEmpty()) {
+      userQueues.remove(userQueue.user, userQueue);
+    }
+    admit();
+  }
+
+  /** The error suggests retrying when half of the jobs that are now waiting should have run. */
+  private StowageException refusal(String user) {
+    UserQueue own = userQueues.get(user);
+    long seconds = Math.max(1, Math.round(typicalNanos * (queued / 2.0 + 1) / capacity / 1e9));
+    return new StowageException(
+        SqlState.INSUFFICIENT_RESOURCES,
+        "the queue is full: %d jobs are running and %d are waiting, %d of them %s's; retry in about %d s"
+            .formatted(running, queued, own == null ? 0 : own.waiting.size(), user, seconds));
+  }
+}

@@ -1,0 +1,80 @@
+package io.stowage.coordinator.admission;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
+
+/** Estimates how much of one worker's memory a plan would fill if it never spilled. */
+public record JobMemoryEstimator(int workers) {
+  public long of(JobPlan plan) {
+    double materialized =
+        plan.materialized().values().stream()
+            .mapToDouble(shared -> Math.max(share(shared), heaviestPath(shared)))
+            .sum();
+    // A wild estimate saturates here, where a sum of longs would wrap.
+    return (long) (materialized + heaviestPath(plan.root()));
+  }
+
+  /**
+   * An operator holds its rows while those below it work, but it reads its inputs one at a time.
+   */
+  private double heaviestPath(PhysicalPlan node) {
+    return kept(node) + node.inputs().stream().mapToDouble(this::heaviestPath).max().orElse(0);
+  }
+
+  private double kept(PhysicalPlan node) {
+    return switch (node.operator()) {
+      case HashJoin join -> share(join.build().of(node.inputs()));
+      case HashAggregate _, TopN _, TopNPerGroup _ -> share(node);
+      case Sort sort -> sort.presorted() == 0 ? share(node) : 0;
+      case Exchange _, ResultSink _ -> share(node.input());
+      case TableScan _,
+          MaterializedScan _,
+          Values _,
+          GenerateSeries _,
+          Filter _,
+          Project _,
+          Expand _,
+          MergeJoin _,
+          StreamAggregate _,
+          PartialAggregate _,
+          Window _,
+          Limit _,
+          PartialLimit _,
+          UnionAll _,
+          TableWrite _ ->
+          0;
+    };
+  }
+
+  /** One worker's part of a node's output. */
+  private double share(PhysicalPlan node) {
+    double bytes = (double) node.estimate().bytes();
+    return switch (node.distribution()) {
+      case Distribution.Single _, Distribution.Replicated _ -> bytes;
+      case Distribution.Scattered _, Distribution.Partitioned _ -> bytes / workers;
+    };
+  }
+}

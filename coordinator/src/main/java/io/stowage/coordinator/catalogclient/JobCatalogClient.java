@@ -1,0 +1,248 @@
+package io.stowage.coordinator.catalogclient;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.Function;
+
+/**
+ * Sends one job's commands to the catalog: Submit, Begin, Commit, Finish and Abort. The first
+ * command that is sent also submits the job, which saves a log entry for a job that never had to
+ * queue.
+ */
+public final class JobCatalogClient {
+  private static final int MOST_INCARNATIONS = 3;
+  private static final Duration ISOLATION_POLL_INTERVAL = Duration.ofMillis(500);
+
+  private final Catalog catalog;
+  private final BatchedJobRequests batchedRequests;
+  private final RetryingClusterView clusterView;
+  private JobSubmission submission;
+  private CoordinatorId owner;
+  private volatile OptionalLong id = OptionalLong.empty();
+  private boolean sent;
+  private int turn;
+  private boolean suspect;
+  private boolean isolated;
+
+  public JobCatalogClient(
+      JobSubmission submission,
+      Catalog catalog,
+      BatchedJobRequests batchedRequests,
+      RetryingClusterView clusterView) {
+    this.catalog = catalog;
+    this.batchedRequests = batchedRequests;
+    this.clusterView = clusterView;
+    this.submission = submission;
+    this.owner = submission.coordinator();
+  }
+
+  /** Continues a job that this coordinator has taken over from a dead one. */
+  public void adopt(JobRecord job) {
+    owner = job.owner();
+    id = OptionalLong.of(job.id());
+    sent = true;
+    suspect = job.crashHistory().needsIsolation();
+    turn = job.attempt().map(latest -> latest.turn() + 1).orElse(0);
+  }
+
+  /** The job's id, known once the job is recorded. Safe to call from any thread. */
+  public OptionalLong id() {
+    return id;
+  }
+
+  /** Whether the catalog may know of the job. */
+  public boolean wasSent() {
+    return sent;
+  }
+
+  /** Whether this coordinator, or one before it, has tried to begin the job. */
+  public boolean hasBegun() {
+    return turn > 0;
+  }
+
+  /**
+   * Records the job, if it is not recorded yet. If the job must not run, because it has ended or an
+   * earlier job has its key, returns the job whose outcome the client gets.
+   */
+  public Optional<JobRecord> submit() {
+    return submit(catalog::call);
+  }
+
+  /** Like {@link #submit()}, but waits briefly to share a log entry with other jobs. */
+  public Optional<JobRecord> submitBatched() {
+    return submit(batchedRequests::record);
+  }
+
+  private Optional<JobRecord> submit(Function<JobCommand.NewJob, SubmitReply> route) {
+    return id.isPresent()
+        ? Optional.empty()
+        : jobWithOutcome(send(own -> new JobCommand.Submit(own, Optional.empty()), route));
+  }
+
+  /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
+  public BeginReply begin(JobReadWriteSet readWriteSet) {
+    if (sent) {
+      return submit()
+          .<BeginReply>map(BeginReply.Superseded::new)
+          .orElseGet(
+              () ->
+                  catalog.call(
+                      new JobCommand.Begin(id.orElseThrow(), owner, turn++, readWriteSet)));
+    }
+    turn++;
+    SubmitReply reply =
+        send(own -> new JobCommand.Submit(own, Optional.of(readWriteSet)), catalog::call);
+    return jobWithOutcome(reply)
+        .<BeginReply>map(BeginReply.Superseded::new)
+        .orElseGet(() -> ((SubmitReply.Recorded) reply).beginReply().orElseThrow());
+  }
+
+  /** Whether the job was taken over after so many crashes that it may run only in isolation. */
+  public boolean isSuspect() {
+    return suspect;
+  }
+
+  /**
+   * Waits until this job is the only one suspected of causing crashes that may run. Returns the job
+   * if it has ended or been taken over meanwhile.
+   */
+  public Optional<JobRecord> awaitIsolation(StatementCancellation cancellation) {
+    while (!isolated) {
+      JobRecord job = catalog.call(new JobCommand.Isolate(id.orElseThrow(), owner));
+      if (job.ended() || !job.owner().equals(owner)) {
+        return Optional.of(job);
+      }
+      isolated = job.crashHistory().isolated();
+      if (!isolated) {
+        cancellation.sleep(ISOLATION_POLL_INTERVAL);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /**
+   * Reports a crash in isolation. If that was the job's last try, {@link #awaitIsolation} next
+   * finds it failed.
+   */
+  public void reportCrash(long attempt) {
+    catalog.call(new JobCommand.ReportCrash(id.orElseThrow(), attempt));
+    isolated = false;
+  }
+
+  /** Records and carries out an access command, such as GRANT, in one log entry. */
+  public JobRecord runAccessCommand(AccessCommand accessCommand) {
+    return jobWithOutcome(
+            send(own -> new JobCommand.RunAccessCommand(own, accessCommand), catalog::call))
+        .orElseThrow();
+  }
+
+  public CommitReply commit(long attempt, TableChange change, JobMetrics jobMetrics) {
+    return catalog.call(
+        new JobCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
+  }
+
+  public JobRecord finish(JobMetrics jobMetrics) {
+    return catalog.call(new JobCommand.Finish(id.orElseThrow(), owner, jobMetrics));
+  }
+
+  /**
+   * Ends the job, unless it has an outcome already. Returns the job whose outcome the client gets.
+   */
+  public JobRecord abort(StowageException reason, JobMetrics jobMetrics) {
+    JobFailure failure = JobFailure.of(reason);
+    JobState state = stateAfter(reason.state());
+    if (state == JobState.REFUSED && !sent) {
+      return jobWithOutcome(
+              send(own -> new JobCommand.Refuse(own, failure), batchedRequests::record))
+          .orElseThrow();
+    }
+    return submit()
+        .orElseGet(
+            () ->
+                catalog.call(
+                    new JobCommand.Abort(
+                        id.orElseThrow(), Optional.of(owner), state, failure, jobMetrics)));
+  }
+
+  /**
+   * Waits for a job that runs elsewhere, for as long as the client stays. Cancelling the wait
+   * cancels that job.
+   */
+  public JobRecord await(JobRecord job, StatementCancellation cancellation) {
+    try {
+      return job.ended()
+          ? job
+          : batchedRequests
+              .awaitEnd(job.id(), cancellation)
+              .orElseThrow(
+                  () ->
+                      new CatalogUnreachableException(
+                          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+                          "job %d was not seen to end".formatted(job.id())));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.QUERY_CANCELED) {
+        throw e;
+      }
+      return catalog.call(
+          new JobCommand.Abort(
+              job.id(), Optional.empty(), JobState.CANCELLED, JobFailure.of(e), JobMetrics.NONE));
+    }
+  }
+
+  /**
+   * A refusal frees the job's key for another try, so every lack of resources counts as a refusal.
+   */
+  private static JobState stateAfter(SqlState error) {
+    if (error == SqlState.INSUFFICIENT_RESOURCES) {
+      return JobState.REFUSED;
+    }
+    return error == SqlState.QUERY_CANCELED ? JobState.CANCELLED : JobState.FAILED;
+  }
+
+  private SubmitReply send(
+      Function<JobSubmission, JobCommand.NewJob> command,
+      Function<JobCommand.NewJob, SubmitReply> route) {
+    sent = true;
+    SubmitReply reply = route.apply(command.apply(submission));
+    for (int tries = 1;
+        reply instanceof SubmitReply.CoordinatorFenced && tries < MOST_INCARNATIONS;
+        tries++) {
+      owner = clusterView.successor();
+      submission = submission.through(owner);
+      reply = route.apply(command.apply(submission));
+    }
+    return reply;
+  }
+
+  private Optional<JobRecord> jobWithOutcome(SubmitReply reply) {
+    return switch (reply) {
+      case SubmitReply.Recorded(JobRecord job, Optional<BeginReply> _) -> {
+        id = OptionalLong.of(job.id());
+        yield Optional.of(job).filter(JobRecord::ended);
+      }
+      case SubmitReply.Repeated(JobRecord first) -> Optional.of(first);
+      case SubmitReply.CoordinatorFenced _ ->
+          throw new CatalogUnreachableException(
+              SqlState.ADMIN_SHUTDOWN, "the cluster keeps declaring this coordinator dead");
+    };
+  }
+}

@@ -1,0 +1,158 @@
+package io.stowage.coordinator.copyin;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import io.stowage.coordinator.reply.ResultFormat;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.protocol.engine.CopyInputChunk;
+import io.stowage.sql.statement.CopyOptions;
+import java.io.BufferedOutputStream;
+import java.io.File;
+import java.io.FileOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.RandomAccessFile;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A COPY's input in a file, so that it takes no memory and every attempt can read it again. It uses
+ * streams, since a channel would close itself when a cancellation interrupts its thread.
+ */
+public final class CopyInputSpool implements AutoCloseable {
+  private static final int CHUNK_BYTES = 4 << 20;
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** The disk space that a spool leaves free for other users of the disk. */
+  private static final long SPARE_DISK_BYTES = 256 << 20;
+
+  private final CopyOptions options;
+  private final TempSpaceTracker.UserAllowance allowance;
+  private final AtomicLong charged = new AtomicLong();
+  private final CopyInputSplitter splitter;
+  private final File file;
+  private final OutputStream out;
+  private final Hasher hasher = Hashing.sha256().newHasher();
+  private Optional<HashCode> digest = Optional.empty();
+  private List<CopyInputSplitter.InputRange> ranges = List.of();
+  private long bytesSinceCheck;
+
+  public CopyInputSpool(
+      Path folder, CopyOptions options, TempSpaceTracker.UserAllowance allowance) {
+    if (!options.forceNull().isEmpty() || !options.forceNotNull().isEmpty()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY takes neither FORCE_NULL nor FORCE_NOT_NULL; choose a NULL text instead");
+    }
+    this.options = options;
+    this.allowance = allowance;
+    this.splitter = CopyInputSplitter.of(options, CHUNK_BYTES);
+    try {
+      file = Files.createTempFile(Files.createDirectories(folder), "copy-", ".spool").toFile();
+      out = new BufferedOutputStream(new FileOutputStream(file), BUFFER_BYTES);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Deletes the spools that an earlier run of the coordinator left in a folder. */
+  public static void deleteLeftovers(Path folder) {
+    try (DirectoryStream<Path> left = Files.newDirectoryStream(folder, "*.spool")) {
+      for (Path spool : left) {
+        Files.delete(spool);
+      }
+    } catch (IOException _) {
+      // The first COPY makes the folder, and reports any trouble with it.
+    }
+  }
+
+  public void write(ByteBuffer bytes) {
+    byte[] array = new byte[bytes.remaining()];
+    bytes.get(array);
+    allowance.charge(array.length);
+    charged.addAndGet(array.length);
+    splitter.scan(array);
+    hasher.putBytes(array);
+    bytesSinceCheck += array.length;
+    if (bytesSinceCheck > CHUNK_BYTES) {
+      bytesSinceCheck = 0;
+      if (file.getUsableSpace() < SPARE_DISK_BYTES) {
+        throw new StowageException(
+            SqlState.DISK_FULL,
+            "the coordinator's disk has no room for the input; copy it in several parts");
+      }
+    }
+    try {
+      out.write(array);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /** Ends the input. */
+  public void seal() {
+    ranges = splitter.finish();
+    digest = Optional.of(hasher.hash());
+    try {
+      out.close();
+    } catch (IOException e) {
+      throw failure(e);
+    }
+  }
+
+  /**
+   * The digest of the whole input, however it was split into messages. Empty until the input has
+   * ended.
+   */
+  public Optional<HashCode> digest() {
+    return digest;
+  }
+
+  int chunks() {
+    return ranges.size();
+  }
+
+  int length(int chunk) {
+    return ranges.get(chunk).length();
+  }
+
+  CopyInputChunk chunk(int index) {
+    CopyInputSplitter.InputRange range = ranges.get(index);
+    byte[] bytes = new byte[range.length()];
+    try (RandomAccessFile in = new RandomAccessFile(file, "r")) {
+      in.seek(range.offset());
+      in.readFully(bytes);
+    } catch (IOException e) {
+      throw failure(e);
+    }
+    return new CopyInputChunk(
+        ImmutableBytes.adopt(bytes), range.firstLine(), ResultFormat.formOf(options, List.of()));
+  }
+
+  @Override
+  public void close() {
+    try {
+      out.close();
+    } catch (IOException _) {
+      // What could not be flushed is about to be deleted.
+    }
+    var _ = file.delete();
+    allowance.release(charged.getAndSet(0));
+  }
+
+  private static StowageException failure(IOException cause) {
+    return new StowageException(
+        SqlState.IO_ERROR,
+        "the coordinator cannot keep the input of COPY on its disk: " + cause.getMessage(),
+        cause);
+  }
+}

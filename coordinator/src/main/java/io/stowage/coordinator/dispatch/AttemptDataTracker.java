@@ -1,0 +1,143 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.taskplanning.DataLocations;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+
+/**
+ * Tracks where one attempt's data is: the replicas of its pinned files, the outputs of its finished
+ * tasks, and the workers and replicas that have failed during it.
+ */
+public final class AttemptDataTracker implements DataLocations {
+  private final Map<String, TableManifest> manifests;
+  private final Supplier<ClusterTopology> topologies;
+  private final Map<Integer, StageExecution> stages = new HashMap<>();
+  private final Set<WorkerId> lost = new HashSet<>();
+  private final Set<FileReplica> damaged = new LinkedHashSet<>();
+  private final Set<WorkerId> usable = new HashSet<>();
+  private ClusterTopology topology;
+
+  /** One worker's copy of a file. */
+  public record FileReplica(FileId file, WorkerId worker) {}
+
+  public AttemptDataTracker(
+      Map<String, TableManifest> manifests, Supplier<ClusterTopology> topologies) {
+    this.manifests = Map.copyOf(manifests);
+    this.topologies = topologies;
+    this.topology = topologies.get();
+    findUsable();
+  }
+
+  @Override
+  public ClusterTopology topology() {
+    return topology;
+  }
+
+  @Override
+  public TableManifest manifest(String table) {
+    return Objects.requireNonNull(manifests.get(table), () -> "table " + table + " is not pinned");
+  }
+
+  public Collection<TableManifest> manifests() {
+    return manifests.values();
+  }
+
+  @Override
+  public boolean isUsable(WorkerId worker) {
+    return usable.contains(worker);
+  }
+
+  @Override
+  public boolean holds(WorkerId worker, DataFile file) {
+    return isUsable(worker)
+        && file.holders().contains(worker)
+        && (damaged.isEmpty() || !damaged.contains(new FileReplica(file.id(), worker)));
+  }
+
+  @Override
+  public List<TaskOutput> taskOutputs(int stageId) {
+    return stage(stageId).taskOutputs();
+  }
+
+  public StageExecution stage(int id) {
+    return Objects.requireNonNull(stages.get(id), () -> "stage " + id + " has not run");
+  }
+
+  /** The replicas that tasks found missing or damaged, to be reported for repair. */
+  public Set<FileReplica> damaged() {
+    return Set.copyOf(damaged);
+  }
+
+  /** What the tasks that have reported so far received through exchanges. */
+  public long shuffledBytes() {
+    return stages.values().stream()
+        .flatMap(stage -> stage.runs().stream())
+        .filter(TaskExecution::isReported)
+        .mapToLong(run -> run.report().counters().shuffledBytes())
+        .sum();
+  }
+
+  Collection<StageExecution> stages() {
+    return stages.values();
+  }
+
+  void add(StageExecution stage) {
+    stages.put(stage.id(), stage);
+  }
+
+  /**
+   * Reads the latest topology. A worker that has died or restarted since has lost all its task
+   * outputs.
+   */
+  void refresh() {
+    ClusterTopology latest = topologies.get();
+    if (latest.version() != topology.version()) {
+      topology
+          .workers()
+          .forEach(
+              (id, was) -> {
+                if (was.serves()
+                    && latest
+                        .worker(id)
+                        .filter(now -> now.serves() && now.incarnation() == was.incarnation())
+                        .isEmpty()) {
+                  lost.add(id);
+                }
+              });
+      topology = latest;
+      findUsable();
+    }
+  }
+
+  private void findUsable() {
+    usable.clear();
+    topology.workers().values().stream()
+        .filter(RegisteredWorker::serves)
+        .map(RegisteredWorker::id)
+        .forEach(usable::add);
+    usable.removeAll(lost);
+  }
+
+  void markLost(WorkerId worker) {
+    lost.add(worker);
+    usable.remove(worker);
+  }
+
+  void markDamaged(FileId file, WorkerId worker) {
+    damaged.add(new FileReplica(file, worker));
+  }
+}

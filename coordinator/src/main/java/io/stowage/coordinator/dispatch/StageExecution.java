@@ -1,0 +1,160 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.coordinator.taskplanning.AssignedInput;
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataSize;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/** One stage of an attempt: its task assignments, and the state of each. */
+public final class StageExecution {
+  private final int id;
+  private final PhysicalPlan plan;
+  private final Optional<Stage.Sampling> sampling;
+  private final List<TaskAssignment> assignments;
+  private final List<TaskExecution> runs;
+  private PhysicalPlan planAsSent;
+  private List<TaskOutput> taskOutputs = List.of();
+  private boolean retried;
+
+  public StageExecution(
+      int id,
+      PhysicalPlan plan,
+      Optional<Stage.Sampling> sampling,
+      List<TaskAssignment> assignments) {
+    this.id = id;
+    this.plan = plan;
+    this.planAsSent = plan;
+    this.sampling = sampling;
+    this.assignments = assignments;
+    this.runs =
+        IntStream.range(0, assignments.size())
+            .mapToObj(index -> new TaskExecution(this, index, assignments.get(index)))
+            .toList();
+  }
+
+  public int id() {
+    return id;
+  }
+
+  public PhysicalPlan plan() {
+    return plan;
+  }
+
+  public Optional<Stage.Sampling> sampling() {
+    return sampling;
+  }
+
+  public List<TaskAssignment> assignments() {
+    return assignments;
+  }
+
+  /** The first report of each task. Valid once the stage has finished. */
+  public List<TaskReport> reports() {
+    return runs.stream().map(TaskExecution::report).toList();
+  }
+
+  /** Where each task's output is, or was before it was lost. Valid once the stage has finished. */
+  public List<TaskOutput> taskOutputs() {
+    if (taskOutputs.isEmpty()) {
+      taskOutputs = runs.stream().map(TaskExecution::output).toList();
+    }
+    return taskOutputs;
+  }
+
+  public DataSize output() {
+    return reports().stream().map(TaskReport::output).reduce(DataSize.ZERO, DataSize::plus);
+  }
+
+  /** Whether any task ran elsewhere than planned, or more than once. */
+  public boolean hadRetries() {
+    return retried;
+  }
+
+  /** Whether its tasks download rows or send copies of files. */
+  boolean usesNetwork() {
+    return plan.nodes()
+        .map(PhysicalPlan::operator)
+        .anyMatch(it -> it instanceof Exchange || it instanceof TableWrite);
+  }
+
+  /** The plan, in which exchanges that have relays read those. */
+  PhysicalPlan planAsSent() {
+    return planAsSent;
+  }
+
+  /** The tasks that read from all senders of an exchange, by the exchange's node number. */
+  Map<Integer, List<TaskExecution>> receivers() {
+    Map<Integer, List<TaskExecution>> receivers = new TreeMap<>();
+    for (TaskExecution run : runs) {
+      run.assignment()
+          .inputs()
+          .forEach(
+              (node, assignedInput) -> {
+                if (assignedInput instanceof AssignedInput.AllSenders) {
+                  receivers.computeIfAbsent(node, _ -> new ArrayList<>()).add(run);
+                }
+              });
+    }
+    return receivers;
+  }
+
+  /**
+   * Makes an exchange read from relays instead of its senders, and returns the stage of those
+   * relays.
+   */
+  StageExecution reroute(
+      int node, List<TaskExecution> receivers, ExchangeRelayPlan relays, int relayId) {
+    PhysicalPlan scan = relays.plan().input();
+    // Relays hold just the columns that the exchange carries.
+    MaterializedScan relayed =
+        MaterializedScan.whole(((MaterializedScan) scan.operator()).outputId(), scan.columns());
+    planAsSent =
+        planAsSent.replacing(
+            scan, new PhysicalPlan(relayed, List.of(), scan.delivered(), scan.estimate()));
+    for (int i = 0; i < receivers.size(); i++) {
+      receivers
+          .get(i)
+          .replaceInput(
+              node, new AssignedInput.SomeSenders(relayId, relays.readBy().get(i), false));
+    }
+    return new StageExecution(relayId, relays.plan(), Optional.empty(), relays.assignments());
+  }
+
+  List<TaskExecution> runs() {
+    return runs;
+  }
+
+  /** The most bytes of its output that one worker still holds. */
+  long mostBytesOnOneWorker() {
+    Map<WorkerId, Long> bytes = new HashMap<>();
+    for (TaskExecution run : runs) {
+      if (!run.isReleased()) {
+        bytes.merge(run.output().worker(), run.output().measure().bytes(), Long::sum);
+      }
+    }
+    return bytes.values().stream().reduce(0L, Math::max);
+  }
+
+  void markRetried() {
+    retried = true;
+  }
+
+  void taskOutputsChanged() {
+    taskOutputs = List.of();
+  }
+}

@@ -1,0 +1,389 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.coordinator.taskplanning.AssignedInput;
+import io.stowage.coordinator.taskplanning.CopysetLoadBalancer;
+import io.stowage.coordinator.taskplanning.ExchangeRelayPlan;
+import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Runs the stages of one attempt on the workers. A task that fails because of its worker is run
+ * again on another worker that holds its data. A task output that is lost is never waited for: it
+ * is recomputed when a later task needs it, and so are its own lost inputs, recursively.
+ */
+public final class TaskDispatcher {
+  private static final int MOST_LAUNCHES = 8;
+
+  /** Stages of relays have ids of their own, apart from the plan's. */
+  private static final int FIRST_RELAY_ID = 1 << 21;
+
+  private final long attempt;
+  private final AttemptExecution execution;
+  private final AttemptDataTracker data;
+  private final DispatchClock clock;
+  private final TaskMessageBuilder messages;
+  private final StragglerDetector stragglers = new StragglerDetector();
+  private final Set<WorkerTaskBatch> running = new LinkedHashSet<>();
+
+  /** Holds at most one entry for each running call. */
+  private final BlockingQueue<WorkerTaskBatch> ended = new LinkedBlockingQueue<>();
+
+  private WorkersUnavailableException lastRefusal = WorkersUnavailableException.noWorker();
+  private int nextRelayId = FIRST_RELAY_ID;
+  private TaskCounters relayed = TaskCounters.ZERO;
+  private final Set<WorkerId> usedWorkers = new HashSet<>();
+  private long repeatedBytes;
+  private int retries;
+  private ClusterPlacement assignedPlacement = ClusterPlacement.NONE;
+  private CopysetLoadBalancer homeWorkers =
+      new CopysetLoadBalancer(ClusterPlacement.NONE, _ -> true, _ -> 0, 0);
+
+  /** A dispatcher that numbers its tasks from {@code firstTask}. */
+  public TaskDispatcher(
+      long attempt,
+      AttemptExecution execution,
+      AttemptDataTracker data,
+      DispatchClock clock,
+      int firstTask) {
+    this.attempt = attempt;
+    this.execution = execution;
+    this.data = data;
+    this.clock = clock;
+    this.messages = new TaskMessageBuilder(attempt, data, firstTask);
+  }
+
+  /**
+   * Runs these stages concurrently until every task has reported.
+   *
+   * @param maxExchangePeers see {@link ExchangeRelayPlan#of}
+   */
+  public void run(List<StageExecution> stages, int maxExchangePeers) throws InterruptedException {
+    List<StageExecution> relays =
+        stages.stream().flatMap(stage -> relaysFor(stage, maxExchangePeers).stream()).toList();
+    run(relays);
+    relayed =
+        relays.stream()
+            .flatMap(stage -> stage.reports().stream())
+            .map(TaskReport::counters)
+            .reduce(relayed, TaskCounters::plus);
+    run(stages);
+  }
+
+  private void run(List<StageExecution> stages) throws InterruptedException {
+    stages.forEach(data::add);
+    complete(
+        stages.stream().flatMap(stage -> stage.runs().stream()).toList(),
+        TaskExecution::isReported);
+  }
+
+  /** Reroutes those exchanges of a stage that need relays, and returns a stage of them for each. */
+  private List<StageExecution> relaysFor(StageExecution stage, int maxExchangePeers) {
+    List<StageExecution> stages = new ArrayList<>();
+    TaskPlacement taskPlacement = taskPlacement(attempt + nextRelayId);
+    stage
+        .receivers()
+        .forEach(
+            (node, receivers) -> {
+              PhysicalPlan exchange = stage.plan().nodes().toList().get(node);
+              List<TaskOutput> senders =
+                  data.taskOutputs(((MaterializedScan) exchange.input().operator()).outputId());
+              ExchangeRelayPlan.of(
+                      exchange,
+                      senders,
+                      receivers.stream().map(TaskExecution::assignment).toList(),
+                      maxExchangePeers,
+                      taskPlacement)
+                  .ifPresent(
+                      relays -> stages.add(stage.reroute(node, receivers, relays, nextRelayId++)));
+            });
+    return stages;
+  }
+
+  /** Where the attempt's tasks should run, given the current state of the cluster. */
+  public TaskPlacement taskPlacement() {
+    return taskPlacement(attempt);
+  }
+
+  /**
+   * Workers are assigned to copysets anew only when the placement changes, so that all outputs of
+   * one slice stay on one worker.
+   */
+  private TaskPlacement taskPlacement(long seed) {
+    ClusterPlacement placement = data.topology().placement();
+    if (!placement.equals(assignedPlacement)) {
+      assignedPlacement = placement;
+      homeWorkers =
+          new CopysetLoadBalancer(
+              placement, data::isUsable, execution.clusterLoad()::tasksPerCore, attempt);
+    }
+    return new TaskPlacement(data.topology(), homeWorkers, seed);
+  }
+
+  /** Recomputes the lost task outputs of these finished stages. */
+  public void recomputeLostOutputs(Collection<Integer> stageId) throws InterruptedException {
+    data.refresh();
+    complete(
+        stageId.stream().flatMap(id -> data.stage(id).runs().stream()).toList(),
+        run -> run.isAvailable(data));
+  }
+
+  /** Frees a stage's output. If a later stage's output is lost, this one is recomputed too. */
+  public void release(StageExecution stage) {
+    execution.release(stage.taskOutputs());
+    stage.runs().forEach(TaskExecution::release);
+  }
+
+  /**
+   * Frees the outputs that are not {@code needed}, if some worker holds over {@code bytes} of one.
+   * Smaller ones are not worth the messages, and make recovery cheap until the attempt ends.
+   */
+  public void releaseAllBut(Set<Integer> needed, long bytes) {
+    data.stages().stream()
+        .filter(stage -> !needed.contains(stage.id()) && stage.mostBytesOnOneWorker() > bytes)
+        .forEach(this::release);
+  }
+
+  /** What the relays received. Those bytes are sent twice. */
+  public TaskCounters relayed() {
+    return relayed;
+  }
+
+  /** The shuffled bytes of tasks whose work had been done before. */
+  public long repeatedBytes() {
+    return repeatedBytes;
+  }
+
+  /** How many tasks were started more than once, counting each repeat. */
+  public int retries() {
+    return retries;
+  }
+
+  /** How many workers were given a task. */
+  public int workers() {
+    return usedWorkers.size();
+  }
+
+  private void complete(List<TaskExecution> targets, Predicate<TaskExecution> isDone)
+      throws InterruptedException {
+    try {
+      boolean settled = false;
+      while (!targets.stream().allMatch(isDone)) {
+        if (!settled || running.isEmpty()) {
+          launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
+        }
+        Optional<WorkerTaskBatch> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
+        stragglers.sample(running, execution.clusterLoad(), clock.nanos());
+        settled = call.isPresent() ? receive(call.get()) : checkRunningTasks();
+      }
+    } finally {
+      for (WorkerTaskBatch batch : running) {
+        batch.outcomes().cancel(true);
+        batch.tasks().forEach(run -> run.ended(batch.worker()));
+      }
+      running.clear();
+    }
+  }
+
+  /**
+   * The wanted tasks that can start now, plus the earlier tasks that must be run again before the
+   * other wanted ones can start.
+   */
+  private Set<TaskExecution> startable(List<TaskExecution> wanted) {
+    Set<TaskExecution> startable = new LinkedHashSet<>();
+    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
+    Set<TaskExecution> seen = new HashSet<>(wanted);
+    Deque<TaskExecution> open = new ArrayDeque<>(wanted);
+    while (!open.isEmpty()) {
+      TaskExecution run = open.poll();
+      if (run.runners() == 0) {
+        List<TaskExecution> missing = missingInputs(run, lostOf);
+        missing.stream().filter(seen::add).forEach(open::add);
+        if (missing.isEmpty()) {
+          startable.add(run);
+        }
+      }
+    }
+    return startable;
+  }
+
+  private List<TaskExecution> missingInputs(
+      TaskExecution run, Map<Integer, List<TaskExecution>> lostOf) {
+    List<TaskExecution> missing = new ArrayList<>();
+    for (AssignedInput assignedInput : run.assignment().inputs().values()) {
+      missing.addAll(
+          switch (assignedInput) {
+            case AssignedInput.AllSenders(int stageId) ->
+                lostOf.computeIfAbsent(stageId, _ -> lost(data.stage(stageId).runs().stream()));
+            case AssignedInput.LocalOutputs(int stageId, List<Integer> outputs) ->
+                lost(outputs.stream().map(data.stage(stageId).runs()::get));
+            case AssignedInput.AlignedOutputs(int stageId, List<Integer> outputs) ->
+                lost(outputs.stream().map(data.stage(stageId).runs()::get));
+            case AssignedInput.SomeSenders(int stageId, List<Integer> outputs, boolean _) ->
+                lost(outputs.stream().map(data.stage(stageId).runs()::get));
+            case AssignedInput.Files _, AssignedInput.GeneratedRange _ -> List.<TaskExecution>of();
+          });
+    }
+    return missing;
+  }
+
+  private List<TaskExecution> lost(Stream<TaskExecution> runs) {
+    return runs.filter(run -> !run.isAvailable(data)).toList();
+  }
+
+  /**
+   * Sends one message for each stage, scheme and worker. If no worker can take a task, that is an
+   * error only when the task is {@code needed}; a speculative one is simply skipped.
+   */
+  private void launch(Collection<TaskExecution> runs, boolean needed) {
+    record Part(StageExecution stage, Optional<Scheme> cuts) {}
+    TaskPlacement taskPlacement = taskPlacement();
+    Map<WorkerId, Long> load = new HashMap<>();
+    Map<Part, List<TaskExecution>> parts =
+        runs.stream()
+            .collect(
+                Collectors.groupingBy(
+                    run -> new Part(run.stage(), run.assignment().cuts()),
+                    LinkedHashMap::new,
+                    Collectors.toList()));
+    parts.forEach(
+        (part, assignments) -> {
+          Stage stage =
+              messages.stage(part.stage(), part.cuts(), TaskMessageBuilder.exchanges(assignments));
+          Map<WorkerId, List<TaskExecution>> byWorker = new LinkedHashMap<>();
+          for (TaskExecution run : assignments) {
+            Optional<WorkerId> chosen =
+                run.assignment()
+                    .candidateWorkers(data, worker -> load.getOrDefault(worker, 0L))
+                    .filter(run::mayTry)
+                    .findFirst()
+                    .filter(_ -> run.launches() < MOST_LAUNCHES);
+            if (chosen.isPresent()) {
+              load.merge(chosen.get(), 1L, Long::sum);
+              byWorker.computeIfAbsent(chosen.get(), _ -> new ArrayList<>()).add(run);
+            } else if (needed) {
+              throw lastRefusal;
+            }
+          }
+          byWorker.forEach((worker, own) -> send(stage, worker, own, taskPlacement));
+        });
+  }
+
+  private void send(
+      Stage stage, WorkerId worker, List<TaskExecution> runs, TaskPlacement taskPlacement) {
+    List<Task> tasks = runs.stream().map(run -> messages.task(run, worker, taskPlacement)).toList();
+    for (TaskExecution run : runs) {
+      retries += run.launches() > 0 ? 1 : 0;
+      run.started(worker);
+    }
+    WorkerTaskBatch batch =
+        new WorkerTaskBatch(worker, runs, clock.nanos(), execution.run(stage, tasks));
+    running.add(batch);
+    usedWorkers.add(worker);
+    var _ = batch.outcomes().whenComplete((_, _) -> ended.add(batch));
+  }
+
+  /** Records the outcomes of a batch. Returns true if they make no further task ready to start. */
+  private boolean receive(WorkerTaskBatch batch) {
+    if (!running.remove(batch)) {
+      return true;
+    }
+    stragglers.ended(batch, clock.nanos());
+    List<TaskOutcome> outcomes = batch.outcomes().join();
+    boolean settled = true;
+    for (int i = 0; i < outcomes.size(); i++) {
+      TaskExecution run = batch.tasks().get(i);
+      run.ended(batch.worker());
+      settled &= !run.isReported() && outcomes.get(i) instanceof TaskOutcome.Done;
+      switch (outcomes.get(i)) {
+        case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
+        case TaskOutcome.Failed(TaskFault fault) -> handleFault(fault, run, batch.worker());
+      }
+    }
+    return settled;
+  }
+
+  private void accept(TaskExecution run, TaskReport report, WorkerId worker) {
+    if (run.isReported()) {
+      repeatedBytes += report.counters().shuffledBytes();
+    }
+    if (!run.isReported() || (!run.isAvailable(data) && report.files().isEmpty())) {
+      run.accept(report, worker);
+    }
+  }
+
+  private void handleFault(TaskFault fault, TaskExecution run, WorkerId worker) {
+    switch (fault) {
+      case TaskFault.WorkerLost(WorkerId culprit) -> data.markLost(culprit);
+      case TaskFault.BadReplica(FileId file, String reason) -> {
+        data.markDamaged(file, worker);
+        lastRefusal = new WorkersUnavailableException(SqlState.DATA_CORRUPTED, reason);
+      }
+      case TaskFault.Declined(SqlState state, String reason) -> {
+        run.declinedBy(worker);
+        lastRefusal = new WorkersUnavailableException(state, reason);
+      }
+      case TaskFault.JobError(SqlState state, String message) ->
+          throw new StowageException(state, message);
+    }
+  }
+
+  /**
+   * Called while no batch finishes. Abandons the batches of dead workers, and starts speculative
+   * tasks for stragglers.
+   */
+  private boolean checkRunningTasks() {
+    data.refresh();
+    for (WorkerTaskBatch batch : List.copyOf(running)) {
+      if (!data.isUsable(batch.worker())) {
+        running.remove(batch);
+        batch.outcomes().cancel(true);
+        batch.tasks().forEach(run -> run.ended(batch.worker()));
+      }
+    }
+    Map<Integer, List<TaskExecution>> lostOf = new HashMap<>();
+    launch(
+        stragglers.findStragglers(running).stream()
+            .flatMap(batch -> batch.tasks().stream())
+            .filter(
+                run ->
+                    run.runners() == 1
+                        && !run.isAvailable(data)
+                        && missingInputs(run, lostOf).isEmpty())
+            .toList(),
+        false);
+    return false;
+  }
+}

@@ -1,0 +1,109 @@
+package io.stowage.coordinator.dispatch;
+
+import io.stowage.coordinator.taskplanning.AssignedInput;
+import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.WorkerId;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
+/**
+ * Builds the stage and task messages that workers are sent, from the current locations of the
+ * inputs.
+ */
+final class TaskMessageBuilder {
+  private final long attempt;
+  private final AttemptDataTracker data;
+  private int nextTask;
+
+  TaskMessageBuilder(long attempt, AttemptDataTracker data, int firstTask) {
+    this.attempt = attempt;
+    this.data = data;
+    this.nextTask = firstTask;
+  }
+
+  /** The stage message for the tasks that share this scheme and read these exchanges. */
+  Stage stage(StageExecution run, Optional<Scheme> cuts, Map<Integer, Integer> exchanges) {
+    Map<String, Stage.FieldsAndLayout> tables = new HashMap<>();
+    run.plan()
+        .nodes()
+        .forEach(
+            node -> {
+              if (node.operator() instanceof TableScan scan) {
+                Table table = data.manifest(scan.scan().table()).table();
+                tables.put(table.name(), new Stage.FieldsAndLayout(table.fields(), table.layout()));
+              }
+            });
+    Map<Integer, List<TaskOutput>> senders = new HashMap<>();
+    exchanges.forEach(
+        (node, stageId) ->
+            senders.put(
+                node,
+                data.taskOutputs(stageId).stream()
+                    .filter(output -> output.measure().rows() > 0)
+                    .map(TaskOutput::asSender)
+                    .toList()));
+    return new Stage(attempt, run.id(), run.planAsSent(), cuts, tables, senders, run.sampling());
+  }
+
+  Task task(TaskExecution run, WorkerId worker, TaskPlacement taskPlacement) {
+    Map<Integer, TaskInput> sources = new HashMap<>();
+    run.assignment()
+        .inputs()
+        .forEach((node, assignedInput) -> sources.put(node, assignedInput.source(data)));
+    List<WriteDestination> destinations =
+        run.stage().plan().operator() instanceof TableWrite write
+            ? taskPlacement.destinations(
+                write,
+                run.stage().assignments(),
+                run.index(),
+                worker,
+                data::isUsable,
+                isRecomputable(write))
+            : List.of();
+    return new Task(nextTask++, worker, run.assignment().partition(), sources, destinations);
+  }
+
+  /**
+   * Whether a write's rows come from published tables that outlive it. Those of a COPY or of VALUES
+   * do not, and nor do those that replace the table which they were read from.
+   */
+  private boolean isRecomputable(TableWrite write) {
+    return !data.manifests().isEmpty()
+        && data.manifests().stream()
+            .allMatch(
+                input ->
+                    !input.table().name().equals(write.write().table())
+                        && input.files().stream()
+                            .limit(1)
+                            .noneMatch(file -> file.id().attempt() == attempt));
+  }
+
+  /** The id of the materialized output that each exchange of these tasks reads, by node number. */
+  static Map<Integer, Integer> exchanges(Collection<TaskExecution> runs) {
+    Map<Integer, Integer> exchanges = new TreeMap<>();
+    for (TaskExecution run : runs) {
+      run.assignment()
+          .inputs()
+          .forEach(
+              (node, assignedInput) -> {
+                if (assignedInput instanceof AssignedInput.AllSenders(int stageId)) {
+                  exchanges.put(node, stageId);
+                }
+              });
+    }
+    return exchanges;
+  }
+}

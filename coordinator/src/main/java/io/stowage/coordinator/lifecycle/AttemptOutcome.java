@@ -1,0 +1,35 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.coordinator.reply.ResultRowStream;
+import java.util.List;
+import java.util.Optional;
+
+/** How an attempt ended. */
+sealed interface AttemptOutcome {
+  /** This coordinator will make no further attempt. */
+  sealed interface Final extends AttemptOutcome {}
+
+  /**
+   * The catalog has recorded the job's outcome, or another coordinator will record it.
+   *
+   * @param rows the rows that the client gets if the job succeeded
+   */
+  record Recorded(JobRecord job, Optional<ResultRowStream> rows) implements Final {
+    Recorded(JobRecord job) {
+      this(job, Optional.empty());
+    }
+  }
+
+  /** Every stage has succeeded. The job ends when its rows have been read. */
+  record Delivering(ResultRowStream rows) implements Final {}
+
+  /** These tables changed between planning and Begin. */
+  record StalePlan(List<String> tables) implements AttemptOutcome {}
+
+  /** Another job changed the target first. */
+  record WriteConflict(String reason) implements AttemptOutcome {}
+
+  /** Workers died while running the job, so it must wait for its turn to run in isolation. */
+  record NeedsIsolation() implements AttemptOutcome {}
+}

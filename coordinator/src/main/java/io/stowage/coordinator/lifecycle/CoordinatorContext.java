@@ -1,0 +1,102 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.catalogclient.BatchedJobRequests;
+import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.catalogclient.RetryingClusterView;
+import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.statement.PlannedStatement;
+import io.stowage.coordinator.statement.PlanningSnapshot;
+import io.stowage.coordinator.statement.StatementPlanner;
+import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempQuota;
+import io.stowage.model.table.TableManifest;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Map;
+import java.util.Optional;
+
+/** The services that all jobs of one coordinator share. */
+record CoordinatorContext(
+    Catalog catalog,
+    RetryingClusterView clusterView,
+    Map<String, ExecutionEngine> engines,
+    MemoryAdmission memoryAdmission,
+    LargeReadLimiter largeReads,
+    BatchedJobRequests batchedRequests,
+    ReplicaReporter replicaReporter,
+    CancelledJobWatcher cancelledJobs,
+    Duration patience) {
+  JobCatalogClient newJobClient(JobSubmission submission) {
+    return new JobCatalogClient(submission, catalog, batchedRequests, clusterView);
+  }
+
+  PlanningSnapshot snapshot(SqlStatement statement, UserIdentity user, Instant now) {
+    return PlanningSnapshot.read(statement, user, now, catalog, clusterView::topology);
+  }
+
+  PlannedStatement prepare(
+      StatementRequest request,
+      Optional<CopyInputSpool> input,
+      Instant now,
+      OptimizerSettings settings,
+      JobMetricsCollector metrics,
+      LargeReadLimiter.Reader reader) {
+    // A statement that was only skimmed is parsed here.
+    var _ = metrics.planning(request.statement()::reads);
+    StatementPlanner planner =
+        new StatementPlanner(
+            metrics.excludedFromPlanningTime(catalog),
+            snapshot(request.statement(), request.jobSettings().user(), now),
+            settings,
+            reader);
+    return metrics.planning(() -> planner.plan(request, input));
+  }
+
+  /**
+   * The user's quota for temporary files. The admin has no limits, so that needs no catalog read.
+   */
+  TempQuota tempQuotaOf(UserIdentity user) {
+    return user.equals(UserIdentity.ADMIN)
+        ? TempQuota.UNLIMITED
+        : new TempQuota(
+            user.name(),
+            catalog
+                .call(new CatalogQuery.ReadUser(user.name()))
+                .map(found -> found.limit(UserLimit.MAX_TEMP_BYTES))
+                .orElse(0L));
+  }
+
+  ExecutionEngine engine(String engine) {
+    ExecutionEngine chosen = engines.get(engine);
+    if (chosen == null) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "this cluster has no %s engine; SET engine = %s".formatted(engine, JobSettings.NATIVE));
+    }
+    return chosen;
+  }
+
+  AttemptContext attemptContext(
+      ExecutionEngine engine,
+      long attempt,
+      Map<String, TableManifest> inputs,
+      JobMetricsCollector metrics) {
+    return new AttemptContext(attempt, inputs, engine, clusterView::topology, metrics);
+  }
+}

@@ -1,0 +1,237 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.coordinator.admission.AdmissionQueue;
+import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.engine.PoisonJobDetector;
+import io.stowage.coordinator.engine.TempQuotaExecution;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.AttemptResult;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.statement.PlannedStatement;
+import io.stowage.coordinator.statement.StatementRows;
+import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempQuota;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.protocol.engine.ExecutionEngine;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/**
+ * Takes one job from the admission queue to its outcome. Each attempt plans the statement, claims
+ * memory, begins in the catalog, runs the plan, and then commits the output or streams the rows.
+ */
+final class JobLifecycle {
+  private final CoordinatorContext context;
+  private final StatementRequest request;
+  private final Optional<CopyInputSpool> input;
+  private final JobCatalogClient jobClient;
+  private final StatementCancellation cancellation;
+  private final Instant now;
+  private final Runnable onDoubt;
+  private final JobMetricsCollector metrics;
+  private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
+
+  /** Whether a {@link ResultDelivery} has taken the job over, and will end it. */
+  private boolean delivering;
+
+  /** {@code onDoubt} is called if the job is left unfinished because the catalog is unreachable. */
+  JobLifecycle(
+      CoordinatorContext context,
+      StatementRequest request,
+      Optional<CopyInputSpool> input,
+      JobCatalogClient jobClient,
+      StatementCancellation cancellation,
+      Instant now,
+      Runnable onDoubt) {
+    this.onDoubt = onDoubt;
+    this.context = context;
+    this.request = request;
+    this.input = input;
+    this.jobClient = jobClient;
+    this.cancellation = cancellation;
+    this.now = now;
+    this.metrics = new JobMetricsCollector(System::nanoTime, request.parsing());
+  }
+
+  /**
+   * Waits for admission and runs the job. The ticket is released before the client reads any rows.
+   */
+  AttemptOutcome.Final runWhenAdmitted(AdmissionQueue.Ticket ticket) {
+    context.cancelledJobs().watch(jobClient, cancellation);
+    try (ticket) {
+      if (!ticket.mayRun()) {
+        Optional<JobRecord> first =
+            ticket.isFarBack() ? jobClient.submitBatched() : jobClient.submit();
+        if (first.isPresent()) {
+          return new AttemptOutcome.Recorded(first.get());
+        }
+        cancellation.during(ticket::await);
+      }
+      metrics.admitted();
+      return new JobRetryLoop(request, context.patience(), metrics, cancellation)
+          .run(this::attempt);
+    } catch (CatalogUnreachableException e) {
+      onDoubt.run();
+      throw e;
+    } catch (StowageException e) {
+      return fail(e);
+    } finally {
+      if (!delivering) {
+        context.cancelledJobs().forget(jobClient);
+      }
+    }
+  }
+
+  /**
+   * Records the error and throws it. If the job already has another outcome, returns that instead.
+   */
+  AttemptOutcome.Final fail(StowageException error) {
+    StowageException definite = asDefiniteFailure(error);
+    JobRecord job = end(() -> jobClient.abort(definite, metrics.total(0, 0)));
+    if (job.failure().equals(Optional.of(JobFailure.of(definite)))) {
+      throw definite;
+    }
+    return new AttemptOutcome.Recorded(job);
+  }
+
+  /**
+   * Changes the SQLSTATE of an error that clients would take for an unknown outcome, such as a
+   * broken connection to a worker, since this job is known to have published nothing.
+   */
+  static StowageException asDefiniteFailure(StowageException error) {
+    boolean soundsUnknown = error.state().code().matches("08...|57P0.|40003");
+    return soundsUnknown
+        ? new StowageException(
+            SqlState.IO_ERROR, error.getMessage() + "; nothing was published", error)
+        : error;
+  }
+
+  private AttemptOutcome attempt(OptimizerSettings settings) {
+    try (LargeReadLimiter.Reader reader = context.largeReads().newReader()) {
+      return attempt(settings, reader);
+    }
+  }
+
+  private AttemptOutcome attempt(OptimizerSettings settings, LargeReadLimiter.Reader reader) {
+    if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
+      Optional<JobRecord> settled = jobClient.awaitIsolation(cancellation);
+      if (settled.isPresent()) {
+        return new AttemptOutcome.Recorded(settled.get());
+      }
+      poisonDetector.noteIsolation();
+    }
+    PlannedStatement planned;
+    try {
+      planned =
+          cancellation.polled(
+              () -> context.prepare(request, input, now, settings, metrics, reader));
+    } catch (WorkersUnavailableException e) {
+      // Record the job before it waits for workers: its key may have an outcome already.
+      return new AttemptOutcome.Recorded(jobClient.submit().orElseThrow(() -> e));
+    }
+    // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
+    try (MemoryAdmission.MemoryClaim memory =
+        jobClient.hasBegun()
+            ? context.memoryAdmission().claimWithoutWaiting(planned.memoryEstimate())
+            : context.memoryAdmission().claim(planned.memoryEstimate())) {
+      if (!memory.isGranted()) {
+        Optional<JobRecord> first = jobClient.submit();
+        if (first.isPresent()) {
+          return new AttemptOutcome.Recorded(first.get());
+        }
+        metrics.queueing(() -> cancellation.during(memory::await));
+      }
+      return begin(planned);
+    }
+  }
+
+  private AttemptOutcome begin(PlannedStatement planned) {
+    return switch (jobClient.begin(planned.intent())) {
+      case BeginReply.Begun begun -> run(planned, begun);
+      case BeginReply.Stale(List<String> tables) -> new AttemptOutcome.StalePlan(tables);
+      case BeginReply.Superseded(JobRecord job) -> new AttemptOutcome.Recorded(job);
+    };
+  }
+
+  private AttemptOutcome run(PlannedStatement planned, BeginReply.Begun begun) {
+    var _ = context.clusterView().topology(begun.topologyVersion());
+    TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
+    ExecutionEngine engine =
+        TempQuotaExecution.engine(context.engine(request.jobSettings().engine()), () -> quota);
+    AttemptContext attemptContext =
+        context.attemptContext(
+            poisonDetector.watching(engine, context.clusterView()::topology),
+            begun.attempt(),
+            begun.inputs(),
+            metrics);
+    try {
+      AttemptResult result =
+          cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));
+      if (result.change().isPresent()) {
+        return new OutputCommitter(context, jobClient, attemptContext, metrics, cancellation)
+            .publish(result.change().get(), ResultDelivery.inMemoryRows(result.answer()));
+      }
+      if (result.answer() instanceof StatementRows.None) {
+        return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
+      }
+      delivering = true;
+      return new AttemptOutcome.Delivering(
+          new ResultDelivery(
+              request.statement(), result.answer(), attemptContext, cancellation, this::delivered));
+    } catch (WorkersUnavailableException e) {
+      if (poisonDetector.crashedInIsolation()) {
+        jobClient.reportCrash(begun.attempt());
+      }
+      if (poisonDetector.endAttempt()) {
+        return new AttemptOutcome.NeedsIsolation();
+      }
+      throw e;
+    } finally {
+      context.replicaReporter().damaged(attemptContext);
+      if (!delivering) {
+        attemptContext.close();
+      }
+    }
+  }
+
+  private JobRecord end(Supplier<JobRecord> command) {
+    try {
+      return command.get();
+    } catch (CatalogUnreachableException e) {
+      onDoubt.run();
+      throw e;
+    }
+  }
+
+  private void delivered(ResultDelivery.DeliveryOutcome sent) {
+    context.cancelledJobs().forget(jobClient);
+    JobMetrics jobMetrics = metrics.total(sent.rows(), sent.bytes());
+    JobRecord job =
+        end(
+            () ->
+                sent.failure()
+                    .map(error -> jobClient.abort(error, jobMetrics))
+                    .orElseGet(() -> jobClient.finish(jobMetrics)));
+    // The rows are right even if the job was taken over while they were sent.
+    job.failure()
+        .filter(failure -> failure.state() == SqlState.QUERY_CANCELED)
+        .ifPresent(
+            failure -> {
+              throw failure.toException();
+            });
+  }
+}

@@ -1,0 +1,198 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredCoordinator;
+import io.stowage.catalog.request.JobCommand;
+import io.stowage.coordinator.admission.AdmissionQueue;
+import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+
+/**
+ * Finishes the jobs that no client thread is running: those of dead coordinators, and this
+ * coordinator's own jobs whose outcome was left in doubt while the catalog was unreachable.
+ */
+final class JobRecovery implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(JobRecovery.class.getName());
+
+  /** Adopted jobs run outside the queue, so only a few at a time. */
+  private static final int MOST_ADOPTED = 16;
+
+  private static final int MOST_IN_DOUBT = 10_000;
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /**
+   * One takeover of a job. This coordinator may adopt the job again under a new incarnation while
+   * the earlier adoption is still running.
+   */
+  private record Adoption(long job, CoordinatorId newOwner) {}
+
+  private final CoordinatorContext context;
+  private final AdmissionQueue queue;
+  private final ExecutorService threads =
+      Executors.newThreadPerTaskExecutor(Thread.ofVirtual().name("recovery").factory());
+  private final Set<Adoption> adopted = ConcurrentHashMap.newKeySet();
+  private final Semaphore inDoubt = new Semaphore(MOST_IN_DOUBT);
+  private final Semaphore resuming = new Semaphore(MOST_ADOPTED);
+
+  /** The list of coordinators at the last time when no orphaned job was left. */
+  private List<RegisteredCoordinator> cleared = List.of();
+
+  JobRecovery(CoordinatorContext context, AdmissionQueue queue) {
+    this.context = context;
+    this.queue = queue;
+  }
+
+  /**
+   * Takes over the jobs of dead coordinators. It writes to the log only after a coordinator has
+   * come or gone, and only until no orphans are left.
+   */
+  void adoptOrphans() {
+    List<RegisteredCoordinator> coordinators = context.clusterView().topology().coordinators();
+    int room = MOST_ADOPTED - adopted.size();
+    CoordinatorId self = context.clusterView().self();
+    if (coordinators.equals(cleared)
+        || room <= 0
+        || coordinators.stream().noneMatch(node -> node.alive() && node.id().equals(self))) {
+      return;
+    }
+    int taken = 0;
+    for (JobRecord job : context.catalog().call(new JobCommand.TakeOver(self, room))) {
+      Adoption adoption = new Adoption(job.id(), self);
+      if (adopted.add(adoption)) {
+        taken++;
+        JobCatalogClient jobClient = context.newJobClient(job.submission());
+        jobClient.adopt(job);
+        retryUntilRecorded(
+            () -> resume(job.submission(), jobClient, Instant.ofEpochMilli(job.submittedAt())),
+            () -> adopted.remove(adoption));
+      }
+    }
+    cleared = taken < room ? coordinators : cleared;
+  }
+
+  /**
+   * Resolves a job whose client was told that its outcome is unknown: one with a key runs on, and
+   * any other is cancelled.
+   */
+  void resolveInDoubt(JobSubmission submission, JobCatalogClient jobClient, Instant now) {
+    if (submission.key().isPresent()) {
+      finishInBackground(jobClient, () -> resume(submission, jobClient, now));
+    } else {
+      end(
+          jobClient,
+          new StowageException(
+              SqlState.QUERY_CANCELED,
+              "the job was cancelled because it had no key, and its client was told that the catalog is unreachable"));
+    }
+  }
+
+  /** Records a failure as soon as the catalog answers again. */
+  void end(JobCatalogClient jobClient, StowageException reason) {
+    finishInBackground(jobClient, () -> jobClient.abort(reason, JobMetrics.NONE));
+  }
+
+  private void finishInBackground(JobCatalogClient jobClient, Runnable work) {
+    if (!jobClient.wasSent() || threads.isShutdown()) {
+      return;
+    }
+    if (!inDoubt.tryAcquire()) {
+      LOGGER.log(
+          System.Logger.Level.WARNING,
+          "too many jobs are in doubt; one stays unfinished until this coordinator restarts");
+      return;
+    }
+    retryUntilRecorded(work, inDoubt::release);
+  }
+
+  /**
+   * Runs a write to its end. Any other job fails, because it needs a client that is no longer
+   * there.
+   */
+  private void resume(JobSubmission submission, JobCatalogClient jobClient, Instant now) {
+    Optional<StatementRequest> order = selfContained(submission);
+    if (order.isEmpty()) {
+      jobClient.abort(
+          new StowageException(
+              SqlState.IO_ERROR,
+              "the job was interrupted, and its input, its result or its very long statement was lost with its connection; send it again under a new key"),
+          JobMetrics.NONE);
+      return;
+    }
+    resuming.acquireUninterruptibly();
+    try {
+      JobLifecycle lifecycle =
+          new JobLifecycle(
+              context,
+              order.get(),
+              Optional.empty(),
+              jobClient,
+              new StatementCancellation(),
+              now,
+              () -> {});
+      if (lifecycle.runWhenAdmitted(queue.readmit(submission.user()))
+          instanceof AttemptOutcome.Delivering(ResultRowStream unwanted)) {
+        unwanted.close();
+      }
+    } finally {
+      resuming.release();
+    }
+  }
+
+  private static Optional<StatementRequest> selfContained(JobSubmission submission) {
+    return submission
+        .target()
+        .filter(_ -> !submission.abridged())
+        .map(_ -> JobSubmissionCodec.requestOf(submission))
+        .filter(request -> request.input().isEmpty());
+  }
+
+  /** Retries for as long as the catalog is unreachable, because nobody else will end the job. */
+  private void retryUntilRecorded(Runnable work, Runnable afterwards) {
+    threads.execute(
+        () -> {
+          try {
+            while (!ends(work)) {
+              Thread.sleep(PAUSE);
+            }
+          } catch (InterruptedException _) {
+            // The coordinator is shutting down, and another will take the job over.
+          } finally {
+            afterwards.run();
+          }
+        });
+  }
+
+  private boolean ends(Runnable work) {
+    try {
+      work.run();
+    } catch (CatalogUnreachableException _) {
+      return threads.isShutdown();
+    } catch (StowageException _) {
+      // The failure is the job's outcome, and has been recorded.
+    }
+    return true;
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}

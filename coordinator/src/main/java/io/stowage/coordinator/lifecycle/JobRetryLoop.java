@@ -1,0 +1,127 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.PlannerMode;
+import java.time.Duration;
+import java.util.List;
+import java.util.function.Function;
+
+/** Decides whether a job is tried again, when, and with what settings. */
+final class JobRetryLoop {
+  private static final System.Logger LOGGER = System.getLogger(JobRetryLoop.class.getName());
+
+  /**
+   * A race is lost only to a job that was published, so the system makes progress and a retry needs
+   * no pause.
+   */
+  private static final int MOST_LOST_RACES = 64;
+
+  private static final int STALE_PLANS_BEFORE_DISTRUST = 2;
+  private static final Duration FIRST_PAUSE = Duration.ofMillis(100);
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(2);
+
+  private final StatementRequest request;
+  private final JobMetricsCollector metrics;
+  private final StatementCancellation cancellation;
+  private final RetryBackoff outage;
+  private OptimizerSettings settings;
+  private int lostRaces;
+  private int stalePlans;
+
+  JobRetryLoop(
+      StatementRequest request,
+      Duration patience,
+      JobMetricsCollector metrics,
+      StatementCancellation cancellation) {
+    this.request = request;
+    this.metrics = metrics;
+    this.cancellation = cancellation;
+    this.outage = new RetryBackoff(FIRST_PAUSE, LONGEST_PAUSE, patience);
+    this.settings = request.jobSettings().optimizerSettings();
+  }
+
+  /** Makes attempts until one has a final outcome, or throws the reason for giving up. */
+  AttemptOutcome.Final run(Function<OptimizerSettings, AttemptOutcome> attempt) {
+    while (true) {
+      cancellation.check();
+      try {
+        switch (attempt.apply(settings)) {
+          case AttemptOutcome.Final last -> {
+            return last;
+          }
+          case AttemptOutcome.StalePlan(List<String> tables) -> replan(tables);
+          case AttemptOutcome.NeedsIsolation _ -> metrics.retried();
+          case AttemptOutcome.WriteConflict(String reason) -> {
+            loseRace(reason);
+            metrics.retried();
+          }
+        }
+      } catch (WorkersUnavailableException e) {
+        if (!outage.pauseUnlessExhausted(cancellation)) {
+          throw e;
+        }
+        metrics.retried();
+      } catch (StowageException e) {
+        if (e.state() != SqlState.INTERNAL_ERROR) {
+          throw e;
+        }
+        fallBack(e);
+      } catch (StackOverflowError e) {
+        throw new StowageException(
+            SqlState.STATEMENT_TOO_COMPLEX,
+            "the statement is nested too deeply to plan; break it into several jobs",
+            e);
+      } catch (OutOfMemoryError e) {
+        throw new StowageException(
+            SqlState.OUT_OF_MEMORY,
+            "the coordinator ran out of memory; try again, or give it a larger heap",
+            e);
+      } catch (RuntimeException | AssertionError e) {
+        fallBack(
+            new StowageException(
+                SqlState.INTERNAL_ERROR,
+                "a fault in Stowage stopped the job, and is in the coordinator's log: " + e,
+                e));
+      }
+    }
+  }
+
+  private void replan(List<String> tables) {
+    loseRace("%s changed after the job was planned".formatted(String.join(" and ", tables)));
+    metrics.replanned();
+    if (++stalePlans >= STALE_PLANS_BEFORE_DISTRUST) {
+      settings = settings.distrustingContents();
+    }
+  }
+
+  private void loseRace(String reason) {
+    if (++lostRaces > MOST_LOST_RACES) {
+      throw new StowageException(
+          SqlState.SERIALIZATION_FAILURE,
+          "%s, and the job has now lost %d races with other writers; send it again when its tables change less often"
+              .formatted(reason, MOST_LOST_RACES));
+    }
+  }
+
+  /**
+   * Handles an internal error, such as a plan that the checker rejects, by retrying with the naive
+   * plan, which relies on the fewest optimizations.
+   */
+  private void fallBack(StowageException fault) {
+    LOGGER.log(
+        System.Logger.Level.ERROR,
+        "BUG with planner %s in: %s".formatted(settings.planner(), request.statement().text()),
+        fault);
+    if (settings.planner() == PlannerMode.NAIVE) {
+      throw fault;
+    }
+    settings = settings.with(PlannerMode.NAIVE);
+    metrics.fellBack("the naive plan was run after an internal error: " + fault.getMessage());
+  }
+}

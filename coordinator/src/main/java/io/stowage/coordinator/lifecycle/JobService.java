@@ -1,0 +1,307 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.admission.AdmissionCapacity;
+import io.stowage.coordinator.admission.AdmissionQueue;
+import io.stowage.coordinator.admission.JobDemand;
+import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.catalogclient.BatchedJobRequests;
+import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
+import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.catalogclient.RetryingCatalog;
+import io.stowage.coordinator.catalogclient.RetryingClusterView;
+import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.JobSubmissionCodec;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.statement.StatementRows;
+import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.model.type.DataType;
+import io.stowage.protocol.disk.DiskCapacity;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.CopyOptions;
+import io.stowage.sql.statement.SqlStatement;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * A coordinator's entry point for statements. It turns each request into a job, and the job's
+ * outcome into a reply.
+ */
+public final class JobService implements StatementExecutor, AutoCloseable {
+  private static final int MOST_LOOKUPS = 8;
+  private static final int MOST_WAITING_LOOKUPS = 1000;
+  private static final Duration LARGE_READ_PATIENCE = Duration.ofMinutes(1);
+
+  private final RetryingCatalog catalog;
+  private final CoordinatorContext context;
+  private final Path spools;
+  private final TempSpaceTracker tempSpace;
+  private final AdmissionQueue queue;
+  private final AdmissionQueue lookups =
+      new AdmissionQueue(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
+  private final JobRecovery recovery;
+
+  /** The keys of {@code engines} are the names that {@code SET engine} takes. */
+  public JobService(
+      Catalog catalog,
+      ClusterView view,
+      Map<String, ExecutionEngine> engines,
+      JobServiceOptions options) {
+    RetryingClusterView clusterView = new RetryingClusterView(view);
+    AdmissionCapacity capacity = AdmissionCapacity.of(clusterView.topology());
+    this.catalog = new RetryingCatalog(catalog);
+    this.context =
+        new CoordinatorContext(
+            this.catalog,
+            clusterView,
+            Map.copyOf(engines),
+            new MemoryAdmission(capacity),
+            new LargeReadLimiter(LARGE_READ_PATIENCE),
+            new BatchedJobRequests(this.catalog),
+            new ReplicaReporter(this.catalog),
+            new CancelledJobWatcher(this.catalog),
+            options.patience());
+    this.spools = options.spools();
+    this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
+    this.queue = new AdmissionQueue(capacity.jobs(), options.maxQueued(), System::nanoTime);
+    this.recovery = new JobRecovery(context, queue);
+    CopyInputSpool.deleteLeftovers(spools);
+  }
+
+  /**
+   * Adjusts admission to the topology and the other coordinators' load, takes over orphaned jobs,
+   * and stops cancelled ones. One thread must call this a few times a second.
+   */
+  public void tick() {
+    ClusterTopology topology = context.clusterView().topology();
+    JobDemand demand =
+        topology.liveCoordinators().size() > 1 && !queue.isIdle()
+            ? new JobDemand(catalog.call(new CatalogQuery.CountJobs()))
+            : JobDemand.NONE;
+    AdmissionCapacity capacity =
+        AdmissionCapacity.of(topology, demand, context.clusterView().self().name());
+    queue.resize(capacity.jobs(), demand);
+    context.memoryAdmission().resize(capacity);
+    recovery.adoptOrphans();
+    context.cancelledJobs().tick();
+  }
+
+  @Override
+  public StatementDescription describe(
+      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared) {
+    SqlStatement subject =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    boolean needsBinding =
+        statement instanceof SqlStatement.Select
+            || (subject instanceof SqlStatement.Planned planned
+                && planned.parameters() + declared.size() > 0);
+    StatementDescription bound =
+        needsBinding
+            ? context
+                .snapshot(statement, user, Instant.now())
+                .binder()
+                .describe(statement, declared)
+            : new StatementDescription(List.of(), Optional.empty());
+    return statement instanceof SqlStatement.Explain
+        ? new StatementDescription(bound.parameters(), Optional.of(StatementRows.PLAN_FIELDS))
+        : bound;
+  }
+
+  @Override
+  public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
+    if (request.statement() instanceof SqlStatement.Administer administer) {
+      return runAccessCommand(request, administer.decree(), cancellation);
+    }
+    if (!StatementRequest.isJob(request.statement())) {
+      try (AdmissionQueue.Ticket ticket = lookups.enter(request.jobSettings().user().name())) {
+        cancellation.during(ticket::await);
+        return ReplyBuilder.of(
+            request.statement(),
+            new SystemTableQuery(
+                    context,
+                    request,
+                    cancellation,
+                    Instant.now(),
+                    new JobMetricsCollector(System::nanoTime, request.parsing()))
+                .run());
+      }
+    }
+    return request
+        .input()
+        .map(options -> startCopyIn(request, options, cancellation))
+        .orElseGet(() -> admit(request, Optional.empty(), cancellation));
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return queue.isCrowded();
+  }
+
+  @Override
+  public void recordFailure(JobSettings jobSettings, String text, StowageException failure) {
+    record(JobSubmissionCodec.of(jobSettings, text, context.clusterView().self()), failure);
+  }
+
+  /**
+   * An access command needs no worker and skips the queue, so CANCEL JOB works however full the
+   * queue is.
+   */
+  private StatementReply runAccessCommand(
+      StatementRequest request, AccessCommand command, StatementCancellation cancellation) {
+    JobCatalogClient jobClient =
+        context.newJobClient(JobSubmissionCodec.of(request, context.clusterView().self()));
+    return ReplyBuilder.of(
+        request.statement(),
+        new AttemptOutcome.Recorded(
+            jobClient.await(jobClient.runAccessCommand(command), cancellation)));
+  }
+
+  private StatementReply admit(
+      StatementRequest request,
+      Optional<CopyInputSpool> input,
+      StatementCancellation cancellation) {
+    return runToOutcome(
+        request,
+        input,
+        cancellation,
+        lifecycle -> {
+          AdmissionQueue.Ticket ticket;
+          try {
+            ticket = queue.enter(request.jobSettings().user().name());
+          } catch (StowageException refusal) {
+            return lifecycle.fail(refusal);
+          }
+          return lifecycle.runWhenAdmitted(ticket);
+        });
+  }
+
+  /** Runs a job and waits for its outcome, even if another coordinator decides that. */
+  private StatementReply runToOutcome(
+      StatementRequest request,
+      Optional<CopyInputSpool> input,
+      StatementCancellation cancellation,
+      Function<JobLifecycle, AttemptOutcome.Final> runJob) {
+    Instant now = Instant.now();
+    JobSubmission submission =
+        JobSubmissionCodec.of(
+            request, input.flatMap(CopyInputSpool::digest), context.clusterView().self());
+    JobCatalogClient jobClient = context.newJobClient(submission);
+    AttemptOutcome.Final last =
+        runJob.apply(
+            new JobLifecycle(
+                context,
+                request,
+                input,
+                jobClient,
+                cancellation,
+                now,
+                () -> recovery.resolveInDoubt(submission, jobClient, now)));
+    return ReplyBuilder.of(
+        request.statement(),
+        last instanceof AttemptOutcome.Recorded(JobRecord job, Optional<ResultRowStream> rows)
+            ? new AttemptOutcome.Recorded(jobClient.await(job, cancellation), rows)
+            : last);
+  }
+
+  private StatementReply startCopyIn(
+      StatementRequest request, CopyOptions options, StatementCancellation cancellation) {
+    try {
+      int columns =
+          context
+              .snapshot(request.statement(), request.jobSettings().user(), Instant.now())
+              .inputFields(request.statement())
+              .size();
+      return receive(request, options, columns, cancellation);
+    } catch (CatalogUnreachableException e) {
+      throw e;
+    } catch (StowageException e) {
+      return failBeforeInput(request, options, e, cancellation);
+    }
+  }
+
+  /**
+   * Fails a COPY before its input is read. However, its key may belong to an earlier COPY that
+   * succeeded before the table was dropped. Only the rows can tell whether this one repeats that
+   * one, so in that case the input is read after all.
+   */
+  private StatementReply failBeforeInput(
+      StatementRequest request,
+      CopyOptions options,
+      StowageException failure,
+      StatementCancellation cancellation) {
+    try {
+      return runToOutcome(
+          request, Optional.empty(), cancellation, lifecycle -> lifecycle.fail(failure));
+    } catch (StowageException e) {
+      if (e.state() != SqlState.INVALID_PARAMETER_VALUE || failure.state() == e.state()) {
+        throw e;
+      }
+      return receive(request, options, 0, cancellation);
+    }
+  }
+
+  private StatementReply receive(
+      StatementRequest request,
+      CopyOptions options,
+      int columns,
+      StatementCancellation cancellation) {
+    return new StatementReply.CopyIn(
+        columns,
+        new CopyInReceiver(
+            new CopyInputSpool(
+                spools,
+                options,
+                tempSpace.accountFor(context.tempQuotaOf(request.jobSettings().user()))),
+            cancellation,
+            spool -> ((StatementReply.Done) admit(request, Optional.of(spool), cancellation)).tag(),
+            failure ->
+                record(
+                    JobSubmissionCodec.of(request.withoutKey(), context.clusterView().self()),
+                    failure)));
+  }
+
+  /** Records a failed job if possible. The client gets the original failure either way. */
+  private void record(JobSubmission submission, StowageException failure) {
+    JobCatalogClient jobClient = context.newJobClient(submission);
+    try {
+      jobClient.abort(failure, JobMetrics.NONE);
+    } catch (CatalogUnreachableException _) {
+      recovery.end(jobClient, failure);
+    } catch (StowageException _) {
+      // The catalog would not take the job, as when its key belongs to another statement.
+    }
+  }
+
+  /** Leaves unfinished jobs to other coordinators, or to this one's next start. */
+  @Override
+  public void close() {
+    catalog.shutDown();
+    context.batchedRequests().close();
+    recovery.close();
+    context.replicaReporter().close();
+  }
+}

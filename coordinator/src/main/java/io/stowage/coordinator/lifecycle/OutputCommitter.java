@@ -1,0 +1,185 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.coordinator.catalogclient.JobCatalogClient;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.statement.StatementRows;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ResultRowFormat;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Commits an attempt's output. If the catalog finds files with too few live replicas, it copies
+ * them again and retries the commit.
+ */
+record OutputCommitter(
+    CoordinatorContext context,
+    JobCatalogClient jobClient,
+    AttemptContext attemptContext,
+    JobMetricsCollector metrics,
+    StatementCancellation cancellation) {
+  private static final int MOST_RECOPIES = 3;
+  private static final Duration COPY_TIME = Duration.ofMinutes(1);
+  private static final Duration REPLICATION_TIME = Duration.ofSeconds(5);
+  private static final Duration FIRST_DEFERRAL = Duration.ofMillis(10);
+  private static final Duration LONGEST_DEFERRAL = Duration.ofSeconds(1);
+  private static final Duration DEFERRAL_TIME = Duration.ofHours(1);
+
+  AttemptOutcome publish(TableChange written, Optional<StatementRows.InMemory> answer) {
+    boolean replicated =
+        written
+            .targetLayout()
+            .filter(layout -> layout.partitioning() instanceof TablePartitioning.Replicated)
+            .isPresent();
+    TableChange change = replicated ? awaitAllReplicas(written) : written;
+    RetryBackoff deferrals = new RetryBackoff(FIRST_DEFERRAL, LONGEST_DEFERRAL, DEFERRAL_TIME);
+    int recopies = 0;
+    while (true) {
+      cancellation.check();
+      switch (jobClient.commit(attemptContext.attempt(), change, finalMetrics(answer))) {
+        case CommitReply.Published(JobRecord job) -> {
+          context.replicaReporter().awaitLateCopies(attemptContext, change.files());
+          return new AttemptOutcome.Recorded(
+              job, answer.map(rows -> ResultRowStream.of(rows.fields(), rows.rows())));
+        }
+        case CommitReply.Fenced(JobRecord job) -> {
+          return new AttemptOutcome.Recorded(job);
+        }
+        case CommitReply.Conflict(String reason) -> {
+          return new AttemptOutcome.WriteConflict(reason);
+        }
+        case CommitReply.TooFewReplicas(List<FileId> files) -> {
+          if (++recopies > MOST_RECOPIES) {
+            throw new WorkersUnavailableException(
+                SqlState.INSUFFICIENT_RESOURCES,
+                "the output could not be kept on two machines; try again when more workers are up");
+          }
+          change = copiedAgain(change, Set.copyOf(files));
+        }
+        case CommitReply.Deferred(long senior) -> {
+          if (!deferrals.pauseUnlessExhausted(cancellation)) {
+            throw new StowageException(
+                SqlState.SERIALIZATION_FAILURE,
+                "job %d is still changing the same table; send this one again when it has ended"
+                    .formatted(senior));
+          }
+        }
+      }
+    }
+  }
+
+  private JobMetrics finalMetrics(Optional<StatementRows.InMemory> answer) {
+    long bytes =
+        answer.stream()
+            .flatMap(
+                rows -> RowPageCodec.encode(rows.fields(), rows.rows(), ResultRowFormat.VALUES))
+            .mapToLong(page -> page.values().size())
+            .sum();
+    return metrics.total(metrics.total().outputRows(), bytes);
+  }
+
+  /** Waits a little for every worker's copy, so that the next job finds the table in place. */
+  private TableChange awaitAllReplicas(TableChange change) {
+    Map<FileId, DataFile> copied = new HashMap<>();
+    await(attemptContext.execution().finishCopies(), List.of(), REPLICATION_TIME)
+        .forEach(file -> copied.put(file.id(), file));
+    return change.withFiles(
+        change.files().stream().map(file -> copied.getOrDefault(file.id(), file)).toList());
+  }
+
+  private TableChange copiedAgain(TableChange change, Set<FileId> unsafe) {
+    ClusterTopology topology = context.clusterView().refresh();
+    List<CompletableFuture<DataFile>> files =
+        change.files().stream()
+            .map(
+                file ->
+                    unsafe.contains(file.id())
+                        ? copy(file, topology)
+                            .completeOnTimeout(file, COPY_TIME.toMillis(), TimeUnit.MILLISECONDS)
+                        : CompletableFuture.completedFuture(file))
+            .toList();
+    return change.withFiles(
+        IntStream.range(0, files.size())
+            .mapToObj(i -> await(files.get(i), change.files().get(i), COPY_TIME))
+            .toList());
+  }
+
+  /**
+   * Brings a file back to its full number of replicas. The catalog accepts a replica only from a
+   * worker whose incarnation is older than the attempt.
+   */
+  private CompletableFuture<DataFile> copy(DataFile file, ClusterTopology topology) {
+    Predicate<WorkerId> isTrusted =
+        id ->
+            topology
+                .worker(id)
+                .filter(
+                    worker -> worker.serves() && worker.incarnation() < attemptContext.attempt())
+                .isPresent();
+    List<WorkerId> sound = file.holders().stream().filter(isTrusted).toList();
+    WorkerId source =
+        Stream.concat(sound.stream(), file.holders().stream().filter(topology::serves))
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new WorkersUnavailableException(
+                        SqlState.INSUFFICIENT_RESOURCES,
+                        "every worker that had written file %s is down; try again"
+                            .formatted(file.id())));
+    List<WorkerId> targets =
+        topology.spares(sound, topology.workers().size()).stream()
+            .filter(isTrusted)
+            .limit(Math.max(1, Copyset.COPIES - sound.size()))
+            .toList();
+    CompletableFuture<DataFile> result = CompletableFuture.completedFuture(file);
+    for (WorkerId target : targets) {
+      result =
+          result.thenCombine(
+              attemptContext.execution().copy(file, source, target),
+              (held, copied) ->
+                  copied
+                      ? held.heldBy(
+                          Stream.concat(held.holders().stream(), Stream.of(target)).toList())
+                      : held);
+    }
+    return result;
+  }
+
+  private <T> T await(CompletableFuture<T> future, T otherwise, Duration patience) {
+    return cancellation.during(
+        () -> {
+          try {
+            return future.get(patience.toMillis(), TimeUnit.MILLISECONDS);
+          } catch (ExecutionException | TimeoutException _) {
+            return otherwise;
+          }
+        });
+  }
+}

@@ -1,0 +1,147 @@
+package io.stowage.coordinator.lifecycle;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Tells the catalog, in the background, about replicas that attempts made after publishing or found
+ * damaged. Reports that arrive together share a log entry. A lost report is harmless, because
+ * repair finds the same facts later.
+ */
+final class ReplicaReporter implements AutoCloseable {
+  private static final System.Logger LOGGER = System.getLogger(ReplicaReporter.class.getName());
+  private static final int MOST_WAITING = 1024;
+  private static final int MOST_IN_ONE_ENTRY = 64;
+
+  /**
+   * The pause after each log entry, so that a busy coordinator adds a few a second and not one for
+   * each job.
+   */
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  private record Report(List<ReplicaReport> added, List<ReplicaReport> damaged) {}
+
+  private final Catalog catalog;
+  private final BlockingQueue<Report> waiting = new ArrayBlockingQueue<>(MOST_WAITING);
+  private final Thread sender;
+
+  ReplicaReporter(Catalog catalog) {
+    this.catalog = catalog;
+    this.sender = Thread.ofVirtual().name("copy-reports").start(this::send);
+  }
+
+  /**
+   * Reports the further replicas of these published files once the copies in flight have finished.
+   */
+  void awaitLateCopies(AttemptContext attemptContext, List<DataFile> published) {
+    Map<FileId, List<WorkerId>> known =
+        published.stream().collect(Collectors.toMap(DataFile::id, DataFile::holders));
+    var _ =
+        attemptContext
+            .execution()
+            .finishCopies()
+            .thenAccept(
+                files -> {
+                  Stream<AttemptDataTracker.FileReplica> late =
+                      files.stream()
+                          .flatMap(
+                              file ->
+                                  file.holders().stream()
+                                      .filter(
+                                          holder ->
+                                              !known
+                                                  .getOrDefault(file.id(), file.holders())
+                                                  .contains(holder))
+                                      .map(
+                                          holder ->
+                                              new AttemptDataTracker.FileReplica(
+                                                  file.id(), holder)));
+                  offer(new Report(byWorker(late, attemptContext), List.of()));
+                });
+  }
+
+  void damaged(AttemptContext attemptContext) {
+    offer(new Report(List.of(), byWorker(attemptContext.damaged().stream(), attemptContext)));
+  }
+
+  private void offer(Report report) {
+    if (!report.added().isEmpty() || !report.damaged().isEmpty()) {
+      var _ = waiting.offer(report);
+    }
+  }
+
+  /**
+   * Groups replicas by worker. It uses the incarnations that the attempt began with, since it knows
+   * nothing about later ones.
+   */
+  private static List<ReplicaReport> byWorker(
+      Stream<AttemptDataTracker.FileReplica> copies, AttemptContext attemptContext) {
+    return copies
+        .collect(
+            Collectors.groupingBy(
+                AttemptDataTracker.FileReplica::worker,
+                Collectors.mapping(AttemptDataTracker.FileReplica::file, Collectors.toList())))
+        .entrySet()
+        .stream()
+        .flatMap(
+            own ->
+                attemptContext.topologyAtStart().worker(own.getKey()).stream()
+                    .map(
+                        worker ->
+                            new ReplicaReport(
+                                worker.id(),
+                                worker.incarnation(),
+                                attemptContext.attempt(),
+                                own.getValue())))
+        .toList();
+  }
+
+  private void send() {
+    try {
+      while (true) {
+        List<Report> reports = new ArrayList<>(List.of(waiting.take()));
+        waiting.drainTo(reports, MOST_IN_ONE_ENTRY - 1);
+        tell(reports, Report::added, ReplicaCommand.AddReplicas::new);
+        tell(reports, Report::damaged, ReplicaCommand.DropDamagedReplicas::new);
+        Thread.sleep(reports.size() < MOST_IN_ONE_ENTRY ? PAUSE : Duration.ZERO);
+      }
+    } catch (InterruptedException _) {
+      // The coordinator is shutting down.
+    }
+  }
+
+  private void tell(
+      List<Report> reports,
+      Function<Report, List<ReplicaReport>> part,
+      Function<List<ReplicaReport>, ReplicaCommand> command) {
+    List<ReplicaReport> copies = reports.stream().map(part).flatMap(List::stream).toList();
+    try {
+      if (!copies.isEmpty()) {
+        catalog.call(command.apply(copies));
+      }
+    } catch (StowageException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "a report on copies is left to repair", e);
+    }
+  }
+
+  @Override
+  public void close() {
+    sender.interrupt();
+  }
+}

@@ -1,0 +1,89 @@
+package io.stowage.coordinator.lifecycle;
+
+import com.google.common.base.Suppliers;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
+import io.stowage.coordinator.engine.TempQuotaExecution;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.statement.AttemptContext;
+import io.stowage.coordinator.statement.JobMetricsCollector;
+import io.stowage.coordinator.statement.PlannedStatement;
+import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.optimizer.OptimizerSettings;
+import java.time.Instant;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Runs a query that reads system tables. Such a query is not a job: it bypasses the job queue and
+ * writes nothing to the catalog's log. Ordinary tables in it are verified but not pinned, so the
+ * query starts again if one of them is replaced meanwhile.
+ */
+record SystemTableQuery(
+    CoordinatorContext context,
+    StatementRequest request,
+    StatementCancellation cancellation,
+    Instant now,
+    JobMetricsCollector metrics) {
+  AttemptOutcome.Final run() {
+    try {
+      return new JobRetryLoop(request, context.patience(), metrics, cancellation)
+          .run(this::attempt);
+    } catch (CatalogUnreachableException e) {
+      throw e;
+    } catch (StowageException e) {
+      throw JobLifecycle.asDefiniteFailure(e);
+    }
+  }
+
+  private AttemptOutcome attempt(OptimizerSettings settings) {
+    try (LargeReadLimiter.Reader reader = context.largeReads().newReader()) {
+      return attempt(settings, reader);
+    }
+  }
+
+  private AttemptOutcome attempt(OptimizerSettings settings, LargeReadLimiter.Reader reader) {
+    PlannedStatement planned =
+        cancellation.polled(
+            () -> context.prepare(request, Optional.empty(), now, settings, metrics, reader));
+    Map<String, TableManifest> inputs = new HashMap<>();
+    for (TableVersionAssumption assumption : planned.intent().assumptions()) {
+      Optional<TableManifest> input =
+          context
+              .catalog()
+              .call(new CatalogQuery.ReadManifest(assumption.table()))
+              .filter(found -> assumption.holdsFor(found.table()));
+      if (input.isEmpty()) {
+        return new AttemptOutcome.StalePlan(List.of(assumption.table()));
+      }
+      inputs.put(assumption.table(), input.get());
+    }
+    AttemptContext attemptContext =
+        context.attemptContext(
+            TempQuotaExecution.engine(
+                context.engine(JobSettings.NATIVE),
+                Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user()))),
+            AttemptContext.unlistedAttempt(),
+            inputs,
+            metrics);
+    try {
+      return new AttemptOutcome.Delivering(
+          new ResultDelivery(
+              request.statement(),
+              cancellation.during(() -> planned.body().run(attemptContext)).answer(),
+              attemptContext,
+              cancellation,
+              _ -> {}));
+    } catch (RuntimeException e) {
+      attemptContext.close();
+      throw e;
+    }
+  }
+}

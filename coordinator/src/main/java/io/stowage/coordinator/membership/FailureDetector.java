@@ -1,0 +1,71 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredCoordinator;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Decides which nodes to declare dead. A wrong declaration costs time and never a right answer, but
+ * a coordinator that is itself cut off must not keep declaring everyone else dead.
+ */
+final class FailureDetector {
+  static final Duration TIMEOUT = CoordinatorApi.HEARTBEAT.multipliedBy(6);
+  static final Duration TIMEOUT_WHEN_ISOLATED = TIMEOUT.multipliedBy(10);
+
+  private FailureDetector() {}
+
+  /**
+   * A node is dead if neither this coordinator nor any other that replied has heard from it in
+   * time.
+   */
+  static List<NodeCommand<?>> deadNodeCommands(
+      ClusterTopology topology,
+      CoordinatorId self,
+      HeartbeatTracker tracker,
+      List<SilentNodeReport> peerReports) {
+    Set<Long> silent = tracker.silentLongerThan(TIMEOUT);
+    Set<Long> dead =
+        new HashSet<>(
+            peerReports.isEmpty() && seemsIsolated(topology, self, tracker)
+                ? tracker.silentLongerThan(TIMEOUT_WHEN_ISOLATED)
+                : silent);
+    peerReports.forEach(report -> dead.retainAll(report.silent()));
+    List<NodeCommand<?>> commands = new ArrayList<>();
+    for (RegisteredWorker worker : topology.workers().values()) {
+      if (dead.contains(worker.incarnation())) {
+        commands.add(new NodeCommand.DeclareWorkerDead(worker.id(), worker.incarnation()));
+      }
+    }
+    for (RegisteredCoordinator other : topology.coordinators()) {
+      if (dead.contains(other.id().incarnation())) {
+        commands.add(new NodeCommand.DeclareCoordinatorDead(other.id()));
+      }
+    }
+    return commands;
+  }
+
+  /**
+   * This coordinator seems isolated if most workers have gone quiet and there are other
+   * coordinators, which may hear them. It uses half the timeout. Otherwise the first worker to
+   * reach the full timeout would look like a single failure.
+   */
+  private static boolean seemsIsolated(
+      ClusterTopology topology, CoordinatorId self, HeartbeatTracker tracker) {
+    Set<Long> silent = tracker.silentLongerThan(TIMEOUT.dividedBy(2));
+    List<RegisteredWorker> serving =
+        topology.workers().values().stream().filter(RegisteredWorker::serves).toList();
+    long unheard = serving.stream().filter(worker -> silent.contains(worker.incarnation())).count();
+    return 2 * unheard > serving.size()
+        && topology.coordinators().stream()
+            .anyMatch(other -> other.alive() && !other.id().equals(self));
+  }
+}

@@ -1,0 +1,61 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterTopology;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tracks, by incarnation, how long each node that should be alive has been silent. Time counts only
+ * while this coordinator is itself up to date: after a pause of its own, or an outage of the
+ * catalog, every node's timer starts again. Times come from any monotonic clock.
+ */
+final class HeartbeatTracker {
+  /**
+   * A longer gap between two refreshes of the topology means that this coordinator was paused or
+   * cut off.
+   */
+  static final Duration LONGEST_REFRESH_GAP = Duration.ofSeconds(4);
+
+  private final Map<Long, Duration> heardAt = new HashMap<>();
+  private @Nullable Duration refreshedAt;
+
+  /** Records a heartbeat. One from an incarnation that is not tracked yet is ignored. */
+  synchronized void heard(long incarnation, Duration now) {
+    heardAt.replace(incarnation, now);
+  }
+
+  synchronized boolean isUpToDate(Duration now) {
+    return refreshedAt != null && now.minus(refreshedAt).compareTo(LONGEST_REFRESH_GAP) < 0;
+  }
+
+  /** From now on, tracks exactly the nodes that are alive in this fresh topology. */
+  synchronized void trackLiveNodes(ClusterTopology topology, CoordinatorId self, Duration now) {
+    Set<Long> alive = new HashSet<>();
+    topology.workers().values().stream()
+        .filter(worker -> worker.state() != WorkerState.DEAD)
+        .forEach(worker -> alive.add(worker.incarnation()));
+    topology.coordinators().stream()
+        .filter(other -> other.alive() && !other.id().equals(self))
+        .forEach(other -> alive.add(other.id().incarnation()));
+    heardAt.keySet().retainAll(isUpToDate(now) ? alive : Set.of());
+    alive.forEach(incarnation -> heardAt.putIfAbsent(incarnation, now));
+    refreshedAt = now;
+  }
+
+  /** The incarnations that had been silent for longer than this at the last refresh. */
+  synchronized Set<Long> silentLongerThan(Duration patience) {
+    Duration cutoff = Objects.requireNonNullElse(refreshedAt, Duration.ZERO).minus(patience);
+    return heardAt.entrySet().stream()
+        .filter(entry -> entry.getValue().compareTo(cutoff) < 0)
+        .map(Map.Entry::getKey)
+        .collect(Collectors.toSet());
+  }
+}

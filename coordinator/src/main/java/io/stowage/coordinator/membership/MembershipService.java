@@ -1,0 +1,210 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.RegisteredCoordinator;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.reply.GarbageFileList;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/**
+ * Answers the registrations, heartbeats and garbage queries of other nodes. It has no sockets or
+ * threads of its own. Heartbeats stay here, and only the conclusions drawn from them reach the
+ * catalog.
+ */
+public final class MembershipService implements CoordinatorApi {
+  private final Catalog catalog;
+  private final ClusterView view;
+  private final Function<NodeAddress, CoordinatorApi> otherCoordinators;
+  private final Supplier<Duration> clock;
+  private final HeartbeatTracker tracker = new HeartbeatTracker();
+  private final WorkerLoadMonitor loadMonitor = new WorkerLoadMonitor();
+
+  /** The clock must be monotonic, and may have any origin. */
+  public MembershipService(
+      Catalog catalog,
+      ClusterView view,
+      Function<NodeAddress, CoordinatorApi> otherCoordinators,
+      Supplier<Duration> clock) {
+    this.catalog = catalog;
+    this.view = view;
+    this.otherCoordinators = otherCoordinators;
+    this.clock = clock;
+  }
+
+  /** Refreshes the topology, and starts expecting heartbeats from the nodes that are new in it. */
+  public void refreshTopology() {
+    tracker.trackLiveNodes(view.refresh(), view.self(), clock.get());
+    loadMonitor.retain(view.topology());
+  }
+
+  WorkerLoadMonitor loadMonitor() {
+    return loadMonitor;
+  }
+
+  /**
+   * Declares dead the nodes that have been silent for too long, unless another coordinator has
+   * heard from them.
+   */
+  public void declareSilentNodesDead(Executor threads) {
+    if (tracker.silentLongerThan(FailureDetector.TIMEOUT).isEmpty()) {
+      return;
+    }
+    List<SilentNodeReport> peerReports = askOtherCoordinators(threads);
+    peerReports.forEach(report -> tracker.heard(report.coordinator(), clock.get()));
+    if (tracker.isUpToDate(clock.get())) {
+      for (NodeCommand<?> command :
+          FailureDetector.deadNodeCommands(view.topology(), view.self(), tracker, peerReports)) {
+        System.getLogger(MembershipService.class.getName())
+            .log(System.Logger.Level.WARNING, "after a silence: " + command);
+        catalog.call(command);
+      }
+    }
+  }
+
+  private List<SilentNodeReport> askOtherCoordinators(Executor threads) {
+    List<CompletableFuture<Optional<SilentNodeReport>>> answers =
+        view.topology().coordinators().stream()
+            .filter(other -> other.alive() && !other.id().equals(view.self()))
+            .map(
+                other ->
+                    CompletableFuture.supplyAsync(
+                            otherCoordinators.apply(other.address())::reportSilentNodes, threads)
+                        .handle((report, _) -> Optional.ofNullable(report)))
+            .toList();
+    return answers.stream().flatMap(answer -> answer.join().stream()).toList();
+  }
+
+  @Override
+  public WorkerIncarnation register(WorkerRegistration said) {
+    said.origin().ifPresent(this::requireOwn);
+    WorkerSpec spec =
+        new WorkerSpec(
+            said.worker(),
+            said.address(),
+            said.machine(),
+            said.rack(),
+            said.cores(),
+            said.memory(),
+            said.release());
+    return new WorkerIncarnation(
+        said.worker(),
+        catalog.call(new NodeCommand.RegisterWorker(spec, said.token())).incarnation(),
+        view.origin());
+  }
+
+  @Override
+  public MembershipStatus reportInventory(WorkerIncarnation member, List<FileId> files) {
+    if (!isCurrent(member)) {
+      return standing(false);
+    }
+    RegisteredWorker worker =
+        catalog.call(new NodeCommand.ReportInventory(member.worker(), member.incarnation(), files));
+    view.refresh();
+    return standing(worker.serves() && worker.incarnation() == member.incarnation());
+  }
+
+  @Override
+  public MembershipStatus heartbeat(WorkerIncarnation member, List<Long> reached, WorkerLoad load) {
+    loadMonitor.report(member.worker(), load);
+    Duration now = clock.get();
+    tracker.heard(member.incarnation(), now);
+    reached.forEach(coordinator -> tracker.heard(coordinator, now));
+    requireCatalogContact();
+    return standing(isCurrent(member));
+  }
+
+  @Override
+  public DeletionVerdict findGarbage(WorkerIncarnation member, long asOf, List<FileId> files) {
+    requireOwn(member.origin());
+    GarbageFileList garbage =
+        catalog.call(new CatalogQuery.FindGarbage(member.worker(), asOf, files));
+    if (!garbage.unlisted().isEmpty()) {
+      ReplicaReport found =
+          new ReplicaReport(member.worker(), member.incarnation(), asOf, garbage.unlisted());
+      catalog.call(new ReplicaCommand.AddReplicas(List.of(found)));
+    }
+    return new DeletionVerdict(
+        garbage.asOf(), garbage.dead(), garbage.revoked(), garbage.suspects());
+  }
+
+  @Override
+  public void confirmDiscarded(WorkerIncarnation member, long asOf, List<FileId> files) {
+    requireOwn(member.origin());
+    catalog.call(
+        new ReplicaCommand.ConfirmDiscarded(
+            new ReplicaReport(member.worker(), member.incarnation(), asOf, files)));
+  }
+
+  @Override
+  public SilentNodeReport reportSilentNodes() {
+    requireCatalogContact();
+    return new SilentNodeReport(
+        view.self().incarnation(), tracker.silentLongerThan(FailureDetector.TIMEOUT));
+  }
+
+  /**
+   * A coordinator that cannot reach the catalog can finish no job, so it must not appear alive to
+   * others.
+   */
+  private void requireCatalogContact() {
+    if (!tracker.isUpToDate(clock.get())) {
+      throw new StowageException(
+          SqlState.CONNECTION_FAILURE, "this coordinator cannot reach the catalog");
+    }
+  }
+
+  /**
+   * If a worker belongs to a different catalog, tells this one, which then rejects the worker or
+   * stops itself.
+   */
+  private void requireOwn(CatalogOrigin origin) {
+    if (!origin.equals(view.origin())) {
+      catalog.call(new NodeCommand.VerifyOrigin(origin));
+    }
+  }
+
+  /**
+   * The cached topology may be older than the worker's incarnation, so a mismatch is checked
+   * against a fresh one.
+   */
+  private boolean isCurrent(WorkerIncarnation member) {
+    Predicate<RegisteredWorker> same =
+        worker ->
+            member.origin().equals(view.origin())
+                && worker.incarnation() == member.incarnation()
+                && worker.state() != WorkerState.DEAD;
+    return view.topology().worker(member.worker()).filter(same).isPresent()
+        || view.refresh().worker(member.worker()).filter(same).isPresent();
+  }
+
+  private MembershipStatus standing(boolean current) {
+    return new MembershipStatus(
+        current,
+        view.self().incarnation(),
+        view.topology().liveCoordinators().stream().map(RegisteredCoordinator::address).toList(),
+        view.topology().workers().values().stream()
+            .filter(worker -> worker.state() == WorkerState.DEAD)
+            .map(RegisteredWorker::id)
+            .toList());
+  }
+}

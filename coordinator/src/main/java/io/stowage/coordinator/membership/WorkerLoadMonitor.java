@@ -1,0 +1,69 @@
+package io.stowage.coordinator.membership;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.ClusterLoad;
+import io.stowage.protocol.link.NetworkLinkLoad;
+import io.stowage.protocol.link.WorkerLoad;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+
+/** Keeps the load that workers report in their heartbeats. Safe for many threads. */
+public final class WorkerLoadMonitor implements ClusterLoad {
+  /** A worker waits for its peers' links too, so a busy tenth of the cluster can delay any. */
+  private static final int WORKERS_FOR_EACH_BUSY_ONE = 10;
+
+  /** The weight of the latest heartbeat in the moving average of a worker's tasks. */
+  private static final double RECENT_WEIGHT = 0.15;
+
+  private final Map<WorkerId, WorkerLoad> loads = new ConcurrentHashMap<>();
+  private final Map<WorkerId, Double> averageTasks = new ConcurrentHashMap<>();
+
+  public void report(WorkerId worker, WorkerLoad load) {
+    double before = tasksPerCore(worker);
+    averageTasks.put(worker, before + RECENT_WEIGHT * (load.tasksPerCore() - before));
+    loads.put(worker, load);
+  }
+
+  /** Forgets the workers that no longer serve. */
+  void retain(ClusterTopology topology) {
+    loads.keySet().removeIf(worker -> !topology.serves(worker));
+    averageTasks.keySet().removeIf(worker -> !topology.serves(worker));
+  }
+
+  public NetworkLinkLoad link(WorkerId worker) {
+    return loads.getOrDefault(worker, WorkerLoad.IDLE).link();
+  }
+
+  public Stream<WorkerId> saturatedLinks() {
+    return loads.keySet().stream().filter(worker -> link(worker).isSaturated());
+  }
+
+  @Override
+  public boolean networkMayDelay(WorkerId worker) {
+    long busy = loads.values().stream().filter(load -> load.link().isBusy()).count();
+    return link(worker).isBusy() || busy * WORKERS_FOR_EACH_BUSY_ONE > loads.size();
+  }
+
+  @Override
+  public double tasksPerCore(WorkerId worker) {
+    return averageTasks.getOrDefault(worker, 0.0);
+  }
+
+  @Override
+  public boolean isComputing(WorkerId worker) {
+    WorkerLoad load = loads.get(worker);
+    return load == null || load.computing();
+  }
+
+  @Override
+  public boolean isTransferring(WorkerId worker) {
+    return loads.getOrDefault(worker, WorkerLoad.IDLE).transferring();
+  }
+
+  /** The attempts whose files some writer is still copying. */
+  public Stream<Long> copyingAttempts() {
+    return loads.values().stream().flatMap(load -> load.copying().stream());
+  }
+}

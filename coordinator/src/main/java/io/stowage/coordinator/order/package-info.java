@@ -1,8 +1,0 @@
-/**
- * A client's request to run a statement: its user, its settings and parameters, and its
- * cancellation.
- */
-@NullMarked
-package io.stowage.coordinator.order;
-
-import org.jspecify.annotations.NullMarked;

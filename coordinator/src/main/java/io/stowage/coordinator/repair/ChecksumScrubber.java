@@ -1,0 +1,97 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerApiProvider;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Has every worker verify the checksums of its replicas, table by table, and reports those that are
+ * damaged or missing so that repair replaces them. The coordinator drives this because only the
+ * catalog knows which files a worker should have, and their checksums. For one thread.
+ */
+public final class ChecksumScrubber {
+  private static final Duration SHORTEST_STEP = Duration.ofSeconds(1);
+  private static final long STEP_TIMEOUT_MINUTES = 10;
+  private static final int FILES_PER_STEP = 1000;
+
+  private final Catalog catalog;
+  private final WorkerApiProvider workers;
+  private final RepairSettings settings;
+  private final Map<WorkerId, Deque<DataFile>> unread = new TreeMap<>();
+  private String table = "";
+  private long asOf;
+
+  public ChecksumScrubber(Catalog catalog, WorkerApiProvider workers, RepairSettings settings) {
+    this.catalog = catalog;
+    this.workers = workers;
+    this.settings = settings;
+  }
+
+  /** Checks about a second's worth of files on each holder, and returns how long to pause. */
+  public Duration step(ClusterTopology topology) {
+    if (unread.isEmpty() && !startNextTables()) {
+      return settings.scrubPause();
+    }
+    ReplicaChangeReport damaged = new ReplicaChangeReport(topology, asOf);
+    List<CompletableFuture<Void>> answers = new ArrayList<>();
+    long heaviest = 0;
+    for (Map.Entry<WorkerId, Deque<DataFile>> entry : unread.entrySet()) {
+      WorkerId holder = entry.getKey();
+      List<DataFile> files = new ArrayList<>();
+      long bytes = 0;
+      while (!entry.getValue().isEmpty()
+          && bytes < settings.scrubBytesPerSecond()
+          && files.size() < FILES_PER_STEP) {
+        files.add(entry.getValue().removeFirst());
+        bytes += files.getLast().size();
+      }
+      heaviest = Math.max(heaviest, bytes);
+      if (topology
+          .worker(holder)
+          .filter(worker -> worker.serves() && worker.incarnation() <= asOf)
+          .isPresent()) {
+        answers.add(workers.link(holder).verify(files).thenAccept(bad -> damaged.add(holder, bad)));
+      }
+    }
+    unread.values().removeIf(Deque::isEmpty);
+    CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+        .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
+        .exceptionally(_ -> null)
+        .join();
+    damaged.report(catalog, ReplicaCommand.DropDamagedReplicas::new);
+    return Collections.max(
+        List.of(SHORTEST_STEP, RepairSettings.timeFor(heaviest, settings.scrubBytesPerSecond())));
+  }
+
+  /** False at the end of a pass. */
+  private boolean startNextTables() {
+    asOf = catalog.call(new CatalogQuery.ListLiveAttempts()).asOf();
+    List<TableManifest> next = catalog.call(new CatalogQuery.ListManifests(table));
+    if (next.isEmpty()) {
+      table = "";
+      return false;
+    }
+    table = next.getLast().table().name();
+    for (DataFile file : next.stream().flatMap(each -> each.files().stream()).toList()) {
+      DataFile bare = file.heldBy(List.of());
+      file.holders()
+          .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));
+    }
+    return true;
+  }
+}

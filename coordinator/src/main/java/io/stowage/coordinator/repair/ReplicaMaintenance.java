@@ -1,0 +1,69 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.membership.ClusterMembership;
+import io.stowage.protocol.link.PeriodicTask;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.function.Function;
+
+/**
+ * Runs repair and scrubbing in the background. Every coordinator has one of these, but only the
+ * longest-serving coordinator does the work. If two briefly do it at once, work is repeated and
+ * nothing is harmed.
+ */
+public final class ReplicaMaintenance implements AutoCloseable {
+  private static final Duration OFF_DUTY = Duration.ofSeconds(1);
+
+  private final ClusterMembership membership;
+  private final PeriodicTask repairing;
+  private final PeriodicTask scrubbing;
+
+  /** Starts at once, so the membership must have started. */
+  public ReplicaMaintenance(
+      Catalog catalog, ClusterMembership membership, RepairSettings settings) {
+    this.membership = membership;
+    ReplicaRepairer repairer =
+        new ReplicaRepairer(
+            catalog,
+            membership.workers(),
+            membership.loadMonitor(),
+            settings,
+            () -> Duration.ofNanos(System.nanoTime()));
+    ChecksumScrubber scrubber = new ChecksumScrubber(catalog, membership.workers(), settings);
+    repairing =
+        onDuty("repair", topology -> repairer.round(topology, Instant.now()), repairer::standBy);
+    scrubbing = onDuty("the scrub", scrubber::step, () -> {});
+    repairing.start();
+    scrubbing.start();
+  }
+
+  /** The time that a step takes counts towards the pause that it asks for. */
+  private PeriodicTask onDuty(
+      String name, Function<ClusterTopology, Duration> step, Runnable offDuty) {
+    return new PeriodicTask(
+        name,
+        () -> {
+          ClusterTopology topology = membership.topology();
+          if (!isSenior(membership.self(), topology)) {
+            offDuty.run();
+            return OFF_DUTY;
+          }
+          long start = System.nanoTime();
+          return step.apply(topology).minusNanos(System.nanoTime() - start);
+        });
+  }
+
+  private static boolean isSenior(CoordinatorId self, ClusterTopology topology) {
+    return topology.coordinators().stream()
+        .noneMatch(other -> other.alive() && other.id().incarnation() < self.incarnation());
+  }
+
+  @Override
+  public void close() {
+    repairing.close();
+    scrubbing.close();
+  }
+}

@@ -1,0 +1,208 @@
+package io.stowage.coordinator.repair;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.LiveAttempts;
+import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaReport;
+import io.stowage.coordinator.membership.WorkerLoadMonitor;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.protocol.link.WorkerApiProvider;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Carries out the repairs that the catalog lists. A file that is down to one copy, or has reached
+ * its {@link ReplicaDeadlineTracker}, is copied with the priority of a job. Any other copy starts
+ * only between workers whose links are not saturated, and yields to jobs as it goes. Transfers
+ * outlast rounds, so a slow one never delays an urgent one. For one thread.
+ */
+public final class ReplicaRepairer {
+  private static final Duration SHORTEST_ROUND = Duration.ofSeconds(1);
+
+  /**
+   * The catalog knows an attempt's replicas this many rounds after the attempt and its writers'
+   * copying have ended.
+   */
+  private static final int ROUNDS_LEFT_TO_WRITERS = 3;
+
+  private final Catalog catalog;
+  private final WorkerApiProvider workers;
+  private final WorkerLoadMonitor load;
+  private final RepairSettings settings;
+  private final Supplier<Duration> clock;
+  private final ReplicaDeadlineTracker deadline;
+  private final List<RepairTransfer> transfers = new ArrayList<>();
+  private final Deque<LiveAttempts> recentlyLive = new ArrayDeque<>();
+  private int round;
+
+  /** The clock must be monotonic, and may have any origin. */
+  public ReplicaRepairer(
+      Catalog catalog,
+      WorkerApiProvider workers,
+      WorkerLoadMonitor load,
+      RepairSettings settings,
+      Supplier<Duration> clock) {
+    this.catalog = catalog;
+    this.workers = workers;
+    this.load = load;
+    this.settings = settings;
+    this.clock = clock;
+    this.deadline = new ReplicaDeadlineTracker(settings.copyDeadline());
+  }
+
+  /**
+   * Runs one round, and returns how long it should have taken to stay within the bandwidth limit.
+   */
+  public Duration round(ClusterTopology topology, Instant now) {
+    if (hasOverdueMember(topology, now)) {
+      catalog.call(new NodeCommand.Rebalance(settings.patience().toMillis()));
+    }
+    transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
+    reportEndedTransfers();
+    noteLiveAttempts();
+    ReplicaRepairList listed = catalog.call(new CatalogQuery.FindRepairs(CatalogQuery.MAX_PAGE));
+    deadline.observe(listed, clock.get());
+    Map<TransferPriority, List<ReplicaRepairList.FileRepair>> due =
+        listed.repairs().stream()
+            .filter(this::isDue)
+            .collect(Collectors.groupingBy(this::priorityOf));
+    int earlier = transfers.size();
+    long heaviestLoad = 0;
+    for (TransferPriority priority : TransferPriority.values()) {
+      RepairPlan plan = plan(due.getOrDefault(priority, List.of()), priority);
+      carryOut(plan, priority, topology, listed.asOf());
+      heaviestLoad = Math.max(heaviestLoad, plan.heaviestLoad());
+    }
+    round++;
+    awaitBriefly(transfers.subList(earlier, transfers.size()));
+    reportEndedTransfers();
+    return Collections.max(
+        List.of(
+            SHORTEST_ROUND, RepairSettings.timeFor(heaviestLoad, settings.repairBytesPerSecond())));
+  }
+
+  /**
+   * While another coordinator repairs, keeps track of deadlines, so that a takeover resets none.
+   */
+  public void standBy() {
+    if (deadline.needsSample(clock.get())) {
+      deadline.observe(catalog.call(new CatalogQuery.FindRepairs(1)), clock.get());
+    }
+  }
+
+  /**
+   * The catalog decides by its own clock. This check only avoids log entries that would change
+   * nothing.
+   */
+  private boolean hasOverdueMember(ClusterTopology topology, Instant now) {
+    return topology.placement().members().stream()
+        .flatMap(member -> topology.worker(member).stream())
+        .anyMatch(
+            worker ->
+                !worker.serves()
+                    && !worker.changedWithin(settings.patience().toMillis(), now.toEpochMilli()));
+  }
+
+  private void noteLiveAttempts() {
+    LiveAttempts live = catalog.call(new CatalogQuery.ListLiveAttempts());
+    Set<Long> unfinished =
+        Stream.concat(live.numbers().stream(), load.copyingAttempts()).collect(Collectors.toSet());
+    recentlyLive.add(new LiveAttempts(live.asOf(), unfinished));
+    if (recentlyLive.size() > ROUNDS_LEFT_TO_WRITERS) {
+      recentlyLive.removeFirst();
+    }
+  }
+
+  private boolean isDue(ReplicaRepairList.FileRepair repair) {
+    return repair.copies() < Copyset.SAFE_COPIES
+        || recentlyLive.stream().allMatch(live -> live.hasEnded(repair.file().id().attempt()));
+  }
+
+  private TransferPriority priorityOf(ReplicaRepairList.FileRepair repair) {
+    return repair.copies() < Copyset.SAFE_COPIES || deadline.isOverdue(repair.file().id())
+        ? TransferPriority.FOREGROUND
+        : TransferPriority.BACKGROUND;
+  }
+
+  /** A background transfer of a file that has become urgent is given up, and made again. */
+  private RepairPlan plan(List<ReplicaRepairList.FileRepair> repairs, TransferPriority priority) {
+    boolean urgent = priority == TransferPriority.FOREGROUND;
+    Set<FileId> wanted =
+        repairs.stream().map(repair -> repair.file().id()).collect(Collectors.toSet());
+    RepairPlan.BandwidthBudget budget =
+        new RepairPlan.BandwidthBudget(settings.repairBytesPerSecond());
+    Set<FileId> underWay = new HashSet<>();
+    for (RepairTransfer transfer : transfers) {
+      List<FileId> files = transfer.files().stream().map(DataFile::id).toList();
+      if (!urgent || transfer.priority() == priority) {
+        budget.spend(transfer.route(), transfer.bytes());
+        underWay.addAll(files);
+      } else if (!Collections.disjoint(wanted, files)) {
+        transfer.cancel();
+      }
+    }
+    if (!urgent) {
+      load.saturatedLinks().forEach(budget::exhaust);
+    }
+    return RepairPlan.of(
+        repairs.stream().filter(repair -> !underWay.contains(repair.file().id())).toList(),
+        budget,
+        round);
+  }
+
+  private void carryOut(
+      RepairPlan plan, TransferPriority priority, ClusterTopology topology, long asOf) {
+    plan.transfers()
+        .forEach(
+            (route, files) ->
+                transfers.add(
+                    new RepairTransfer(
+                        route, files, priority, workers, topology, asOf, clock.get())));
+    ReplicaChangeReport surplus = new ReplicaChangeReport(topology, asOf);
+    plan.surplus().forEach(surplus::add);
+    surplus.report(catalog, ReplicaCommand.DropSurplusReplicas::new);
+  }
+
+  private static void awaitBriefly(List<RepairTransfer> started) {
+    FutureCombinators.allOf(started.stream().map(RepairTransfer::ended).toList())
+        .completeOnTimeout(null, SHORTEST_ROUND.toMillis(), TimeUnit.MILLISECONDS)
+        .join();
+  }
+
+  private void reportEndedTransfers() {
+    List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
+    transfers.removeAll(ended);
+    report(ended.stream().flatMap(RepairTransfer::made).toList(), ReplicaCommand.AddReplicas::new);
+    report(
+        ended.stream().flatMap(RepairTransfer::damaged).toList(),
+        ReplicaCommand.DropDamagedReplicas::new);
+  }
+
+  private void report(
+      List<ReplicaReport> copies, Function<List<ReplicaReport>, ReplicaCommand> command) {
+    if (!copies.isEmpty()) {
+      catalog.call(command.apply(copies));
+    }
+  }
+}

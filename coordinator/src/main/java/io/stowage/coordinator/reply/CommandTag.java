@@ -1,0 +1,59 @@
+package io.stowage.coordinator.reply;
+
+import io.stowage.model.access.AccessCommand;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.OptionalLong;
+
+/**
+ * PostgreSQL's command tag, which {@link #toString} spells out.
+ *
+ * @param command empty for a text without a statement
+ */
+public record CommandTag(String command, OptionalLong rows) {
+  /** The tag of a statement that wrote or returned so many rows. */
+  public static CommandTag of(SqlStatement statement, long rows) {
+    return switch (statement) {
+      case SqlStatement.Select _, SqlStatement.CreateTableAs _ -> counting("SELECT", rows);
+      case SqlStatement.Insert _ -> counting("INSERT 0", rows);
+      case SqlStatement.CopyIn _, SqlStatement.CopyOut _, SqlStatement.CreateTableFrom _ ->
+          counting("COPY", rows);
+      case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
+      case SqlStatement.DropTable _ -> plain("DROP TABLE");
+      case SqlStatement.SetLayout _, SqlStatement.SplitPartition _ -> plain("ALTER TABLE");
+      case SqlStatement.Administer administer -> plain(commandOf(administer.decree()));
+      case SqlStatement.Explain _ -> plain("EXPLAIN");
+      case SqlStatement.SetSetting _ -> plain("SET");
+      case SqlStatement.ResetSetting _ -> plain("RESET");
+      case SqlStatement.ShowSetting _ -> plain("SHOW");
+      case SqlStatement.Begin _ -> plain("BEGIN");
+      case SqlStatement.Commit _ -> plain("COMMIT");
+      case SqlStatement.Rollback _ -> plain("ROLLBACK");
+      case SqlStatement.Empty _ -> plain("");
+    };
+  }
+
+  private static String commandOf(AccessCommand accessCommand) {
+    return switch (accessCommand) {
+      case AccessCommand.CreateUser _ -> "CREATE ROLE";
+      case AccessCommand.AlterUser _ -> "ALTER ROLE";
+      case AccessCommand.DropUser _ -> "DROP ROLE";
+      case AccessCommand.SetOwner _ -> "ALTER TABLE";
+      case AccessCommand.GrantPrivileges _ -> "GRANT";
+      case AccessCommand.RevokePrivileges _ -> "REVOKE";
+      case AccessCommand.CancelJob _ -> "CANCEL JOB";
+    };
+  }
+
+  private static CommandTag counting(String command, long rows) {
+    return new CommandTag(command, OptionalLong.of(rows));
+  }
+
+  private static CommandTag plain(String command) {
+    return new CommandTag(command, OptionalLong.empty());
+  }
+
+  @Override
+  public String toString() {
+    return rows.isPresent() ? command + " " + rows.getAsLong() : command;
+  }
+}

@@ -1,0 +1,198 @@
+package io.stowage.coordinator.request;
+
+import com.google.common.hash.HashCode;
+import com.google.common.hash.Hasher;
+import com.google.common.hash.Hashing;
+import com.google.common.io.BaseEncoding;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.SubmissionFingerprint;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.optimizer.PlannerMode;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.Stream;
+
+/**
+ * Converts between a request and the form that the catalog stores, which is complete enough for
+ * another coordinator to run the job.
+ */
+public final class JobSubmissionCodec {
+  public static final String PLANNER = "planner";
+  public static final String ENGINE = "engine";
+  private static final String BROADCAST = "broadcast";
+
+  private JobSubmissionCodec() {}
+
+  public static JobSubmission of(StatementRequest request, CoordinatorId coordinator) {
+    return of(request, passwordDigest(request), coordinator);
+  }
+
+  /** {@code input} is the digest of what the text leaves out: the rows of a COPY, or a password. */
+  public static JobSubmission of(
+      StatementRequest request, Optional<HashCode> input, CoordinatorId coordinator) {
+    return submission(
+        request.jobSettings(),
+        request.statement().text(),
+        request.parameters().stream().map(JobSubmissionCodec::encode).toList(),
+        input,
+        request.statement().writes(),
+        coordinator);
+  }
+
+  /** The submission of a text that could not be parsed or bound. */
+  public static JobSubmission of(JobSettings jobSettings, String text, CoordinatorId coordinator) {
+    return submission(
+        jobSettings, text, List.of(), Optional.empty(), Optional.empty(), coordinator);
+  }
+
+  /** The submission must not be abridged. */
+  public static StatementRequest requestOf(JobSubmission submission) {
+    Map<String, String> settings = submission.settings();
+    JobSettings jobSettings =
+        new JobSettings(
+            submission.principal(),
+            submission.key(),
+            PlannerMode.valueOf(settings.getOrDefault(PLANNER, "aware").toUpperCase(Locale.ROOT)),
+            Boolean.parseBoolean(settings.getOrDefault(BROADCAST, "true")),
+            settings.getOrDefault(ENGINE, JobSettings.NATIVE));
+    List<ParameterValue> parameters =
+        submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
+    // An unsound query must fail in an attempt, where failures are recorded.
+    return new StatementRequest(
+        jobSettings,
+        StatementParser.parseLazily(submission.text()).getFirst(),
+        parameters,
+        Duration.ZERO);
+  }
+
+  /**
+   * The catalog keeps the fingerprint, so a password enters it only as a slow hash. The salt is the
+   * same whenever a user sends one statement under one key, and differs otherwise.
+   */
+  private static Optional<HashCode> passwordDigest(StatementRequest request) {
+    JobSettings jobSettings = request.jobSettings();
+    if (jobSettings.key().isEmpty()
+        || !(request.statement() instanceof SqlStatement.Administer statement)) {
+      return Optional.empty();
+    }
+    byte[] salt =
+        Hashing.sha256()
+            .newHasher()
+            .putLong(jobSettings.user().since())
+            .putUnencodedChars(
+                String.join(
+                    "\0", jobSettings.user().name(), jobSettings.key().get(), statement.text()))
+            .hash()
+            .asBytes();
+    return statement
+        .password()
+        .map(password -> Hashing.sha256().hashUnencodedChars(password.slowHash(salt)));
+  }
+
+  private static JobSubmission submission(
+      JobSettings jobSettings,
+      String text,
+      List<String> parameters,
+      Optional<HashCode> input,
+      Optional<String> target,
+      CoordinatorId coordinator) {
+    return new JobSubmission(
+            UUID.randomUUID().toString(),
+            coordinator,
+            jobSettings.key(),
+            jobSettings.key().isPresent()
+                ? fingerprint(text, parameters, input)
+                : SubmissionFingerprint.NONE,
+            jobSettings.user().name(),
+            jobSettings.user().since(),
+            text,
+            parameters,
+            false,
+            settings(jobSettings),
+            target)
+        .within(JobSubmission.MAX_CHARS);
+  }
+
+  /**
+   * The fingerprint covers the parameters' values but not their types, which a driver may declare
+   * on one connection and leave open on the next.
+   */
+  private static SubmissionFingerprint fingerprint(
+      String text, List<String> parameters, Optional<HashCode> input) {
+    Hasher data = Hashing.sha256().newHasher();
+    for (String parameter : parameters) {
+      Optional<String> value = valueOf(parameter);
+      data.putInt(value.map(String::length).orElse(-1)).putUnencodedChars(value.orElse(""));
+    }
+    input.ifPresent(digest -> data.putBytes(digest.asBytes()));
+    return new SubmissionFingerprint(
+        shortened(Hashing.sha256().hashUnencodedChars(text)),
+        parameters.isEmpty() && input.isEmpty()
+            ? Optional.empty()
+            : Optional.of(shortened(data.hash())));
+  }
+
+  /**
+   * 96 bits are plenty to tell two sendings of one user's key apart, and the catalog keeps many.
+   */
+  private static String shortened(HashCode digest) {
+    return BaseEncoding.base64().encode(digest.asBytes(), 0, 12);
+  }
+
+  private static Map<String, String> settings(JobSettings jobSettings) {
+    return Map.of(
+        PLANNER,
+        jobSettings.planner().name().toLowerCase(Locale.ROOT),
+        BROADCAST,
+        Boolean.toString(jobSettings.broadcast()),
+        ENGINE,
+        jobSettings.engine());
+  }
+
+  /** The type, if it has one, and then "=" and the text, unless it is NULL. */
+  private static String encode(ParameterValue parameter) {
+    return switch (parameter) {
+      case ParameterValue.Untyped(Optional<String> text) ->
+          text.map(value -> "=" + value).orElse("");
+      case ParameterValue.Typed(Literal(Value value, DataType type)) ->
+          "%s,%d,%d%s"
+              .formatted(
+                  type.kind(),
+                  type.precision(),
+                  type.scale(),
+                  value instanceof Value.Null ? "" : "=" + ValueTextFormat.format(type, value));
+    };
+  }
+
+  private static ParameterValue decode(String encoded) {
+    String declared = encoded.split("=", 2)[0];
+    Optional<String> text = valueOf(encoded);
+    if (declared.isEmpty()) {
+      return new ParameterValue.Untyped(text);
+    }
+    String[] parts = declared.split(",", 3);
+    DataType type =
+        new DataType(
+            DataType.Kind.valueOf(parts[0]),
+            Integer.parseInt(parts[1]),
+            Integer.parseInt(parts[2]));
+    return new ParameterValue.Typed(
+        new Literal(
+            text.map(value -> ValueTextFormat.parse(type, value)).orElse(Value.NULL), type));
+  }
+
+  private static Optional<String> valueOf(String encoded) {
+    return Stream.of(encoded.split("=", 2)).skip(1).findFirst();
+  }
+}

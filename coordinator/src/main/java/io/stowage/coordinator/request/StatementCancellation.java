@@ -1,0 +1,126 @@
+package io.stowage.coordinator.request;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.limit.WorkLimits;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Cancels one statement, from any thread. It interrupts the statement's thread only inside {@link
+ * #during}, and so never in the middle of a call to the catalog.
+ */
+public final class StatementCancellation {
+  private @Nullable String reason;
+  private @Nullable Thread waiting;
+  private @Nullable Runnable release;
+  private volatile boolean clientGone;
+
+  /** Work that stops when its thread is interrupted. */
+  public interface Interruptible<T> {
+    T run() throws InterruptedException;
+  }
+
+  /**
+   * Cancels the statement. Only the first reason is kept. It completes the sentence "the statement
+   * was cancelled ...".
+   */
+  public synchronized void cancel(String why) {
+    if (reason == null) {
+      reason = why;
+      if (waiting != null) {
+        waiting.interrupt();
+      }
+      startRelease();
+    }
+  }
+
+  /**
+   * Registers how to free what the statement holds while it waits for its client, who may never
+   * read or send again. Freeing may block, so a cancellation runs it on a thread of its own.
+   */
+  public synchronized void onCancel(Runnable release) {
+    this.release = release;
+    if (reason != null) {
+      startRelease();
+    }
+  }
+
+  private synchronized void startRelease() {
+    if (release != null) {
+      Thread.startVirtualThread(release);
+    }
+  }
+
+  /** Notes that the client has disconnected from a job that keeps running without it. */
+  public void markClientGone() {
+    clientGone = true;
+  }
+
+  public boolean isClientGone() {
+    return clientGone;
+  }
+
+  /** Throws QUERY_CANCELED if the statement has been cancelled. */
+  public synchronized void check() {
+    if (reason != null) {
+      throw cancelled();
+    }
+  }
+
+  /** The error to end with, if the statement has been cancelled. */
+  public synchronized Optional<StowageException> error() {
+    return reason == null ? Optional.empty() : Optional.of(cancelled());
+  }
+
+  /** Runs blocking work. A cancellation interrupts it, and it then throws QUERY_CANCELED. */
+  public <T> T during(Interruptible<T> work) {
+    allowInterrupt(Thread.currentThread());
+    try {
+      return work.run();
+    } catch (InterruptedException e) {
+      cancel("because its thread was interrupted");
+      throw cancelled();
+    } catch (RuntimeException e) {
+      // Libraries report an interrupt in their own ways.
+      check();
+      throw e;
+    } finally {
+      forbidInterrupt();
+    }
+  }
+
+  /**
+   * Runs work that computes, such as planning. It ends with QUERY_CANCELED at its next {@link
+   * WorkLimits#checkCancelled}.
+   */
+  public <T> T polled(Supplier<T> work) {
+    return new WorkLimits(WorkLimits.MAX_ROW_BYTES, this::check).apply(work);
+  }
+
+  public void sleep(Duration time) {
+    during(
+        () -> {
+          Thread.sleep(time);
+          return time;
+        });
+  }
+
+  private synchronized void allowInterrupt(Thread thread) {
+    check();
+    waiting = thread;
+  }
+
+  private synchronized void forbidInterrupt() {
+    waiting = null;
+    if (reason != null) {
+      var _ = Thread.interrupted();
+    }
+  }
+
+  private synchronized StowageException cancelled() {
+    return new StowageException(SqlState.QUERY_CANCELED, "the statement was cancelled " + reason);
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.coordinator.request;
+
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Executes the statements of sessions, except those that concern only the session itself, such as
+ * SET.
+ */
+public interface StatementExecutor {
+  StatementDescription describe(
+      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared);
+
+  StatementReply execute(StatementRequest request, StatementCancellation cancellation);
+
+  /** Whether a job that came just now would probably wait long, or be refused. */
+  boolean isCrowded();
+
+  /** Records as a failed job a text that never got as far as being executed. */
+  void recordFailure(JobSettings jobSettings, String text, StowageException failure);
+}

@@ -1,0 +1,58 @@
+package io.stowage.coordinator.request;
+
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.statement.CopyOptions;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A statement to run, with the values of its parameters.
+ *
+ * @param parsing how long its text took to parse, which counts as planning
+ */
+public record StatementRequest(
+    JobSettings jobSettings,
+    SqlStatement statement,
+    List<ParameterValue> parameters,
+    Duration parsing) {
+  public static final String SYSTEM_SCHEMA = "system.";
+
+  public StatementRequest {
+    parameters = List.copyOf(parameters);
+  }
+
+  /** The form of the input that the client sends after the statement, if it sends any. */
+  public Optional<CopyOptions> input() {
+    if (statement instanceof SqlStatement.CopyIn copy) {
+      return Optional.of(copy.options());
+    }
+    return statement instanceof SqlStatement.CreateTableFrom create
+        ? Optional.of(create.options())
+        : Optional.empty();
+  }
+
+  /**
+   * The same request without its job key. A request that never arrived whole must leave its key
+   * free for another try.
+   */
+  public StatementRequest withoutKey() {
+    return new StatementRequest(
+        new JobSettings(
+            jobSettings.user(),
+            Optional.empty(),
+            jobSettings.planner(),
+            jobSettings.broadcast(),
+            jobSettings.engine()),
+        statement,
+        parameters,
+        parsing);
+  }
+
+  /** A query of system tables is not a job, so that it is answered however busy the cluster is. */
+  public static boolean isJob(SqlStatement statement) {
+    return statement.writes().isPresent()
+        || statement.reads().stream().noneMatch(table -> table.startsWith(SYSTEM_SCHEMA));
+  }
+}

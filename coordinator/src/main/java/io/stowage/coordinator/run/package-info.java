@@ -1,8 +1,0 @@
-/**
- * Adaptive execution: runs a checked plan stage by stage, re-plans the rest from the measured
- * sizes, and enforces the bound on shuffled bytes. See docs/execution.md.
- */
-@NullMarked
-package io.stowage.coordinator.run;
-
-import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,187 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.CopyInSink;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.lexer.PasswordHashing;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * The server side of one client connection. Its calls block, and must come from one thread at a
+ * time, which must not be interrupted. {@link #cancel} and {@link #close} may be called from any
+ * other thread.
+ */
+public final class ClientSession implements AutoCloseable {
+  private final UserIdentity user;
+  private final StatementExecutor executor;
+  private final SessionSettings settings = new SessionSettings();
+  private final TransactionBlock transaction = new TransactionBlock();
+  private final OpenStatements openStatements = new OpenStatements();
+
+  /**
+   * How long the latest text took to parse. The first statement that runs after it counts this as
+   * planning time.
+   */
+  private Duration parsing = Duration.ZERO;
+
+  public ClientSession(UserIdentity user, StatementExecutor executor) {
+    this.user = user;
+    this.executor = executor;
+  }
+
+  public String user() {
+    return user.name();
+  }
+
+  /** As SET does, for the settings that a client sends when it connects. */
+  public void set(String name, String value) {
+    settings.set(name, value);
+  }
+
+  /** The settings that a client expects to be told of, at the start and whenever they change. */
+  public Map<String, String> reportedSettings() {
+    return settings.reported();
+  }
+
+  /** Whether a BEGIN has not been ended. An error does not spoil the block. */
+  public boolean inTransaction() {
+    return transaction.isOpen();
+  }
+
+  /**
+   * Parses a text into one or more statements. A text that does not parse is recorded as a failed
+   * job.
+   */
+  public List<SqlStatement> parse(String text) {
+    try {
+      long start = System.nanoTime();
+      List<SqlStatement> statements = StatementParser.parseLazily(text);
+      if (!(isOneWrite(statements) && executor.isCrowded() && !PasswordHashing.mayBeIn(text))) {
+        statements.forEach(StatementParser::check);
+      }
+      parsing = Duration.ofNanos(System.nanoTime() - start);
+      return statements;
+    } catch (StowageException e) {
+      executor.recordFailure(settings.take(user, true), PasswordHashing.cutFrom(text), e);
+      throw e;
+    }
+  }
+
+  /**
+   * Whether a text is one write, after any SETs. Under overload such a text is not fully parsed
+   * before admission, since parsing is most of the cost of a refusal. If its query turns out to be
+   * invalid, only settings have been changed by the time its job fails.
+   */
+  private static boolean isOneWrite(List<SqlStatement> statements) {
+    return statements.getLast().writes().isPresent()
+        && statements.subList(0, statements.size() - 1).stream()
+            .allMatch(SqlStatement.SetSetting.class::isInstance);
+  }
+
+  /**
+   * The types of a statement's parameters, and the fields of its {@link StatementReply.Rows}. This
+   * binds a SELECT, as executing it does again: where both are wanted at once, take the fields from
+   * the reply.
+   */
+  public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
+    if (statement instanceof SqlStatement.ShowSetting show) {
+      return new StatementDescription(List.of(), Optional.of(SessionSettings.fields(show)));
+    }
+    try {
+      return executor.describe(user, statement, declared);
+    } catch (StowageException e) {
+      if (StatementRequest.isJob(statement) && e.state() != SqlState.STATEMENT_COMPLETION_UNKNOWN) {
+        executor.recordFailure(settings.take(user, true), statement.text(), e);
+      }
+      throw e;
+    }
+  }
+
+  /** Runs a statement. After a reply with rows, {@link CommandTag#of} gives the tag. */
+  public StatementReply execute(SqlStatement statement, List<ParameterValue> parameters) {
+    switch (statement) {
+      case SqlStatement.SetSetting set -> settings.set(set.name(), set.value());
+      case SqlStatement.ResetSetting reset -> settings.reset(reset.name());
+      case SqlStatement.Begin _ -> transaction.begin();
+      case SqlStatement.Commit _ -> transaction.commit();
+      case SqlStatement.Rollback _ -> transaction.rollBack();
+      case SqlStatement.Empty _ -> {}
+      case SqlStatement.ShowSetting show -> {
+        return new StatementReply.Rows(settings.show(show));
+      }
+      case SqlStatement.Planned _,
+          SqlStatement.Explain _,
+          SqlStatement.CreateTable _,
+          SqlStatement.CreateTableFrom _,
+          SqlStatement.CopyIn _,
+          SqlStatement.DropTable _,
+          SqlStatement.Administer _,
+          SqlStatement.SplitPartition _ -> {
+        StatementRequest request =
+            new StatementRequest(
+                settings.take(user, StatementRequest.isJob(statement)),
+                statement,
+                parameters,
+                parsing);
+        parsing = Duration.ZERO;
+        return submit(request);
+      }
+    }
+    return new StatementReply.Done(CommandTag.of(statement, 0));
+  }
+
+  /** Cancels the statement that is running, if one is. It may succeed all the same. */
+  public void cancel() {
+    openStatements.cancel();
+  }
+
+  /**
+   * Says that the client has gone. A running job is cancelled unless it has a key, and open results
+   * and sinks are closed, which may block.
+   */
+  @Override
+  public void close() {
+    openStatements.close();
+  }
+
+  private StatementReply submit(StatementRequest request) {
+    OpenStatements.OpenStatement entry =
+        openStatements.start(request.jobSettings().key().isPresent());
+    settings.timeout().ifPresent(entry::limitTo);
+    try {
+      return switch (transaction.run(
+          request.statement(), () -> executor.execute(request, entry.cancellation()))) {
+        case StatementReply.Done done -> {
+          entry.end();
+          yield done;
+        }
+        case StatementReply.Rows(ResultRowStream rows) ->
+            new StatementReply.Rows(CancellableRowStream.of(rows, entry));
+        case StatementReply.CopyOut(ResultRowStream rows) ->
+            new StatementReply.CopyOut(CancellableRowStream.of(rows, entry));
+        case StatementReply.CopyIn(int columns, CopyInSink sink) ->
+            new StatementReply.CopyIn(
+                columns,
+                CancellableCopyInSink.of(
+                    sink, entry, () -> transaction.run(request.statement(), sink::finish)));
+      };
+    } catch (RuntimeException e) {
+      entry.end();
+      throw e;
+    }
+  }
+}

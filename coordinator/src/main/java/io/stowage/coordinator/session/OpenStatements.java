@@ -1,0 +1,133 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A session's statements that have not ended: the one that is running, and those with rows still to
+ * send or receive.
+ */
+final class OpenStatements {
+  private static final int MOST = 64;
+  private static final String CLIENT_LEFT = "because its client went away";
+
+  private final Set<OpenStatement> entries = new HashSet<>();
+  private @Nullable OpenStatement active;
+  private boolean closed;
+
+  /** One statement. */
+  final class OpenStatement {
+    private final StatementCancellation cancellation = new StatementCancellation();
+    private final boolean keyed;
+    private final CompletableFuture<Boolean> timer = new CompletableFuture<>();
+    private Runnable release = () -> {};
+
+    private OpenStatement(boolean keyed) {
+      this.keyed = keyed;
+    }
+
+    StatementCancellation cancellation() {
+      return cancellation;
+    }
+
+    void limitTo(Duration time) {
+      var _ =
+          timer
+              .completeOnTimeout(true, time.toMillis(), TimeUnit.MILLISECONDS)
+              .thenAccept(
+                  expired -> {
+                    if (expired) {
+                      cancellation.cancel("by statement_timeout");
+                    }
+                  });
+    }
+
+    /**
+     * Does some of the statement's work, and makes it the statement that {@link
+     * OpenStatements#cancel} cancels.
+     */
+    <T> T resume(Supplier<T> work) {
+      activate(this);
+      return work.get();
+    }
+
+    /**
+     * Registers what to free on a cancellation or a disconnect. If that has happened already, it is
+     * freed now.
+     */
+    void holding(Runnable resource) {
+      boolean late;
+      synchronized (OpenStatements.this) {
+        release = resource;
+        late = closed;
+      }
+      cancellation.onCancel(resource);
+      if (late) {
+        leave();
+      }
+    }
+
+    void end() {
+      timer.complete(false);
+      synchronized (OpenStatements.this) {
+        entries.remove(this);
+      }
+    }
+
+    private void leave() {
+      if (keyed) {
+        cancellation.markClientGone();
+      } else {
+        cancellation.cancel(CLIENT_LEFT);
+      }
+      Runnable resource;
+      synchronized (OpenStatements.this) {
+        resource = release;
+      }
+      resource.run();
+    }
+  }
+
+  synchronized OpenStatement start(boolean keyed) {
+    if (entries.size() >= MOST) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a session may have %d results open; close some".formatted(MOST));
+    }
+    OpenStatement entry = new OpenStatement(keyed);
+    if (closed && !keyed) {
+      entry.cancellation.cancel(CLIENT_LEFT);
+    }
+    entries.add(entry);
+    active = entry;
+    return entry;
+  }
+
+  synchronized void cancel() {
+    if (active != null) {
+      active.cancellation.cancel("at its client's request");
+    }
+  }
+
+  void close() {
+    List<OpenStatement> left;
+    synchronized (this) {
+      closed = true;
+      left = List.copyOf(entries);
+    }
+    left.forEach(OpenStatement::leave);
+  }
+
+  private synchronized void activate(OpenStatement entry) {
+    active = entry;
+  }
+}

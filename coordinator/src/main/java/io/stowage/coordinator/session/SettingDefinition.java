@@ -1,0 +1,148 @@
+package io.stowage.coordinator.session;
+
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A setting that SET and SHOW know.
+ *
+ * @param reported whether PostgreSQL tells clients its value without being asked
+ * @param canonical gives the value as it is stored, or empty if the text is not acceptable
+ * @param expected describes the acceptable values, for error messages
+ */
+record SettingDefinition(
+    String name,
+    String initial,
+    boolean reported,
+    Function<String, Optional<String>> canonical,
+    String expected) {
+  private static final Pattern TIME = Pattern.compile("(\\d{1,9}) *(ms|s|min|h|)");
+
+  static final SettingDefinition PLANNER = oneOf("planner", "aware", "blind", "naive");
+  static final SettingDefinition BROADCAST = flag("broadcast", "on");
+  static final SettingDefinition JOB_KEY = free("job_key", "");
+  static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
+  static final SettingDefinition TIMEOUT =
+      new SettingDefinition(
+          "statement_timeout", "0", false, SettingDefinition::milliseconds, "a time such as 30s");
+
+  /** Stowage's own settings, and those that drivers send or ask for. The latter have no effect. */
+  static final List<SettingDefinition> ALL =
+      List.of(
+          PLANNER,
+          BROADCAST,
+          JOB_KEY,
+          ENGINE,
+          TIMEOUT,
+          fixed("server_version", "16.0", "16\\.0").reportedToClient(),
+          fixed("server_version_num", "160000", "160000"),
+          fixed("server_encoding", "UTF8", "utf-?8").reportedToClient(),
+          fixed("client_encoding", "UTF8", "utf-?8|unicode|sql_ascii|auto").reportedToClient(),
+          fixed("DateStyle", "ISO, MDY", "iso.*").reportedToClient(),
+          fixed("integer_datetimes", "on", "on").reportedToClient(),
+          fixed("standard_conforming_strings", "on", "on|true").reportedToClient(),
+          fixed("max_identifier_length", "63", "63"),
+          fixed("password_encryption", "scram-sha-256", "scram-sha-256"),
+          free("TimeZone", "UTC").reportedToClient(),
+          free("IntervalStyle", "postgres").reportedToClient(),
+          free("application_name", "").reportedToClient(),
+          free("extra_float_digits", "1"),
+          free("search_path", "public"),
+          free("client_min_messages", "notice"),
+          free("bytea_output", "hex"),
+          free("lock_timeout", "0"),
+          free("idle_in_transaction_session_timeout", "0"),
+          free("transaction_isolation", "read committed"),
+          free("default_transaction_isolation", "read committed"),
+          flag("transaction_read_only", "off"),
+          flag("default_transaction_read_only", "off"));
+
+  /** A name with a dot in it is the client's own, and may hold anything. */
+  static SettingDefinition named(String name) {
+    return ALL.stream()
+        .filter(setting -> setting.name.equalsIgnoreCase(name))
+        .findFirst()
+        .or(() -> name.contains(".") ? Optional.of(free(name, "")) : Optional.empty())
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "there is no setting \"%s\"; SHOW ALL lists them".formatted(name)));
+  }
+
+  String accept(String value) {
+    return canonical
+        .apply(value)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "%s cannot be \"%s\"; it takes %s".formatted(name, value, expected)));
+  }
+
+  private SettingDefinition reportedToClient() {
+    return new SettingDefinition(name, initial, true, canonical, expected);
+  }
+
+  private static SettingDefinition free(String name, String initial) {
+    return new SettingDefinition(name, initial, false, Optional::of, "any text");
+  }
+
+  private static SettingDefinition fixed(String name, String value, String spellings) {
+    return new SettingDefinition(
+        name,
+        value,
+        false,
+        text -> lower(text).matches(spellings) ? Optional.of(value) : Optional.empty(),
+        "only " + value);
+  }
+
+  private static SettingDefinition oneOf(String name, String... values) {
+    return new SettingDefinition(
+        name,
+        values[0],
+        false,
+        text -> Optional.of(lower(text)).filter(List.of(values)::contains),
+        String.join(" or ", values));
+  }
+
+  private static SettingDefinition flag(String name, String initial) {
+    return new SettingDefinition(
+        name,
+        initial,
+        false,
+        text ->
+            switch (lower(text)) {
+              case "on", "true", "yes", "1" -> Optional.of("on");
+              case "off", "false", "no", "0" -> Optional.of("off");
+              default -> Optional.empty();
+            },
+        "on or off");
+  }
+
+  private static Optional<String> milliseconds(String text) {
+    Matcher time = TIME.matcher(text);
+    if (!time.matches()) {
+      return Optional.empty();
+    }
+    long unit =
+        switch (time.group(2)) {
+          case "s" -> 1000;
+          case "min" -> 60_000;
+          case "h" -> 3_600_000;
+          default -> 1;
+        };
+    return Optional.of(Long.toString(Long.parseLong(time.group(1)) * unit));
+  }
+
+  private static String lower(String text) {
+    return text.toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,155 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
+import io.stowage.coordinator.adaptive.ExecutedPlan;
+import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.copyin.CopyInputLoader;
+import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.engine.ResultRowFormat;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Supplier;
+
+/**
+ * The context in which one attempt runs its plans: its pinned inputs, and its session with the
+ * execution engine.
+ */
+public final class AttemptContext implements AutoCloseable {
+  private final long attempt;
+  private final Map<String, TableManifest> inputs;
+  private final ExecutionEngine engine;
+  private final AttemptExecution execution;
+  private final Supplier<ClusterTopology> topologies;
+  private final ClusterTopology topologyAtStart;
+  private final JobMetricsCollector metrics;
+  private final Set<AttemptDataTracker.FileReplica> damaged = new HashSet<>();
+
+  public AttemptContext(
+      long attempt,
+      Map<String, TableManifest> inputs,
+      ExecutionEngine engine,
+      Supplier<ClusterTopology> topologies,
+      JobMetricsCollector metrics) {
+    this.attempt = attempt;
+    this.inputs = inputs;
+    this.engine = engine;
+    this.execution = engine.open(attempt);
+    this.topologies = topologies;
+    this.topologyAtStart = topologies.get();
+    this.metrics = metrics;
+  }
+
+  /** A number for an attempt that writes nothing, and of which the catalog is not told. */
+  public static long unlistedAttempt() {
+    return ThreadLocalRandom.current()
+        .nextLong(ExecutionEngine.FIRST_UNLISTED_ATTEMPT, Long.MAX_VALUE);
+  }
+
+  public long attempt() {
+    return attempt;
+  }
+
+  public AttemptExecution execution() {
+    return execution;
+  }
+
+  public ClusterTopology topologyAtStart() {
+    return topologyAtStart;
+  }
+
+  /** The replicas that tasks found missing or damaged. */
+  public Set<AttemptDataTracker.FileReplica> damaged() {
+    return Set.copyOf(damaged);
+  }
+
+  TableManifest input(String table) {
+    return Objects.requireNonNull(inputs.get(table), () -> "table " + table + " is not pinned");
+  }
+
+  JobMetricsCollector metrics() {
+    return metrics;
+  }
+
+  CopyInputLoader load(CopyInputSpool spool, List<Field> fields) {
+    return new CopyInputLoader(spool, fields, attempt, execution, topologies);
+  }
+
+  /** Runs a plan over the pinned tables. */
+  ExecutedPlan run(RunnablePlan plan) throws InterruptedException {
+    return run(plan, inputs, attempt, execution, 0);
+  }
+
+  /** Runs a plan over one table that the attempt has made itself. */
+  ExecutedPlan run(RunnablePlan plan, TableManifest input, int firstTask)
+      throws InterruptedException {
+    return run(plan, Map.of(input.table().name(), input), attempt, execution, firstTask);
+  }
+
+  /**
+   * Runs a small query that prepares the attempt's real work, such as finding a median, and returns
+   * its rows.
+   */
+  List<List<Value>> runSideQuery(RunnablePlan plan, TableManifest input)
+      throws InterruptedException {
+    long aside = unlistedAttempt();
+    try (AttemptExecution own = engine.open(aside)) {
+      var result =
+          (PlanOutput.Rows) run(plan, Map.of(input.table().name(), input), aside, own, 0).output();
+      List<DataType> types = result.fields().stream().map(Field::type).toList();
+      return result.taskOutputs().stream()
+          .flatMap(output -> own.read(output, types, ResultRowFormat.VALUES))
+          .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream())
+          .toList();
+    }
+  }
+
+  private ExecutedPlan run(
+      RunnablePlan plan,
+      Map<String, TableManifest> manifests,
+      long number,
+      AttemptExecution on,
+      int firstTask)
+      throws InterruptedException {
+    AttemptDataTracker data = new AttemptDataTracker(manifests, topologies);
+    try {
+      ExecutedPlan executed =
+          AdaptivePlanRunner.run(
+              plan.checked().plan(),
+              new AdaptivePlanRunner.Context(
+                  number,
+                  on,
+                  data,
+                  plan.settings(),
+                  plan.thresholds(),
+                  DispatchClock.REAL,
+                  firstTask));
+      metrics.ran(executed.metrics());
+      return executed;
+    } catch (WorkersUnavailableException e) {
+      metrics.wasted(data.shuffledBytes());
+      throw e;
+    } finally {
+      damaged.addAll(data.damaged());
+    }
+  }
+
+  @Override
+  public void close() {
+    execution.close();
+  }
+}

@@ -1,0 +1,176 @@
+package io.stowage.coordinator.statement;
+
+import com.google.common.base.Ascii;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.CatalogMember;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.model.stage.TaskCounters;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+
+/** Adds up a job's metrics over all its attempts. */
+public final class JobMetricsCollector {
+  /** The catalog keeps the reason for a fallback, and the coordinator's log has all of it. */
+  private static final int LONGEST_REASON = 500;
+
+  private final LongSupplier nanoClock;
+  private final long arrivedAt;
+  private final Duration parsing;
+  private OptionalLong admittedAt = OptionalLong.empty();
+  private long planningNanos;
+  private long catalogNanos;
+  private long retryBytes;
+  private int replans;
+  private int retries;
+  private Optional<String> fallback = Optional.empty();
+
+  /**
+   * The metrics of the latest attempt only. The bytes of earlier attempts count as retry bytes,
+   * outside the byte bound.
+   */
+  private final List<JobMetrics> runs = new ArrayList<>();
+
+  /** The job arrives now, after {@code parsing} was spent on its text. */
+  public JobMetricsCollector(LongSupplier nanoClock, Duration parsing) {
+    this.parsing = parsing;
+    this.nanoClock = nanoClock;
+    this.arrivedAt = nanoClock.getAsLong();
+  }
+
+  public void admitted() {
+    admittedAt = OptionalLong.of(nanoClock.getAsLong());
+  }
+
+  /** Runs a wait that comes after admission, but still counts as time in the queue. */
+  public void queueing(Runnable wait) {
+    long start = nanoClock.getAsLong();
+    try {
+      wait.run();
+    } finally {
+      admittedAt = OptionalLong.of(admittedAt.orElse(start) + nanoClock.getAsLong() - start);
+    }
+  }
+
+  public <T> T planning(Supplier<T> planning) {
+    long start = nanoClock.getAsLong();
+    long waitedBefore = catalogNanos;
+    try {
+      return planning.get();
+    } finally {
+      planningNanos += nanoClock.getAsLong() - start - (catalogNanos - waitedBefore);
+    }
+  }
+
+  /**
+   * Wraps the catalog for use while planning, so that waiting for it, as during an election, does
+   * not count as planning time.
+   */
+  public Catalog excludedFromPlanningTime(Catalog catalog) {
+    return new Catalog() {
+      private int calls;
+      private long waitingSince;
+
+      @Override
+      public <R> R call(CatalogRequest<R> request) {
+        return waitFor(() -> catalog.call(request));
+      }
+
+      @Override
+      public List<CatalogMember> members() {
+        return waitFor(catalog::members);
+      }
+
+      private <T> T waitFor(Supplier<T> answer) {
+        startWaiting();
+        try {
+          return answer.get();
+        } finally {
+          stopWaiting();
+        }
+      }
+
+      private synchronized void startWaiting() {
+        if (calls++ == 0) {
+          waitingSince = nanoClock.getAsLong();
+        }
+      }
+
+      // Calls that overlap count once.
+      private synchronized void stopWaiting() {
+        if (--calls == 0) {
+          catalogNanos += nanoClock.getAsLong() - waitingSince;
+        }
+      }
+    };
+  }
+
+  void ran(JobMetrics run) {
+    planningNanos += Duration.ofMillis(run.planningMs()).toNanos();
+    retryBytes += run.retryBytes();
+    replans += run.replans();
+    retries += run.retries();
+    runs.add(run);
+  }
+
+  /** Records the bytes that a run had moved when a fault stopped it. */
+  void wasted(long bytes) {
+    retryBytes += bytes;
+  }
+
+  /** Records that the plan was out of date at Begin. */
+  public void replanned() {
+    replans++;
+  }
+
+  /** Records that an attempt failed and the job is tried again. */
+  public void retried() {
+    retries++;
+    retryBytes += counters().shuffledBytes();
+    runs.clear();
+  }
+
+  /** An attempt met an internal error, and the next one will use the naive planner. */
+  public void fellBack(String reason) {
+    fallback = Optional.of(Ascii.truncate(reason, LONGEST_REASON, "..."));
+    retried();
+  }
+
+  /** The metrics of a job that sends no rows to its client. */
+  public JobMetrics total() {
+    return total(runs.isEmpty() ? 0 : runs.getLast().outputRows(), 0);
+  }
+
+  public JobMetrics total(long outputRows, long resultBytes) {
+    long now = nanoClock.getAsLong();
+    long start = admittedAt.orElse(now);
+    return new JobMetrics(
+        millis(start - arrivedAt),
+        millis(parsing.toNanos() + planningNanos),
+        millis(Math.max(0, now - start - planningNanos)),
+        counters(),
+        runs.stream().mapToLong(JobMetrics::naiveBytes).sum(),
+        retryBytes,
+        resultBytes,
+        runs.stream().mapToInt(JobMetrics::exchanges).sum(),
+        runs.stream().mapToInt(JobMetrics::sorts).sum(),
+        outputRows,
+        replans,
+        retries,
+        runs.stream().mapToInt(JobMetrics::workers).max().orElse(0),
+        fallback);
+  }
+
+  private TaskCounters counters() {
+    return runs.stream().map(JobMetrics::counters).reduce(TaskCounters.ZERO, TaskCounters::plus);
+  }
+
+  private static long millis(long nanos) {
+    return Math.round(nanos / 1e6);
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.job.JobReadWriteSet;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A statement that has been planned against one state of the catalog.
+ *
+ * @param memoryEstimate the memory that it is expected to use at each worker
+ */
+public record PlannedStatement(JobReadWriteSet intent, long memoryEstimate, Body body) {
+  /** A statement that is planned only as it runs, and so has no memory estimate. */
+  PlannedStatement(JobReadWriteSet intent, Body body) {
+    this(intent, 0, body);
+  }
+
+  /** What runs once Begin has verified the plan's assumptions. It publishes nothing itself. */
+  public interface Body {
+    AttemptResult run(AttemptContext attemptContext) throws InterruptedException;
+  }
+
+  /** A statement that reads no table, and whose result is known already. */
+  static PlannedStatement withKnownResult(Optional<String> target, AttemptResult result) {
+    return new PlannedStatement(new JobReadWriteSet(List.of(), target), 0, _ -> result);
+  }
+}

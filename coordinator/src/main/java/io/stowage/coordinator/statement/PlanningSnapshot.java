@@ -1,0 +1,116 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.ReadTablesReply;
+import io.stowage.catalog.request.CatalogQuery.ReadTables;
+import io.stowage.coordinator.adaptive.AdaptiveThresholds;
+import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import io.stowage.optimizer.Optimizer;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.sql.bind.PlanSizeLimit;
+import io.stowage.sql.bind.StatementBinder;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.LongFunction;
+
+/**
+ * The tables and the topology that a statement is planned against.
+ *
+ * @param now the job's current time, which stays the same through all its attempts
+ */
+public record PlanningSnapshot(
+    TableLookup tables, ClusterTopology topology, Instant now, UserIdentity user) {
+  /** How many jobs a plan expects to share a worker's memory with, itself included. */
+  private static final int JOBS_SHARING_A_WORKER = 4;
+
+  /**
+   * Reads the tables that a statement names, in at most one call. Throws unless the user has the
+   * required privileges.
+   *
+   * @param topologies gives a topology of at least the given version
+   */
+  public static PlanningSnapshot read(
+      SqlStatement statement,
+      UserIdentity user,
+      Instant now,
+      Catalog catalog,
+      LongFunction<ClusterTopology> topologies) {
+    List<RequiredPrivilege> needs = RequiredPrivileges.of(statement);
+    ReadTablesReply read =
+        needs.isEmpty()
+            ? new ReadTablesReply(List.of(), 0)
+            : catalog.call(new ReadTables(user, needs));
+    TableLookup stored = TableLookup.of(read.tables());
+    return new PlanningSnapshot(
+        name -> stored.find(name).or(() -> SystemTables.find(name)),
+        topologies.apply(read.topologyVersion()),
+        now,
+        user);
+  }
+
+  public StatementBinder binder() {
+    return new StatementBinder(tables, cluster(), now, user.name());
+  }
+
+  /** The fields in each line of the input of a COPY FROM or a CREATE TABLE FROM. */
+  public List<Field> inputFields(SqlStatement statement) {
+    if (statement instanceof SqlStatement.CopyIn copy) {
+      return binder().positions(copy).stream().map(tables.get(copy.table()).fields()::get).toList();
+    }
+    return ((SqlStatement.CreateTableFrom) statement).definition().fields();
+  }
+
+  ClusterShape cluster() {
+    return topology.cluster(JOBS_SHARING_A_WORKER);
+  }
+
+  /** The same, with this table in place of any of its name. */
+  PlanningSnapshot with(Table table) {
+    return new PlanningSnapshot(
+        name -> name.equals(table.name()) ? Optional.of(table) : tables.find(name),
+        topology,
+        now,
+        user);
+  }
+
+  RunnablePlan plan(LogicalQuery query, OptimizerSettings settings) {
+    ClusterShape cluster = cluster();
+    PlanSizeLimit.check(query, cluster);
+    return new RunnablePlan(
+        new Optimizer(tables, cluster, settings).plan(query),
+        settings,
+        AdaptiveThresholds.of(cluster.workerMemory()));
+  }
+
+  void requireWorker() {
+    if (topology.workers().values().stream().noneMatch(RegisteredWorker::serves)) {
+      throw new WorkersUnavailableException(
+          SqlState.INSUFFICIENT_RESOURCES, "no worker is up; start one and try again");
+    }
+  }
+
+  void requireTwoMachines(String table) {
+    long machines =
+        topology.up().stream().map(worker -> worker.spec().machine()).distinct().count();
+    if (machines < Copyset.SAFE_COPIES) {
+      throw new WorkersUnavailableException(
+          SqlState.INSUFFICIENT_RESOURCES,
+          "table \"%s\" must be written to two machines, but workers are up on %d; start more and try again"
+              .formatted(table, machines));
+    }
+  }
+}

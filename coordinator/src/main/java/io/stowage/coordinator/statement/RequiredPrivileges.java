@@ -1,0 +1,39 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.access.RequiredPrivilege;
+import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** The privileges that a statement requires. EXPLAIN requires the same as running the statement. */
+final class RequiredPrivileges {
+  private RequiredPrivileges() {}
+
+  /** The result names every stored table that the statement reads or writes. */
+  static List<RequiredPrivilege> of(SqlStatement statement) {
+    if (statement instanceof SqlStatement.Explain explain) {
+      return of(explain.statement());
+    }
+    return Stream.concat(
+            statement
+                .writes()
+                .map(table -> new RequiredPrivilege(table, toWrite(statement)))
+                .stream(),
+            statement.reads().stream()
+                .filter(table -> SystemTables.find(table).isEmpty())
+                .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT)))
+        .toList();
+  }
+
+  private static RequiredPrivilege.Right toWrite(SqlStatement statement) {
+    if (statement instanceof SqlStatement.Insert || statement instanceof SqlStatement.CopyIn) {
+      return RequiredPrivilege.Right.INSERT;
+    }
+    boolean onlyCreates =
+        TargetTableChanges.ifExists(statement)
+            .filter(choice -> choice != SqlStatement.IfExists.REPLACE)
+            .isPresent();
+    return onlyCreates ? RequiredPrivilege.Right.NONE : RequiredPrivilege.Right.OWNERSHIP;
+  }
+}

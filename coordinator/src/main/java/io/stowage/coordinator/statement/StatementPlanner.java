@@ -1,0 +1,137 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.coordinator.adaptive.ExecutedPlan;
+import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.admission.JobMemoryEstimator;
+import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.reply.ResultFormat;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.systemtables.ConstantQueryEvaluator;
+import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.explain.PlanExplanation;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.Optional;
+import java.util.function.Function;
+
+/** Plans any statement that is a job, or that reads system tables, for one attempt. */
+public final class StatementPlanner {
+  private final Catalog catalog;
+  private final PlanningSnapshot snapshot;
+  private final OptimizerSettings settings;
+  private final TargetTableChanges targets;
+  private final LargeReadLimiter.Reader reader;
+
+  public StatementPlanner(
+      Catalog catalog,
+      PlanningSnapshot snapshot,
+      OptimizerSettings settings,
+      LargeReadLimiter.Reader reader) {
+    this.reader = reader;
+    this.catalog = catalog;
+    this.snapshot = snapshot;
+    this.settings = settings;
+    this.targets = new TargetTableChanges(catalog, snapshot);
+  }
+
+  /** Plans a request. A COPY FROM also brings its input. */
+  public PlannedStatement plan(StatementRequest request, Optional<CopyInputSpool> input) {
+    SqlStatement statement = request.statement();
+    if (targets.isNeedless(statement)) {
+      return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
+    }
+    return switch (statement) {
+      case SqlStatement.Planned planned -> query(planned, bind(planned, request));
+      case SqlStatement.Explain explain -> explain(explain, bind(explain.statement(), request));
+      case SqlStatement.CreateTable create ->
+          PlannedStatement.withKnownResult(
+              create.writes(), AttemptResult.of(targets.createEmpty(create)));
+      case SqlStatement.DropTable drop ->
+          PlannedStatement.withKnownResult(drop.writes(), AttemptResult.of(targets.drop(drop)));
+      case SqlStatement.SplitPartition split ->
+          new PartitionSplitter(
+                  snapshot, settings, snapshot.tables().get(split.table()), split.partition())
+              .planStatement();
+      case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
+          new CopyFromPlanner(snapshot, settings, targets, statement).plan(input.orElseThrow());
+      case SqlStatement.Administer _,
+          SqlStatement.SetSetting _,
+          SqlStatement.ResetSetting _,
+          SqlStatement.ShowSetting _,
+          SqlStatement.Begin _,
+          SqlStatement.Commit _,
+          SqlStatement.Rollback _,
+          SqlStatement.Empty _ ->
+          throw new IllegalArgumentException("there is nothing to plan in  " + statement.text());
+    };
+  }
+
+  private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
+    return targets.placed(
+        statement,
+        SystemTables.inline(
+            snapshot.binder().bind(statement, request.parameters()),
+            catalog,
+            snapshot.user(),
+            reader));
+  }
+
+  private PlannedStatement query(SqlStatement.Planned statement, LogicalQuery query) {
+    if (query.root().operator() instanceof ResultSink result) {
+      // Checks the options against the fields while the job can still fail cleanly.
+      var _ = ResultFormat.of(statement, result.fields());
+    }
+    Optional<StatementRows> constant =
+        query.root().operator() instanceof ResultSink result
+            ? ConstantQueryEvaluator.rows(query.root())
+                .map(rows -> new StatementRows.InMemory(result.fields(), rows))
+            : Optional.empty();
+    return constant
+        .map(answer -> PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.of(answer)))
+        .orElseGet(
+            () ->
+                run(
+                    statement,
+                    query,
+                    executed ->
+                        executed.output() instanceof PlanOutput.Rows rows
+                            ? new StatementRows.OnWorkers(rows.fields(), rows.taskOutputs())
+                            : StatementRows.NONE));
+  }
+
+  private PlannedStatement explain(SqlStatement.Explain explain, LogicalQuery query) {
+    if (explain.analyze()) {
+      return run(
+          explain.statement(),
+          query,
+          executed -> StatementRows.plan(ExplainAnalyzeText.of(executed, snapshot.tables())));
+    }
+    JobPlan plan = snapshot.plan(query, settings).checked().plan();
+    return PlannedStatement.withKnownResult(
+        Optional.empty(),
+        AttemptResult.of(StatementRows.plan(new PlanExplanation(plan, snapshot.tables()).text())));
+  }
+
+  private PlannedStatement run(
+      SqlStatement.Planned statement,
+      LogicalQuery query,
+      Function<ExecutedPlan, StatementRows> answer) {
+    targets.check(statement);
+    statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
+    RunnablePlan plan = snapshot.plan(query, settings);
+    return new PlannedStatement(
+        new JobReadWriteSet(plan.checked().assumptions(), statement.writes()),
+        new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
+        attemptContext -> {
+          ExecutedPlan executed = attemptContext.run(plan);
+          return new AttemptResult(
+              targets.change(statement, query, executed, attemptContext), answer.apply(executed));
+        });
+  }
+}

@@ -1,0 +1,36 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/** The rows that a statement returns to its client. */
+public sealed interface StatementRows {
+  StatementRows NONE = new None();
+
+  /** The one column of an EXPLAIN. */
+  List<Field> PLAN_FIELDS = List.of(new Field("QUERY PLAN", DataType.TEXT));
+
+  List<Field> fields();
+
+  /** The statement returns no rows. */
+  record None() implements StatementRows {
+    @Override
+    public List<Field> fields() {
+      return List.of();
+    }
+  }
+
+  /** Rows that are in the coordinator's memory. */
+  record InMemory(List<Field> fields, List<List<Value>> rows) implements StatementRows {}
+
+  /** Rows that are still on the attempt's workers. */
+  record OnWorkers(List<Field> fields, List<TaskOutput> taskOutputs) implements StatementRows {}
+
+  static InMemory plan(String text) {
+    return new InMemory(
+        PLAN_FIELDS, text.lines().map(line -> List.<Value>of(new Value.Text(line))).toList());
+  }
+}

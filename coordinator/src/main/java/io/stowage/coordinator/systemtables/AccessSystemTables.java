@@ -1,0 +1,59 @@
+package io.stowage.coordinator.systemtables;
+
+import static io.stowage.coordinator.systemtables.SystemTable.nullableText;
+import static io.stowage.coordinator.systemtables.SystemTable.text;
+import static io.stowage.coordinator.systemtables.SystemTable.truth;
+
+import io.stowage.catalog.access.CatalogUser;
+import io.stowage.catalog.access.TableGrant;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.Optional;
+
+/** {@code system.users} and {@code system.grants}, which anybody may read. No verifier is shown. */
+final class AccessSystemTables {
+  static final SystemTable<CatalogUser> USERS =
+      new SystemTable<>(
+          "system.users",
+          List.of(
+              text("name", CatalogUser::name),
+              truth("superuser", CatalogUser::superuser),
+              truth(
+                  "can_login",
+                  user -> user.password().isPresent() || user.name().equals(BuiltInUsers.ADMIN)),
+              limit(UserLimit.MAX_SESSIONS),
+              limit(UserLimit.MAX_JOB_KEYS),
+              limit(UserLimit.MAX_TEMP_BYTES),
+              limit(UserLimit.MAX_STORED_BYTES)),
+          (catalog, _) -> catalog.call(new CatalogQuery.ListUsers()).stream());
+
+  static final SystemTable<TableGrant> GRANTS =
+      new SystemTable<>(
+          "system.grants",
+          List.of(
+              nullableText(
+                  "table_name",
+                  grant ->
+                      Optional.of(grant.table())
+                          .filter(table -> !table.equals(TableGrant.ALL_TABLES))),
+              text("grantee", TableGrant::grantee),
+              text("privilege", TableGrant::privilege)),
+          (catalog, _) -> catalog.call(new CatalogQuery.ListGrants()).stream());
+
+  private AccessSystemTables() {}
+
+  /** NULL where there is none. */
+  private static SystemTable.Attribute<CatalogUser> limit(UserLimit limit) {
+    return new SystemTable.Attribute<>(
+        new Field(limit.sqlName(), DataType.BIGINT),
+        user ->
+            user.limit(limit) == UserLimit.UNLIMITED
+                ? Value.NULL
+                : new Value.Whole(user.limit(limit)));
+  }
+}

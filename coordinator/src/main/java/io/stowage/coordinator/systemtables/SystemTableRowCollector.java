@@ -1,0 +1,92 @@
+package io.stowage.coordinator.systemtables;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Values;
+import io.stowage.model.type.Value;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Turns a scan of a system table into the rows that its query can need. It applies the filter as
+ * far as the coordinator can work it out, and under a limit keeps only the rows that may be first.
+ */
+final class SystemTableRowCollector {
+  /** The rows travel to a worker inside the plan, in one message. */
+  private static final long MOST_BYTES = 32 << 20;
+
+  private static final int ROWS_BETWEEN_SORTS = 1000;
+
+  private final Scan scan;
+  private final Limit limit;
+  private final boolean inOrder;
+  private final LargeReadLimiter.Reader reader;
+  private List<List<Value>> rows = new ArrayList<>();
+  private long bytes;
+
+  /** Whether a worker has to decide the filter for some row. */
+  private boolean undecided;
+
+  /** {@code inOrder} says that rows come in the order of the limit. */
+  SystemTableRowCollector(
+      SystemTablePushdown pushdown, boolean inOrder, LargeReadLimiter.Reader reader) {
+    this.reader = reader;
+    this.scan = pushdown.scan();
+    this.limit = pushdown.limit();
+    this.inOrder = inOrder;
+  }
+
+  LogicalPlan collect(Stream<List<Value>> candidates) {
+    var _ = candidates.filter(this::mayPass).anyMatch(this::addAndIsEnough);
+    LogicalPlan values = LogicalPlan.of(new Values(scan.columns(), rows));
+    return undecided ? LogicalPlan.of(new Filter(scan.filter()), values) : values;
+  }
+
+  private boolean mayPass(List<Value> row) {
+    WorkLimits.checkCancelled();
+    Expr verdict =
+        ExpressionSimplifier.condition(
+            ConstantQueryEvaluator.at(scan.filter(), scan.columns(), row));
+    undecided |= !(verdict instanceof Literal);
+    return !(verdict instanceof Literal) || verdict.equals(Literal.TRUE);
+  }
+
+  private boolean addAndIsEnough(List<Value> row) {
+    rows.add(row);
+    bytes += weight(row);
+    if (!undecided && (rows.size() - ROWS_BETWEEN_SORTS) / 2 >= limit.end()) {
+      rows =
+          new ArrayList<>(
+              ConstantQueryEvaluator.sorted(limit.order(), scan.columns(), rows)
+                  .limit(limit.end())
+                  .toList());
+      bytes = rows.stream().mapToLong(SystemTableRowCollector::weight).sum();
+    }
+    if (bytes > MOST_BYTES) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the query reads more than %d MB of %s; ask for fewer rows or columns"
+              .formatted(MOST_BYTES >> 20, scan.table()));
+    }
+    reader.hold(bytes);
+    return inOrder && !undecided && rows.size() >= limit.end();
+  }
+
+  private static long weight(List<Value> row) {
+    return Long.BYTES
+        + row.stream()
+            .mapToLong(
+                value ->
+                    Long.BYTES + (value instanceof Value.Text(String text) ? text.length() : 0))
+            .sum();
+  }
+}

@@ -1,0 +1,24 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+
+/** The current locations of an attempt's input files and task outputs. */
+public interface DataLocations {
+  ClusterTopology topology();
+
+  TableManifest manifest(String table);
+
+  /** Whether a worker is up, and has not failed during this attempt. */
+  boolean isUsable(WorkerId worker);
+
+  /** Whether a worker is usable, and has an undamaged replica of the file. */
+  boolean holds(WorkerId worker, DataFile file);
+
+  /** The outputs of a finished stage, one for each of its tasks. */
+  List<TaskOutput> taskOutputs(int stageId);
+}

@@ -1,0 +1,175 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Routes an exchange among many workers through intermediate tasks, called relays. Each relay
+ * collects what one group of senders has for one group of receivers, and keeps it like any other
+ * task output. Among 600 workers, 360,000 calls with a few rows each become some 20,000 with full
+ * blocks, and a broadcast leaves its holder 25 times instead of 600.
+ *
+ * <p>Groups of senders are consecutive, and a relay merges if the exchange does, so order is kept.
+ *
+ * @param plan the plan of the relays' stage
+ * @param assignments one task for each pair of a sender group and a receiver group
+ * @param readBy for each receiver, the positions of its relays among those tasks
+ */
+public record ExchangeRelayPlan(
+    PhysicalPlan plan, List<TaskAssignment> assignments, List<List<Integer>> readBy) {
+  /** A call costs about as much as passing on so many bytes of rows. */
+  private static final long CALL_BYTES = 16 << 10;
+
+  /** Groups are made smaller while a relay would pass on more than this. */
+  private static final long RELAY_BYTES = 512 << 10;
+
+  /**
+   * The relays for an exchange, or empty if it is cheaper without them.
+   *
+   * @param senders all task outputs of its input
+   * @param receivers the tasks that read it, in order
+   * @param maxExchangePeers how many peers one worker may have when it has few bytes for each
+   */
+  public static Optional<ExchangeRelayPlan> of(
+      PhysicalPlan exchange,
+      List<TaskOutput> senders,
+      List<TaskAssignment> receivers,
+      int maxExchangePeers,
+      TaskPlacement taskPlacement) {
+    if (receivers.size() <= 1) {
+      return Optional.empty();
+    }
+    List<Integer> filled =
+        IntStream.range(0, senders.size())
+            .filter(i -> senders.get(i).measure().rows() > 0)
+            .boxed()
+            .toList();
+    int from = (int) filled.stream().map(i -> senders.get(i).worker()).distinct().count();
+    List<WorkerId> to =
+        receivers.stream().map(ExchangeRelayPlan::preferredWorker).distinct().toList();
+    if (from == 0) {
+      return Optional.empty();
+    }
+    boolean broadcast = movementOf(exchange) instanceof ExchangeKind.Broadcast;
+    long pairs = (long) from * to.size();
+    long bytes = senders.stream().mapToLong(output -> output.measure().bytes()).sum();
+    long pairBytes = 1 + bytes / (broadcast ? from : pairs);
+    boolean manyCalls =
+        pairs > (long) maxExchangePeers * maxExchangePeers && pairBytes < CALL_BYTES;
+    boolean fewSources = broadcast && to.size() > maxExchangePeers && to.size() > 4 * from;
+    if (!manyCalls && !fewSources) {
+      return Optional.empty();
+    }
+
+    double even = Math.sqrt(Math.max(from, to.size()));
+    int width =
+        (int)
+            Math.min(maxExchangePeers, Math.max(even, Math.sqrt((double) RELAY_BYTES / pairBytes)));
+    int count = Math.ceilDiv(to.size(), width);
+    return Optional.of(
+        between(
+            exchange,
+            split(filled, Math.ceilDiv(from, width)),
+            broadcast
+                ? ReceiverGroups.byWorker(receivers, to, count)
+                : ReceiverGroups.byPartition(receivers, count),
+            taskPlacement));
+  }
+
+  /**
+   * The groups of receivers.
+   *
+   * @param cuts routes each row to its group; empty if every group gets every row
+   * @param ofReceiver the group of each
+   */
+  private record ReceiverGroups(int count, Optional<Scheme> cuts, List<Integer> ofReceiver) {
+    /** A worker's tasks share one copy of a broadcast, so they must ask the same relays. */
+    static ReceiverGroups byWorker(
+        List<TaskAssignment> receivers, List<WorkerId> workers, int count) {
+      Map<WorkerId, Integer> groups = new HashMap<>();
+      workers.forEach(worker -> groups.put(worker, groups.size() % count));
+      return new ReceiverGroups(
+          count,
+          Optional.empty(),
+          receivers.stream().map(ExchangeRelayPlan::preferredWorker).map(groups::get).toList());
+    }
+
+    static ReceiverGroups byPartition(List<TaskAssignment> receivers, int count) {
+      Scheme fine = receivers.getFirst().cuts().orElseThrow();
+      int width = Math.ceilDiv(fine.partitions(), count);
+      List<RoutingPoint> bounds =
+          IntStream.iterate(width, first -> first < fine.partitions(), first -> first + width)
+              .mapToObj(first -> fine.bounds().get(first - 1))
+              .toList();
+      return new ReceiverGroups(
+          bounds.size() + 1,
+          Optional.of(Scheme.of(fine.routing(), bounds)),
+          receivers.stream().map(assignment -> assignment.partition() / width).toList());
+    }
+  }
+
+  private static ExchangeRelayPlan between(
+      PhysicalPlan exchange,
+      List<List<Integer>> senders,
+      ReceiverGroups receiverGroups,
+      TaskPlacement taskPlacement) {
+    int stageId = ((MaterializedScan) exchange.input().operator()).outputId();
+    List<TaskAssignment> assignments = new ArrayList<>();
+    List<List<Integer>> ofReceiverGroup = new ArrayList<>();
+    for (int receiverGroup = 0; receiverGroup < receiverGroups.count(); receiverGroup++) {
+      ofReceiverGroup.add(
+          IntStream.range(assignments.size(), assignments.size() + senders.size())
+              .boxed()
+              .toList());
+      for (List<Integer> group : senders) {
+        assignments.add(
+            new TaskAssignment(
+                receiverGroups.cuts(),
+                receiverGroups.cuts().isPresent() ? receiverGroup : 0,
+                Map.of(0, new AssignedInput.SomeSenders(stageId, group, true)),
+                taskPlacement.anywhere(
+                    assignments.size(), receiverGroups.count() * senders.size())));
+      }
+    }
+    ExchangeKind movement =
+        movementOf(exchange)
+                instanceof ExchangeKind.Repartition(Scheme _, List<ColumnOrLiteral> keys)
+            ? new ExchangeKind.Repartition(receiverGroups.cuts().orElseThrow(), keys)
+            : new ExchangeKind.Gather();
+    DeliveredProperties delivered =
+        new DeliveredProperties(new Distribution.Scattered(), exchange.delivered().order());
+    return new ExchangeRelayPlan(
+        new PhysicalPlan(new Exchange(movement), exchange.inputs(), delivered, exchange.estimate()),
+        assignments,
+        receiverGroups.ofReceiver().stream().map(ofReceiverGroup::get).toList());
+  }
+
+  private static List<List<Integer>> split(List<Integer> all, int parts) {
+    return IntStream.range(0, parts)
+        .mapToObj(i -> all.subList(i * all.size() / parts, (i + 1) * all.size() / parts))
+        .toList();
+  }
+
+  private static ExchangeKind movementOf(PhysicalPlan exchange) {
+    return ((Exchange) exchange.operator()).movement();
+  }
+
+  private static WorkerId preferredWorker(TaskAssignment assignment) {
+    return assignment.preferred().getFirst();
+  }
+}

@@ -1,0 +1,62 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Splits a task that would scan far more than its share of a table into several, one for each core
+ * of its worker. Each reads a portion of the files' row groups, so this is only valid where rows
+ * are processed independently.
+ */
+final class LargeScanSplitter {
+  /** Two row groups. */
+  private static final long FEWEST_ROWS = 1 << 18;
+
+  private LargeScanSplitter() {}
+
+  static List<TaskAssignment> split(
+      StageLeaf leaf, List<TaskAssignment> assignments, DataLocations locations) {
+    long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
+    long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.topology().placement().slices());
+    return OperatorInputs.isReplicated(leaf.node())
+        ? assignments
+        : assignments.stream()
+            .flatMap(assignment -> split(leaf, assignment, rowsPerTask, locations))
+            .toList();
+  }
+
+  private static Stream<TaskAssignment> split(
+      StageLeaf leaf, TaskAssignment assignment, long rowsPerTask, DataLocations locations) {
+    if (!(assignment.inputs().get(leaf.number()) instanceof AssignedInput.Files files)) {
+      return Stream.of(assignment);
+    }
+    long wanted = files.files().stream().mapToLong(DataFile::rows).sum() / rowsPerTask;
+    Optional<WorkerId> candidate =
+        wanted < 2 ? Optional.empty() : assignment.candidateWorkers(locations, _ -> 0).findFirst();
+    if (candidate.isEmpty()) {
+      return Stream.of(assignment);
+    }
+    int cores =
+        Objects.requireNonNull(locations.topology().workers().get(candidate.get())).spec().cores();
+    int count = Math.clamp(wanted, 1, cores);
+    // A later stage may rely on all outputs of one partition being on one worker.
+    TaskAssignment placed =
+        leaf.node().distribution() instanceof Distribution.Scattered
+            ? assignment
+            : assignment.preferring(candidate.get());
+    return IntStream.range(0, count)
+        .mapToObj(
+            index ->
+                new AssignedInput.Files(
+                    files.table(), files.files(), new TaskInput.Portion(index, count)))
+        .map(stretch -> placed.with(Map.of(leaf.number(), stretch)));
+  }
+}

@@ -1,0 +1,60 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.WorkerId;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+
+/**
+ * One task's share of a stage. It stays the same however often and wherever the task is run.
+ *
+ * @param cuts the scheme of which the task handles one partition, if the stage is partitioned
+ * @param inputs what each leaf reads, by node number
+ * @param preferred the workers on which it should run, the best first
+ */
+public record TaskAssignment(
+    Optional<Scheme> cuts,
+    int partition,
+    Map<Integer, AssignedInput> inputs,
+    List<WorkerId> preferred) {
+
+  public RoutingInterval interval() {
+    return cuts.map(scheme -> scheme.interval(partition)).orElse(RoutingInterval.ALL);
+  }
+
+  /** The workers that could run it, the best first. {@code load} breaks ties. */
+  public Stream<WorkerId> candidateWorkers(DataLocations locations, ToLongFunction<WorkerId> load) {
+    Supplier<Stream<WorkerId>> others =
+        () ->
+            AssignedInput.eligibleWorkers(inputs.values(), locations)
+                .map(List::stream)
+                .orElseGet(() -> locations.topology().workers().keySet().stream())
+                .sorted(Comparator.comparingLong(load));
+    return Stream.concat(preferred.stream(), Stream.of(others).flatMap(Supplier::get))
+        .filter(
+            worker ->
+                locations.isUsable(worker)
+                    && AssignedInput.areReadableOn(worker, inputs.values(), locations));
+  }
+
+  public TaskAssignment with(Map<Integer, AssignedInput> more) {
+    Map<Integer, AssignedInput> all = new TreeMap<>(inputs);
+    all.putAll(more);
+    return new TaskAssignment(cuts, partition, all, preferred);
+  }
+
+  TaskAssignment preferring(WorkerId worker) {
+    return new TaskAssignment(
+        cuts,
+        partition,
+        inputs,
+        Stream.concat(Stream.of(worker), preferred.stream()).distinct().toList());
+  }
+}

@@ -1,0 +1,210 @@
+package io.stowage.coordinator.taskplanning;
+
+import com.google.common.base.Suppliers;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.layout.KeyHash;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Chooses the preferred workers for an attempt's tasks, and the workers that get replicas of the
+ * files they write.
+ */
+public final class TaskPlacement {
+  private static final int SPARES = 2;
+
+  private final ClusterTopology topology;
+  private final ClusterPlacement placement;
+  private final CopysetLoadBalancer balancer;
+  private final List<WorkerId> up;
+  private final Supplier<Map<WorkerId, Copyset>> homesOfWorkers;
+
+  /** Where this attempt's narrow stages start, so that small jobs land on different workers. */
+  private final int start;
+
+  public TaskPlacement(ClusterTopology topology, CopysetLoadBalancer assignment, long attempt) {
+    this.balancer = assignment;
+    this.topology = topology;
+    this.placement = topology.placement();
+    this.homesOfWorkers = Suppliers.memoize(placement::homesOfWorkers);
+    this.up = topology.up().stream().map(RegisteredWorker::id).toList();
+    this.start = (int) (KeyHash.combine(KeyHash.SEED, attempt) >>> 34);
+  }
+
+  /** The preferred workers for an interval that lies within one partition of the scheme. */
+  List<WorkerId> of(Scheme scheme, RoutingInterval interval) {
+    int partition = partitionOf(scheme, interval);
+    return placement.appliesTo(scheme)
+        ? balancer.members(placement.indexOfSlice(scheme, partition))
+        : anywhere(partition, scheme.partitions());
+  }
+
+  /** The preferred workers for a stage's only task. */
+  List<WorkerId> ofSingle(PhysicalPlan stage) {
+    return stage.operator() instanceof TableWrite write && hasOneDeclaredPartition(write)
+        ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+        : anywhere(0, 1);
+  }
+
+  /** The preferred worker for one of several tasks that read no stored data. */
+  List<WorkerId> anywhere(int index, int count) {
+    return up.isEmpty()
+        ? List.of()
+        : List.of(up.get((start + index * Math.max(1, up.size() / count)) % up.size()));
+  }
+
+  /**
+   * The parts of the table that one task writes, and where their replicas go, if it runs on this
+   * worker.
+   *
+   * @param recomputable whether the rows could be computed again from other tables
+   */
+  public List<WriteDestination> destinations(
+      TableWrite write,
+      List<TaskAssignment> assignments,
+      int index,
+      WorkerId writer,
+      Predicate<WorkerId> usable,
+      boolean recomputable) {
+    boolean replicated = write.layout().partitioning() instanceof TablePartitioning.Replicated;
+    ReplicaChooser replicaChooser = new ReplicaChooser(writer, usable, recomputable && !replicated);
+    return switch (write.layout().partitioning()) {
+      case TablePartitioning.Partitioned spread -> {
+        RoutingInterval own = assignments.get(index).interval();
+        List<WorkerId> home =
+            placement.appliesTo(spread.slices())
+                ? placement
+                    .homeOfSlice(spread.slices(), partitionOf(spread.slices(), own))
+                    .members()
+                : near(writer);
+        yield List.of(replicaChooser.destination(own, 0, 1, home));
+      }
+      case TablePartitioning.Replicated _ ->
+          List.of(replicaChooser.destination(RoutingInterval.ALL, 0, 1, up));
+      case TablePartitioning.Unpartitioned _ when write.write().partitioning().isEmpty() ->
+          List.of(replicaChooser.destination(RoutingInterval.ALL, index, 1, near(writer)));
+      case TablePartitioning.Unpartitioned(int partitions) -> {
+        List<WorkerId> home =
+            partitions == 1
+                ? placement.homeOfPartition(write.write().table(), 0, 1).members()
+                : near(writer);
+        int first = (int) ((long) index * partitions / assignments.size());
+        int end = Math.max(first + 1, (int) ((index + 1L) * partitions / assignments.size()));
+        yield List.of(replicaChooser.destination(RoutingInterval.ALL, first, end - first, home));
+      }
+    };
+  }
+
+  private List<WorkerId> near(WorkerId writer) {
+    return Optional.ofNullable(homesOfWorkers.get().get(writer))
+        .map(Copyset::members)
+        .orElseGet(() -> topology.spares(List.of(writer), SPARES));
+  }
+
+  private static boolean hasOneDeclaredPartition(TableWrite write) {
+    return write
+        .write()
+        .partitioning()
+        .filter(new TablePartitioning.Unpartitioned(1)::equals)
+        .isPresent();
+  }
+
+  private static int partitionOf(Scheme scheme, RoutingInterval interval) {
+    return interval.from().map(scheme::partitionOf).orElse(0);
+  }
+
+  /**
+   * Chooses the workers that get replicas of one writer's files. A replica counts only on another
+   * machine.
+   */
+  private final class ReplicaChooser {
+    private final WorkerId writer;
+    private final Predicate<WorkerId> usable;
+    private final boolean thirdMayWait;
+
+    ReplicaChooser(WorkerId writer, Predicate<WorkerId> usable, boolean thirdMayWait) {
+      this.thirdMayWait = thirdMayWait;
+      this.writer = writer;
+      this.usable = usable;
+    }
+
+    WriteDestination destination(
+        RoutingInterval interval, int partition, int partitions, List<WorkerId> home) {
+      Optional<String> own = machineOf(writer);
+      List<WorkerId> copies =
+          anotherRackFirst(
+              home.stream()
+                  .filter(usable)
+                  .filter(worker -> !machineOf(worker).equals(own))
+                  .toList());
+      List<WorkerId> taken = Stream.concat(Stream.of(writer), copies.stream()).toList();
+      List<WorkerId> spares =
+          topology.spares(taken, 2 * SPARES).stream().filter(usable).limit(SPARES).toList();
+      if (copies.isEmpty() && spares.isEmpty()) {
+        throw new WorkersUnavailableException(
+            SqlState.INSUFFICIENT_RESOURCES,
+            "an output needs copies on two machines, but only one can be reached; start another and try again");
+      }
+      List<WorkerId> writersRack =
+          Stream.concat(copies.stream(), spares.stream()).filter(this::sharesRack).toList();
+      return new WriteDestination(
+          interval,
+          partition,
+          partitions,
+          copies,
+          spares,
+          new WriteDestination.CopyPolicy(thirdMayWait, writersRack));
+    }
+
+    /**
+     * The job waits for the first copy, so that should go to another rack. If no member of the
+     * copyset is in one, a worker from outside the copyset comes first.
+     */
+    private List<WorkerId> anotherRackFirst(List<WorkerId> members) {
+      Stream<WorkerId> candidates =
+          Stream.concat(members.stream(), Stream.of(up).flatMap(this::usableAfterWriter));
+      return rackOf(writer).isEmpty()
+          ? members
+          : Stream.concat(
+                  candidates.filter(worker -> !sharesRack(worker)).limit(1), members.stream())
+              .distinct()
+              .toList();
+    }
+
+    private Stream<WorkerId> usableAfterWriter(List<WorkerId> workers) {
+      int own = workers.indexOf(writer);
+      return IntStream.rangeClosed(1, workers.size())
+          .mapToObj(step -> workers.get((own + step) % workers.size()))
+          .filter(usable)
+          .filter(worker -> !machineOf(worker).equals(machineOf(writer)));
+    }
+
+    private boolean sharesRack(WorkerId worker) {
+      return !rackOf(writer).isEmpty() && rackOf(worker).equals(rackOf(writer));
+    }
+
+    private String rackOf(WorkerId id) {
+      return topology.worker(id).map(worker -> worker.spec().rack()).orElse("");
+    }
+
+    private Optional<String> machineOf(WorkerId id) {
+      return topology.worker(id).map(worker -> worker.spec().machine());
+    }
+  }
+}

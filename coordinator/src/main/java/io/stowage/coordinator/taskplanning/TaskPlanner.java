@@ -1,0 +1,355 @@
+package io.stowage.coordinator.taskplanning;
+
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Cuts one stage into task assignments, and chooses a worker for each. Below an operator that needs
+ * equal keys together, such as a join, one task reads one partition of every leaf. Above all such
+ * operators rows are independent, so a partition whose files have no common holder is simply read
+ * by several tasks.
+ *
+ * <p>For example, a stage joins {@code shipments} and {@code scans}, which have the same two hash
+ * partitions:
+ *
+ * <pre>
+ *   partition   shipments   scans                  task
+ *   0           a on w1,w2  c on w1,w2; d on w2,w3  reads a, c and d on w2
+ *   1           b on w3,w4  e on w3,w4              reads b and e on w3
+ * </pre>
+ *
+ * If w2 dies, no worker holds all files of partition 0. The result is then {@link
+ * TaskPlanningResult.NotColocated}, naming {@code scans}. The caller runs that input as a stage of
+ * its own, in which c and d are read by separate tasks, and the join's tasks fetch only those
+ * outputs that are on another worker.
+ */
+public final class TaskPlanner {
+  private static final long SERIES_ROWS_PER_TASK = 1 << 16;
+
+  private final PhysicalPlan stage;
+  private final DataLocations locations;
+  private final TaskPlacement taskPlacement;
+  private final IdentityHashMap<PhysicalPlan, StageLeaf> leaves = new IdentityHashMap<>();
+  private Optional<TaskPlanningResult> obstacle = Optional.empty();
+
+  private TaskPlanner(PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement) {
+    this.stage = stage;
+    this.locations = locations;
+    this.taskPlacement = taskPlacement;
+    List<PhysicalPlan> nodes = stage.nodes().toList();
+    IdentityHashMap<PhysicalPlan, Integer> numbers = new IdentityHashMap<>();
+    nodes.forEach(node -> numbers.put(node, numbers.size()));
+    leafNodes(stage)
+        .forEach(
+            node ->
+                leaves.put(
+                    node,
+                    StageLeaf.of(node, Objects.requireNonNull(numbers.get(node)), locations)));
+  }
+
+  public static TaskPlanningResult plan(
+      PhysicalPlan stage, DataLocations locations, TaskPlacement taskPlacement) {
+    return new TaskPlanner(stage, locations, taskPlacement).plan();
+  }
+
+  private TaskPlanningResult plan() {
+    List<TaskAssignment> assignments = independent(stage);
+    if (obstacle.isPresent()) {
+      return obstacle.get();
+    }
+    spreadLeaves(stage).forEach(leaf -> TaskCoverageChecker.check(leaf, assignments));
+    Map<WorkerId, Long> load = new HashMap<>();
+    List<TaskAssignment> placed = new ArrayList<>();
+    for (TaskAssignment assignment : assignments) {
+      Optional<WorkerId> best =
+          assignment
+              .candidateWorkers(locations, candidate -> load.getOrDefault(candidate, 0L))
+              .findFirst();
+      if (best.isEmpty() && hasNoCommonWorker(assignment)) {
+        return unreplicated(assignment);
+      }
+      WorkerId worker = best.orElseThrow(WorkersUnavailableException::noWorker);
+      load.merge(worker, 1L, Long::sum);
+      placed.add(assignment.preferring(worker));
+    }
+    return new TaskPlanningResult.Planned(placed);
+  }
+
+  /** The tasks for a node above which no operator cares which rows share a task. */
+  private List<TaskAssignment> independent(PhysicalPlan node) {
+    if (OperatorInputs.joinsReplicatedInput(node)) {
+      Map<Integer, AssignedInput> copies =
+          replicatedInputs(
+              node.inputs().stream()
+                  .filter(OperatorInputs::isReplicated)
+                  .findFirst()
+                  .orElseThrow());
+      PhysicalPlan probe =
+          node.inputs().stream()
+              .filter(input -> !OperatorInputs.isReplicated(input))
+              .findFirst()
+              .orElseThrow();
+      return independent(probe).stream().map(assignment -> assignment.with(copies)).toList();
+    }
+    if (ByteMetering.hasNaiveTwin(node.operator())
+        && !(node.distribution() instanceof Distribution.Scattered)) {
+      return colocated(node);
+    }
+    if (StageLeaf.isLeaf(node)) {
+      return LargeScanSplitter.split(leaf(node), forSingleLeaf(leaf(node)), locations);
+    }
+    if (node.operator() instanceof UnionAll
+        && !(node.distribution() instanceof Distribution.Scattered)) {
+      List<TaskAssignment> together = onePerPartition(node);
+      if (together.stream().noneMatch(this::hasNoCommonWorker)) {
+        return together;
+      }
+    }
+    return node.inputs().stream().flatMap(input -> independent(input).stream()).toList();
+  }
+
+  private List<TaskAssignment> colocated(PhysicalPlan node) {
+    List<TaskAssignment> assignments = onePerPartition(node);
+    obstacle =
+        obstacle.or(
+            () ->
+                assignments.stream()
+                    .filter(this::hasNoCommonWorker)
+                    .flatMap(assignment -> inputToFetch(node, assignment).stream())
+                    .findFirst()
+                    .map(TaskPlanningResult.NotColocated::new));
+    return assignments;
+  }
+
+  /** One task for each partition that has any rows. It reads that partition of every leaf. */
+  private List<TaskAssignment> onePerPartition(PhysicalPlan node) {
+    List<StageLeaf> spread = spreadLeaves(node);
+    Map<Integer, AssignedInput> copies = replicatedInputs(node);
+    if (!(node.distribution() instanceof Distribution.Partitioned partitioned)) {
+      Map<Integer, AssignedInput> assignedInputs = new TreeMap<>(copies);
+      spread.forEach(leaf -> assignedInputs.put(leaf.number(), leaf.whole()));
+      return List.of(
+          newAssignment(Optional.empty(), 0, assignedInputs, taskPlacement.ofSingle(stage)));
+    }
+    Scheme cuts = TaskBoundaries.of(partitioned.scheme(), spread);
+    List<List<List<StageLeaf.StoredItem>>> items =
+        spread.stream().map(leaf -> leaf.byPartition(cuts)).toList();
+    boolean receives = spread.stream().anyMatch(StageLeaf::receives);
+    List<TaskAssignment> assignments = new ArrayList<>();
+    for (int partition = 0; partition < cuts.partitions(); partition++) {
+      Map<Integer, AssignedInput> assignedInputs = new TreeMap<>(copies);
+      boolean empty = !receives;
+      for (int i = 0; i < spread.size(); i++) {
+        assignedInputs.put(
+            spread.get(i).number(), spread.get(i).toInput().apply(items.get(i).get(partition)));
+        empty &= items.get(i).get(partition).isEmpty();
+      }
+      if (!empty) {
+        assignments.add(
+            newAssignment(
+                Optional.of(cuts),
+                partition,
+                assignedInputs,
+                taskPlacement.of(partitioned.scheme(), cuts.interval(partition))));
+      }
+    }
+    return assignments;
+  }
+
+  private List<TaskAssignment> forSingleLeaf(StageLeaf leaf) {
+    Distribution distribution = leaf.node().distribution();
+    if (leaf.node().operator() instanceof GenerateSeries series
+        && distribution instanceof Distribution.Scattered) {
+      int count =
+          Math.clamp(
+              Math.ceilDiv(series.count(), SERIES_ROWS_PER_TASK),
+              1,
+              locations.topology().placement().slices());
+      return IntStream.range(0, count)
+          .mapToObj(
+              i ->
+                  newAssignment(
+                      Optional.empty(),
+                      0,
+                      Map.of(leaf.number(), new AssignedInput.GeneratedRange(i, count)),
+                      taskPlacement.anywhere(i, count)))
+          .toList();
+    }
+    if (leaf.receives()) {
+      return onePerPartition(leaf.node());
+    }
+    List<TaskAssignment> assignments = new ArrayList<>();
+    if (distribution instanceof Distribution.Partitioned partitioned) {
+      Scheme cuts = TaskBoundaries.of(partitioned.scheme(), List.of(leaf));
+      List<List<StageLeaf.StoredItem>> items = leaf.byPartition(cuts);
+      for (int partition = 0; partition < cuts.partitions(); partition++) {
+        for (AssignedInput assignedInput : byHolder(leaf, items.get(partition))) {
+          assignments.add(
+              newAssignment(
+                  Optional.of(cuts),
+                  partition,
+                  Map.of(leaf.number(), assignedInput),
+                  taskPlacement.of(partitioned.scheme(), cuts.interval(partition))));
+        }
+      }
+      return assignments;
+    }
+    leaf.items().stream()
+        .collect(
+            Collectors.groupingBy(StageLeaf.StoredItem::group, TreeMap::new, Collectors.toList()))
+        .values()
+        .forEach(
+            group ->
+                byHolder(leaf, group)
+                    .forEach(
+                        assignedInput ->
+                            assignments.add(
+                                newAssignment(
+                                    Optional.empty(),
+                                    0,
+                                    Map.of(leaf.number(), assignedInput),
+                                    List.of()))));
+    return assignments;
+  }
+
+  /** The items in their order, split wherever no single worker holds them all. */
+  private List<AssignedInput> byHolder(StageLeaf leaf, List<StageLeaf.StoredItem> items) {
+    if (items.isEmpty()) {
+      return List.of();
+    }
+    AssignedInput all = leaf.toInput().apply(items);
+    if (items.size() == 1 || !AssignedInput.haveNoCommonWorker(List.of(all), locations)) {
+      return List.of(all);
+    }
+    int half = items.size() / 2;
+    return Stream.concat(
+            byHolder(leaf, items.subList(0, half)).stream(),
+            byHolder(leaf, items.subList(half, items.size())).stream())
+        .toList();
+  }
+
+  /**
+   * Finds the lowest operator whose inputs have no common worker in this task, and returns the
+   * input that is cheapest to fetch.
+   */
+  private Optional<PhysicalPlan> inputToFetch(PhysicalPlan node, TaskAssignment assignment) {
+    if (StageLeaf.isLeaf(node)
+        || !AssignedInput.haveNoCommonWorker(inputsOf(node, assignment), locations)) {
+      return Optional.empty();
+    }
+    Optional<PhysicalPlan> lower =
+        node.inputs().stream()
+            .flatMap(input -> inputToFetch(input, assignment).stream())
+            .findFirst();
+    if (lower.isPresent()
+        || !ByteMetering.hasNaiveTwin(node.operator())
+        || OperatorInputs.joinsReplicatedInput(node)) {
+      return lower;
+    }
+    return OperatorInputs.of(node)
+        .filter(
+            input ->
+                AssignedInput.eligibleWorkers(inputsOf(input, assignment), locations).isPresent())
+        .min(
+            Comparator.comparing(
+                    (PhysicalPlan input) ->
+                        !AssignedInput.haveNoCommonWorker(inputsOf(input, assignment), locations))
+                .thenComparing(input -> !(input.operator() instanceof MaterializedScan))
+                .thenComparingLong(input -> input.estimate().bytes()));
+  }
+
+  private TaskPlanningResult unreplicated(TaskAssignment assignment) {
+    return leafNodes(stage)
+        .filter(OperatorInputs::isReplicated)
+        .map(node -> assignment.inputs().get(leaf(node).number()))
+        .flatMap(
+            assignedInput ->
+                assignedInput instanceof AssignedInput.Files files && !files.files().isEmpty()
+                    ? Stream.of(files)
+                    : Stream.empty())
+        .min(
+            Comparator.comparingInt(
+                files ->
+                    AssignedInput.eligibleWorkers(List.of(files), locations).orElseThrow().size()))
+        .map(files -> new TaskPlanningResult.MissingReplica(files.table()))
+        .orElseThrow(WorkersUnavailableException::noWorker);
+  }
+
+  /** A task that fetches outputs prefers the worker that holds the largest of them. */
+  private TaskAssignment newAssignment(
+      Optional<Scheme> cuts,
+      int partition,
+      Map<Integer, AssignedInput> assignedInputs,
+      List<WorkerId> home) {
+    Stream<WorkerId> nearOutputs =
+        assignedInputs.values().stream()
+            .flatMap(
+                assignedInput ->
+                    assignedInput
+                            instanceof
+                            AssignedInput.AlignedOutputs(int stageId, List<Integer> outputs)
+                        ? outputs.stream().map(locations.taskOutputs(stageId)::get)
+                        : Stream.empty())
+            .sorted(Comparator.comparingLong(output -> -output.measure().bytes()))
+            .map(TaskOutput::worker);
+    return new TaskAssignment(
+        cuts, partition, assignedInputs, Stream.concat(nearOutputs, home.stream()).toList());
+  }
+
+  private boolean hasNoCommonWorker(TaskAssignment assignment) {
+    Collection<AssignedInput> assignedInputs = assignment.inputs().values();
+    return assignment.preferred().stream()
+            .noneMatch(home -> AssignedInput.areReadableOn(home, assignedInputs, locations))
+        && AssignedInput.haveNoCommonWorker(assignedInputs, locations);
+  }
+
+  private List<AssignedInput> inputsOf(PhysicalPlan node, TaskAssignment assignment) {
+    return spreadLeaves(node).stream()
+        .map(leaf -> Objects.requireNonNull(assignment.inputs().get(leaf.number())))
+        .toList();
+  }
+
+  private Map<Integer, AssignedInput> replicatedInputs(PhysicalPlan node) {
+    return leafNodes(node)
+        .filter(OperatorInputs::isReplicated)
+        .map(this::leaf)
+        .collect(Collectors.toMap(StageLeaf::number, StageLeaf::whole));
+  }
+
+  private List<StageLeaf> spreadLeaves(PhysicalPlan node) {
+    return leafNodes(node)
+        .filter(leaf -> !OperatorInputs.isReplicated(leaf))
+        .map(this::leaf)
+        .toList();
+  }
+
+  private StageLeaf leaf(PhysicalPlan node) {
+    return Objects.requireNonNull(leaves.get(node));
+  }
+
+  private static Stream<PhysicalPlan> leafNodes(PhysicalPlan node) {
+    return StageLeaf.isLeaf(node)
+        ? Stream.of(node)
+        : node.inputs().stream().flatMap(TaskPlanner::leafNodes);
+  }
+}

@@ -1,0 +1,251 @@
+package io.stowage.coordinator.adaptive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.property.Distribution;
+import io.stowage.optimizer.HotKeySplit;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.cost.ExchangeWidthPolicy;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What the runner changes once it has measured, and that no change breaks the byte bound. */
+final class AdaptiveExecutionTest {
+  @TempDir Path folder;
+  private PlanRunnerFixture fixture;
+
+  @BeforeEach
+  void load() throws InterruptedException {
+    fixture = new PlanRunnerFixture(folder, 6, 2);
+    fixture.run(
+        "CREATE TABLE facts PARTITIONED BY HASH (id) SORTED BY (id) AS SELECT i AS id, i % 50000 AS k, i % 10 AS v FROM generate_series(1, 200000) g(i)");
+    fixture.run(
+        "CREATE TABLE dims PARTITIONED BY HASH (n) AS SELECT i AS n, i % 50000 AS k, i % 200 AS a, i % 200 AS b FROM generate_series(1, 200000) g(i)");
+  }
+
+  @AfterEach
+  void stop() {
+    fixture.close();
+  }
+
+  @Test
+  void aBuildSideEstimated200TimesTooSmallIsNotBroadcastAndNoByteIsWasted()
+      throws InterruptedException {
+    String sql = "SELECT f.v, d.n FROM facts f JOIN dims d ON d.k = f.k WHERE d.a = d.b";
+    List<Long> received = Collections.synchronizedList(new ArrayList<>());
+    PlanRunnerFixture.FinishedJob naive = fixture.runNaively(sql);
+    fixture.interceptor =
+        (_, _, send) ->
+            send.get()
+                .thenApply(
+                    outcomes -> {
+                      outcomes.forEach(
+                          outcome ->
+                              received.add(
+                                  ((TaskOutcome.Done) outcome)
+                                      .report()
+                                      .counters()
+                                      .shuffledBytes()));
+                      return outcomes;
+                    });
+    PlanRunnerFixture.FinishedJob finished = fixture.run(sql);
+
+    assertThat(exchanges(finished.planned(), ExchangeKind.Broadcast.class))
+        .singleElement()
+        .satisfies(build -> assertThat(build.estimate().rows()).isBetween(900L, 1100L));
+    assertThat(exchanges(finished.executed().plan(), ExchangeKind.Broadcast.class)).isEmpty();
+    assertThat(finished.executed().metrics().replans()).isPositive();
+    assertThat(received.stream().mapToLong(Long::longValue).sum())
+        .isEqualTo(finished.shuffled())
+        .isEqualTo(naive.shuffled());
+    assertThat(finished.rows()).hasSize(800_000);
+  }
+
+  @Test
+  void aBuildSideThatTurnsOutSmallIsBroadcast() throws InterruptedException {
+    PlanRunnerFixture.FinishedJob finished =
+        agreesWithNaive(
+            "SELECT f.v, d.n FROM facts f JOIN dims d ON d.k = f.k WHERE d.n + d.a < 30");
+
+    assertThat(exchanges(finished.planned(), ExchangeKind.Broadcast.class)).isEmpty();
+    assertThat(exchanges(finished.executed().plan(), ExchangeKind.Broadcast.class)).hasSize(1);
+    assertThat(finished.shuffled()).isLessThan(3000);
+  }
+
+  @Test
+  void aFilteredProbeSideIsCountedOnlyUntilItCoversTheBroadcast() throws InterruptedException {
+    List<PhysicalOperator> stages = Collections.synchronizedList(new ArrayList<>());
+    fixture.interceptor =
+        (stage, _, send) -> {
+          stages.add(stage.plan().operator());
+          return send.get();
+        };
+    PlanRunnerFixture.FinishedJob finished =
+        agreesWithNaive(
+            "SELECT sum(f.v + d.n) FROM facts f JOIN dims d ON d.k = f.k WHERE f.v > 2 AND d.n < 20");
+
+    assertThat(stages).hasAtLeastOneElementOfType(PartialLimit.class);
+    assertThat(exchanges(finished.executed().plan(), ExchangeKind.Broadcast.class)).hasSize(1);
+  }
+
+  @Test
+  void aProbeSideThatTurnsOutEmptyPaysForNoBroadcast() throws InterruptedException {
+    PlanRunnerFixture.FinishedJob finished =
+        agreesWithNaive(
+            "SELECT f.id, d.n FROM facts f LEFT JOIN (SELECT * FROM dims WHERE n < 1000) d ON d.k = f.k WHERE f.v * f.v < 0");
+
+    assertThat(exchanges(finished.planned(), ExchangeKind.Broadcast.class)).hasSize(1);
+    assertThat(exchanges(finished.executed().plan(), ExchangeKind.Broadcast.class)).isEmpty();
+  }
+
+  @Test
+  void theWidthOfAnExchangeFollowsItsMeasuredBytes() throws InterruptedException {
+    fixture.settings = OptimizerSettings.DEFAULT.with(new ExchangeWidthPolicy(1 << 16, 1));
+    PlanRunnerFixture.FinishedJob finished =
+        agreesWithNaive(
+            "SELECT k, rank() OVER (PARTITION BY k ORDER BY id) FROM facts WHERE sqrt(id) < 4");
+
+    assertThat(width(finished.planned())).isEqualTo(12);
+    assertThat(width(finished.executed().plan())).isEqualTo(1);
+  }
+
+  @Test
+  void rowsOfAHotKeyStayWhereTheyAre() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 2 = 0 THEN 7 ELSE i % 50000 END AS k FROM generate_series(1, 200000) g(i)");
+    fixture.limits =
+        new AdaptiveThresholds(
+            1000,
+            fixture.limits.replicatedBytes(),
+            fixture.limits.workerMemory(),
+            fixture.limits.maxExchangePeers(),
+            fixture.limits.replanning());
+    String sql = "SELECT s.id, d.n FROM skewed s JOIN dims d ON d.k = s.k";
+    PlanRunnerFixture.FinishedJob finished = agreesWithNaive(sql);
+
+    assertThat(finished.shuffled())
+        .as("all but the hot quarter of the rows")
+        .isLessThan(fixture.runNaively(sql).shuffled() * 76 / 100);
+    assertThat(finished.executed().plan().nodes().filter(HotKeySplit::isHalf)).hasSize(4);
+  }
+
+  @Test
+  void aHotGroupIsAggregatedInAllTasksEvenWhereTheOthersAreTooSmallForThat()
+      throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 3 = 0 THEN 7 ELSE i END AS k, i % 9001 AS v FROM generate_series(1, 200000) g(i)");
+    fixture.limits =
+        new AdaptiveThresholds(
+            1000,
+            fixture.limits.replicatedBytes(),
+            fixture.limits.workerMemory(),
+            fixture.limits.maxExchangePeers(),
+            fixture.limits.replanning());
+    PlanRunnerFixture.FinishedJob plain =
+        agreesWithNaive("SELECT k, min(v), max(v), count(*) FROM skewed GROUP BY k");
+    PlanRunnerFixture.FinishedJob distinct =
+        agreesWithNaive("SELECT k, count(DISTINCT v) FROM skewed GROUP BY k");
+
+    assertThat(plain.shuffled())
+        .as("all but the hot third of the rows")
+        .isLessThan(plain.executed().metrics().naiveBytes() * 68 / 100);
+    assertThat(distinct.executed().plan().nodes().filter(HotKeySplit::isHalf)).hasSize(2);
+  }
+
+  @Test
+  void onlyThePartitionWithNoCommonHolderIsReadRemotely() throws InterruptedException {
+    String sql = "SELECT f.v, d.a FROM facts f JOIN dims d ON d.n = f.id";
+    assertThat(fixture.run(sql).shuffled()).isZero();
+    for (String table : List.of("facts", "dims")) {
+      int keep = table.equals("facts") ? 0 : 1;
+      fixture.changeFiles(
+          table,
+          file ->
+              file.interval().from().isEmpty()
+                  ? file.heldBy(List.of(file.holders().stream().sorted().toList().get(keep)))
+                  : file);
+    }
+    PlanRunnerFixture.FinishedJob finished = agreesWithNaive(sql);
+
+    assertThat(exchanges(finished.executed().plan(), ExchangeKind.Align.class)).hasSize(1);
+    assertThat(finished.shuffled()).isBetween(1L, finished.executed().metrics().naiveBytes() / 20);
+  }
+
+  @Test
+  void aReplicatedTableThatSomeWorkersLackIsAnOrdinaryInput() throws InterruptedException {
+    fixture.run("CREATE TABLE digits REPLICATED AS SELECT i AS v FROM generate_series(0, 4) g(i)");
+    String sql = "SELECT f.id FROM facts f JOIN digits d ON d.v = f.v";
+    assertThat(fixture.run(sql).shuffled()).isZero();
+    fixture.changeFiles("digits", file -> file.heldBy(file.holders().subList(0, 1)));
+
+    assertThat(exchanges(agreesWithNaive(sql).executed().plan(), ExchangeKind.Broadcast.class))
+        .hasSize(1);
+  }
+
+  @Test
+  void aTableTooLargeToReplicateIsRefusedBeforeItMoves() {
+    fixture.limits =
+        new AdaptiveThresholds(
+            fixture.limits.hotKeyRows(),
+            1000,
+            fixture.limits.workerMemory(),
+            fixture.limits.maxExchangePeers(),
+            fixture.limits.replanning());
+
+    assertThatThrownBy(() -> fixture.run("CREATE TABLE t REPLICATED AS SELECT * FROM facts"))
+        .hasMessageContaining("may be replicated");
+  }
+
+  @Test
+  void rangeBoundsAreTakenFromASample() throws InterruptedException {
+    fixture.run("CREATE TABLE t PARTITIONED BY RANGE (k) PARTITIONS 5 AS SELECT k FROM facts");
+
+    assertThat(Objects.requireNonNull(fixture.manifests.get("t")).files())
+        .hasSize(5)
+        .allSatisfy(file -> assertThat(file.rows()).isBetween(30_000L, 50_000L));
+  }
+
+  private PlanRunnerFixture.FinishedJob agreesWithNaive(String sql) throws InterruptedException {
+    PlanRunnerFixture.FinishedJob finished = fixture.run(sql);
+    PlanRunnerFixture.FinishedJob naive = fixture.runNaively(sql);
+    assertThat(finished.rows().stream().sorted().toList())
+        .isEqualTo(naive.rows().stream().sorted().toList());
+    assertThat(finished.shuffled()).isLessThanOrEqualTo(finished.executed().metrics().naiveBytes());
+    assertThat(finished.executed().metrics().naiveBytes()).isLessThanOrEqualTo(naive.shuffled());
+    return finished;
+  }
+
+  private static Stream<PhysicalPlan> exchanges(JobPlan plan, Class<? extends ExchangeKind> kind) {
+    return plan.nodes()
+        .filter(
+            node ->
+                node.operator() instanceof Exchange(ExchangeKind movement)
+                    && kind.isInstance(movement));
+  }
+
+  private static int width(JobPlan plan) {
+    return ((Distribution.Partitioned)
+            exchanges(plan, ExchangeKind.Repartition.class)
+                .findFirst()
+                .orElseThrow()
+                .distribution())
+        .scheme()
+        .partitions();
+  }
+}

@@ -1,0 +1,235 @@
+package io.stowage.coordinator.adaptive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.NetworkLinkLoad;
+import io.stowage.protocol.link.WorkerLoad;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Faults within one attempt: they cost tasks, and not the job. */
+final class TaskRecoveryTest {
+  private static final String THREE_STAGES =
+      "SELECT c, count(*), sum(k) FROM (SELECT k, count(*) + k % 7 AS c FROM facts GROUP BY k) t GROUP BY c";
+
+  @TempDir Path folder;
+  private PlanRunnerFixture fixture;
+  private PlanRunnerFixture.FinishedJob undisturbed;
+
+  @BeforeEach
+  void load() throws InterruptedException {
+    fixture = new PlanRunnerFixture(folder, 5, 2);
+    fixture.run(
+        "CREATE TABLE facts PARTITIONED BY HASH (id) AS SELECT i AS id, i % 30011 AS k FROM generate_series(1, 100000) g(i)");
+    undisturbed = fixture.run(THREE_STAGES);
+  }
+
+  @AfterEach
+  void stop() {
+    fixture.close();
+  }
+
+  @Test
+  void outputsLostWithAWorkerAreRecomputedThroughEveryEarlierStage() throws InterruptedException {
+    AtomicBoolean killed = new AtomicBoolean();
+    fixture.interceptor =
+        (stage, _, send) -> {
+          if (stage.id() == 3 && !killed.getAndSet(true)) {
+            fixture.engine.kill(new WorkerId("w1"));
+          }
+          return send.get();
+        };
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+
+    assertThat(killed).isTrue();
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.shuffled()).isEqualTo(undisturbed.shuffled());
+    assertThat(finished.executed().metrics().retries()).isPositive();
+    assertThat(finished.executed().metrics().retryBytes()).isPositive();
+  }
+
+  @Test
+  void anOutputThatWasFreedAfterReadingIsMadeAgainInFull() throws InterruptedException {
+    AdaptiveThresholds were = fixture.limits;
+    fixture.limits =
+        new AdaptiveThresholds(
+            were.hotKeyRows(),
+            were.replicatedBytes(),
+            1 << 20,
+            were.maxExchangePeers(),
+            were.replanning());
+    Set<WorkerId> repeated = new HashSet<>();
+    AtomicBoolean killed = new AtomicBoolean();
+    fixture.interceptor =
+        (stage, tasks, send) -> {
+          if (stage.id() == 3 && !killed.getAndSet(true)) {
+            fixture.engine.kill(new WorkerId("w1"));
+          }
+          if (stage.id() == 1 && killed.get()) {
+            repeated.add(tasks.getFirst().worker());
+          }
+          return send.get();
+        };
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+
+    assertThat(repeated).hasSize(4);
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.shuffled()).isEqualTo(undisturbed.shuffled());
+  }
+
+  @Test
+  void aStragglerGetsASpeculativeTask() throws InterruptedException {
+    fixture.interceptor =
+        (stage, tasks, send) ->
+            stage.id() == 1 && tasks.getFirst().worker().name().equals("w2")
+                ? new CompletableFuture<>()
+                : send.get();
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.executed().metrics().retries()).isEqualTo(2);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true, false", "0, true, true", "0, false, false"})
+  void aTaskThatMayBeWaitingForTheNetworkIsNotRunTwice(
+      double pressure, boolean computing, boolean transferring) throws InterruptedException {
+    fixture.load.report(
+        new WorkerId("w2"),
+        new WorkerLoad(new NetworkLinkLoad(pressure), 1, computing, transferring, List.of()));
+    Executor late = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+    fixture.interceptor =
+        (stage, tasks, send) ->
+            !stage.senders().isEmpty() && tasks.getFirst().worker().name().equals("w2")
+                ? send.get().thenApplyAsync(outcomes -> outcomes, late)
+                : send.get();
+
+    assertThat(fixture.run(THREE_STAGES).executed().metrics().retries()).isZero();
+  }
+
+  @Test
+  void aTaskWhoseInputCameLateIsNotRunTwiceOnceItComputes() throws InterruptedException {
+    WorkerId worker = new WorkerId("w2");
+    fixture.load.report(worker, new WorkerLoad(NetworkLinkLoad.IDLE, 1, false, true, List.of()));
+    Executor downloaded = CompletableFuture.delayedExecutor(2, TimeUnit.SECONDS);
+    Executor computed = CompletableFuture.delayedExecutor(400, TimeUnit.MILLISECONDS);
+    fixture.interceptor =
+        (stage, tasks, send) ->
+            stage.id() == 1 && tasks.getFirst().worker().equals(worker)
+                ? send.get()
+                    .whenCompleteAsync(
+                        (_, _) ->
+                            fixture.load.report(
+                                worker,
+                                new WorkerLoad(NetworkLinkLoad.IDLE, 1, true, false, List.of())),
+                        downloaded)
+                    .thenApplyAsync(outcomes -> outcomes, computed)
+                : send.get();
+
+    assertThat(fixture.run(THREE_STAGES).executed().metrics().retries()).isZero();
+  }
+
+  @Test
+  void workMovesOffAFullDiskAndFailsSayingSoIfAllAreFull() throws InterruptedException {
+    fillDisks(new WorkerId("w2")::equals);
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.executed().metrics().retries()).isPositive();
+
+    fillDisks(_ -> true);
+    assertThatThrownBy(() -> fixture.run(THREE_STAGES))
+        .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
+  }
+
+  private void fillDisks(Predicate<WorkerId> full) {
+    TaskOutcome declined =
+        new TaskOutcome.Failed(new TaskFault.Declined(SqlState.DISK_FULL, "the disk is full"));
+    fixture.interceptor =
+        (_, tasks, send) ->
+            full.test(tasks.getFirst().worker())
+                ? CompletableFuture.completedFuture(Collections.nCopies(tasks.size(), declined))
+                : send.get();
+  }
+
+  @Test
+  void aMissingCopyIsReadFromAnotherHolder() throws InterruptedException, IOException {
+    DataFile file = Objects.requireNonNull(fixture.manifests.get("facts")).files().getFirst();
+    fixture.engine.link(file.holders().getFirst()).store().delete(file.id());
+    PlanRunnerFixture.FinishedJob finished = fixture.run(THREE_STAGES);
+
+    assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
+    assertThat(finished.executed().metrics().retries()).isPositive();
+  }
+
+  @Test
+  void aFileWithNoCopyLeftIsAnErrorThatNamesItsTable() {
+    fixture.changeFiles(
+        "facts", file -> file.interval().from().isEmpty() ? file.heldBy(List.of()) : file);
+
+    assertThatThrownBy(() -> fixture.run(THREE_STAGES))
+        .isInstanceOf(WorkersUnavailableException.class)
+        .hasMessageContaining("\"facts\"");
+  }
+
+  @Test
+  void aSecondRunThatGivesOtherRowsEndsTheAttempt() {
+    AtomicBoolean lost = new AtomicBoolean();
+    fixture.interceptor =
+        (stage, tasks, send) -> {
+          if (stage.id() == 2 && !lost.getAndSet(true)) {
+            return CompletableFuture.completedFuture(
+                Collections.nCopies(
+                    tasks.size(),
+                    new TaskOutcome.Failed(new TaskFault.WorkerLost(new WorkerId("w3")))));
+          }
+          boolean again = stage.id() == 1 && lost.get();
+          return send.get()
+              .thenApply(
+                  outcomes ->
+                      again
+                          ? outcomes.stream().map(TaskRecoveryTest::withOtherRows).toList()
+                          : outcomes);
+        };
+
+    assertThatThrownBy(() -> fixture.run(THREE_STAGES))
+        .isInstanceOf(WorkersUnavailableException.class)
+        .hasMessageContaining("other rows");
+  }
+
+  private static TaskOutcome withOtherRows(TaskOutcome outcome) {
+    TaskReport report = ((TaskOutcome.Done) outcome).report();
+    return new TaskOutcome.Done(
+        new TaskReport(
+            report.task(),
+            report.nodes(),
+            report.counters(),
+            report.fingerprint() + 1,
+            report.sample(),
+            report.files(),
+            report.summaries()));
+  }
+}

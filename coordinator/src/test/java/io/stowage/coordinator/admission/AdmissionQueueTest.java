@@ -1,0 +1,111 @@
+package io.stowage.coordinator.admission;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class AdmissionQueueTest {
+  private long nanos;
+
+  private AdmissionQueue gate(int capacity, int maxQueued) {
+    return new AdmissionQueue(capacity, maxQueued, () -> nanos);
+  }
+
+  @Test
+  void usersTakeTurnsHoweverManyJobsEachHas() {
+    AdmissionQueue queue = gate(1, 10);
+    Map<AdmissionQueue.Ticket, String> places = new HashMap<>();
+    Stream.of("a1", "a2", "a3", "a4", "b1", "b2", "c1")
+        .forEach(job -> places.put(queue.enter(job.substring(0, 1)), job));
+    List<String> order = new ArrayList<>();
+    while (!places.isEmpty()) {
+      List<AdmissionQueue.Ticket> running =
+          places.keySet().stream().filter(AdmissionQueue.Ticket::mayRun).toList();
+      assertThat(running).hasSize(1);
+      order.add(places.remove(running.getFirst()));
+      running.getFirst().close();
+    }
+    assertThat(order).containsExactly("a1", "a2", "b1", "c1", "a3", "b2", "a4");
+  }
+
+  @Test
+  void aUserWhoAlsoQueuesElsewhereGetsEveryOtherTurn() {
+    AdmissionQueue queue = gate(0, 100);
+    Map<AdmissionQueue.Ticket, String> places = new HashMap<>();
+    for (int i = 0; i < 9; i++) {
+      Stream.of("a", "b").forEach(user -> places.put(queue.enter(user), user));
+    }
+    queue.resize(1, new JobDemand(Map.of("here", Map.of("a", 9, "b", 9), "there", Map.of("a", 9))));
+    StringBuilder order = new StringBuilder();
+    while (order.length() < 9) {
+      AdmissionQueue.Ticket running =
+          places.keySet().stream().filter(AdmissionQueue.Ticket::mayRun).findAny().orElseThrow();
+      order.append(places.remove(running));
+      running.close();
+    }
+    assertThat(order).hasToString("abbabbabb");
+  }
+
+  @Test
+  void theUserWithFewestRunningGoesNext() {
+    AdmissionQueue queue = gate(2, 10);
+    List<AdmissionQueue.Ticket> flood = Stream.generate(() -> queue.enter("a")).limit(3).toList();
+    AdmissionQueue.Ticket single = queue.enter("b");
+    flood.getFirst().close();
+    assertThat(List.of(single.mayRun(), flood.getLast().mayRun())).containsExactly(true, false);
+  }
+
+  @Test
+  void aFullQueueRefusesTheFloodAndNotItsVictims() {
+    AdmissionQueue queue = gate(1, 3);
+    List<AdmissionQueue.Ticket> flood = Stream.generate(() -> queue.enter("a")).limit(4).toList();
+    assertThatThrownBy(() -> queue.enter("a")).hasMessageContaining("3 of them a's");
+    queue.enter("b");
+    assertThatThrownBy(flood.getLast()::await).hasMessageContaining("the queue is full");
+    assertThatThrownBy(() -> queue.enter("b")).hasMessageContaining("1 of them b's");
+  }
+
+  @Test
+  void aRefusalSaysWhenToRetry() {
+    AdmissionQueue queue = gate(1, 0);
+    for (int i = 0; i < 100; i++) {
+      AdmissionQueue.Ticket ticket = queue.enter("a");
+      nanos += Duration.ofSeconds(20).toNanos();
+      ticket.close();
+    }
+    queue.enter("a");
+    assertThatThrownBy(() -> queue.enter("b")).hasMessageEndingWith("retry in about 20 s");
+  }
+
+  @Test
+  void crowdingIsMeasuredInTimeAndOnlyAUsersOwnJobsPutATicketFarBack() {
+    AdmissionQueue queue = gate(1, 100);
+    AdmissionQueue.Ticket first = queue.enter("a");
+    nanos += Duration.ofSeconds(6).toNanos();
+    first.close();
+    List<AdmissionQueue.Ticket> places = Stream.generate(() -> queue.enter("a")).limit(2).toList();
+    assertThat(List.of(queue.isCrowded(), places.getLast().isFarBack())).containsOnly(false);
+    queue.enter("a");
+    assertThat(queue.enter("a").isFarBack()).isTrue();
+    assertThat(queue.isCrowded()).isTrue();
+    assertThat(queue.enter("b").isFarBack()).isFalse();
+  }
+
+  @Test
+  void capacityFollowsTheClusterAndAClosedTicketFreesItsPosition() {
+    AdmissionQueue queue = gate(1, 1);
+    queue.enter("a");
+    queue.enter("a").close();
+    AdmissionQueue.Ticket waiting = queue.enter("a");
+    assertThat(waiting.mayRun()).isFalse();
+    queue.resize(2, JobDemand.NONE);
+    assertThat(waiting.mayRun()).isTrue();
+  }
+}

@@ -1,0 +1,144 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.JobCommand;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.junit.jupiter.api.Test;
+
+class ConcurrentWritesTest extends InMemoryClusterTestBase {
+  private static final String INSERT =
+      "INSERT INTO t SELECT i, 0 FROM generate_series(1001, 2000) g(i)";
+
+  @Test
+  void aResplitBetweenPlanningAndBeginCausesAReplan() {
+    makeT("PARTITIONED BY HASH (k) SORTED BY (k)");
+    SessionTestClient other = elsewhere();
+    cluster
+        .first()
+        .before(JobCommand.Submit.class, () -> other.run("ALTER TABLE t SPLIT PARTITION 2"));
+    client.run("CREATE TABLE u AS SELECT a.k FROM t a JOIN t b ON a.k = b.k AND a.v <= b.v");
+    assertThat(
+            client.run(
+                "SELECT replans, shuffled_bytes, inputs FROM system.jobs WHERE target = 'u'"))
+        .isEqualTo("1|0|t@" + cluster.manifest("t").table().dataVersion());
+    assertThat(client.run("SELECT count(*), sum(k) FROM u")).isEqualTo("1000|500500");
+  }
+
+  @Test
+  void aJobThatKeepsGoingStaleStopsRelyingOnContents() {
+    client.run("CREATE TABLE t AS SELECT DISTINCT i % 100 AS k FROM generate_series(1, 1000) g(i)");
+    SessionTestClient other = elsewhere();
+    // Each plan sees a unique key, which is gone by the time that it begins.
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof CatalogQuery.ReadTables) {
+            other.run("CREATE OR REPLACE TABLE t AS SELECT DISTINCT k FROM t");
+          } else if (request instanceof JobCommand.Submit || request instanceof JobCommand.Begin) {
+            other.run("INSERT INTO t VALUES (1)");
+          }
+          return call.get();
+        };
+    assertThat(client.run("SET job_key = 'd'; SELECT count(*) FROM (SELECT DISTINCT k FROM t) d"))
+        .isEqualTo("100");
+    assertThat(other.run("SELECT replans >= 2, retries FROM system.jobs WHERE job_key = 'd'"))
+        .isEqualTo("t|0");
+  }
+
+  @Test
+  void anInsertThatLosesToAResplitOrRelayoutIsWrittenAgain() {
+    SessionTestClient other = elsewhere();
+    for (String alter :
+        List.of("SPLIT PARTITION 0", "SET PARTITIONED BY HASH (k) PARTITIONS 7 SORTED BY (v)")) {
+      makeT("PARTITIONED BY HASH (k)");
+      cluster.first().before(JobCommand.Commit.class, () -> other.run("ALTER TABLE t " + alter));
+      client.run("SET job_key = '%s'; %s".formatted(alter, INSERT));
+      assertThat(
+              client.run(
+                  "SELECT retries, retry_bytes > 0 FROM system.jobs WHERE job_key = '%s'"
+                      .formatted(alter)))
+          .isEqualTo("1|t");
+      assertThat(rowsInPlace("t")).isEqualTo("2000");
+      client.run("DROP TABLE t");
+    }
+  }
+
+  @Test
+  void aResplitOrRelayoutThatLosesToAnInsertKeepsItsRows() {
+    SessionTestClient other = elsewhere();
+    for (String alter : List.of("SPLIT PARTITION 0", "SET PARTITIONED BY HASH (k) PARTITIONS 7")) {
+      makeT("PARTITIONED BY HASH (k)");
+      cluster.first().before(JobCommand.Commit.class, () -> other.run(INSERT));
+      client.run("ALTER TABLE t " + alter);
+      assertThat(rowsInPlace("t")).isEqualTo("2000");
+      client.run("DROP TABLE t");
+    }
+  }
+
+  @Test
+  void aStreamOfInsertsCannotStarveARewrite() {
+    makeT("PARTITIONED BY HASH (k)");
+    InMemoryTestCluster.TestCoordinator inserter = cluster.addCoordinator(0);
+    AtomicBoolean deferred = new AtomicBoolean();
+    inserter.interceptor =
+        (_, call) -> {
+          Object reply = call.get();
+          deferred.compareAndSet(false, reply instanceof CommitReply.Deferred);
+          return reply;
+        };
+    List<CompletableFuture<String>> inserts = new ArrayList<>();
+    cluster.first().interceptor =
+        (request, call) -> {
+          if (request instanceof JobCommand.Commit) {
+            inserts.add(inserter.connect("bob").start(INSERT));
+            InMemoryTestCluster.eventually(() -> inserts.getLast().isDone() || deferred.get());
+          }
+          return call.get();
+        };
+    client.run("ALTER TABLE t SET PARTITIONED BY HASH (k) PARTITIONS 5");
+    cluster.first().interceptor = InMemoryTestCluster.CatalogInterceptor.NONE;
+    assertThat(inserts)
+        .map(CompletableFuture::join)
+        .containsExactly("INSERT 0 1000", "INSERT 0 1000");
+    assertThat(rowsInPlace("t")).isEqualTo("3000");
+  }
+
+  @Test
+  void readersSeeWholeOutputsOnlyAndNoConfirmedWriteIsLost() {
+    makeT("PARTITIONED BY HASH (k)");
+    List<CompletableFuture<String>> writers = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      writers.add(elsewhere().start((INSERT + ";").repeat(5)));
+    }
+    writers.add(
+        elsewhere()
+            .start(
+                "ALTER TABLE t SPLIT PARTITION 0; ALTER TABLE t SET PARTITIONED BY HASH (k) PARTITIONS 3;"
+                    .repeat(2)));
+    writers.add(
+        elsewhere()
+            .start(
+                "CREATE OR REPLACE TABLE t PARTITIONED BY HASH (k) AS SELECT * FROM t;".repeat(2)));
+    do {
+      assertThat(client.run("SELECT count(*) % 1000, count(*) FILTER (WHERE k <= 1000) FROM t"))
+          .isEqualTo("0|1000");
+    } while (!writers.stream().allMatch(CompletableFuture::isDone));
+    assertThat(writers).map(CompletableFuture::join).doesNotContainNull();
+    assertThat(rowsInPlace("t")).isEqualTo("21000");
+  }
+
+  @Test
+  void ofTwoJobsThatCreateOneTableTheSecondFails() {
+    SessionTestClient other = elsewhere();
+    cluster
+        .first()
+        .before(JobCommand.Commit.class, () -> other.run("CREATE TABLE t AS SELECT 7 AS k"));
+    assertThat(client.error(MAKE_T.formatted(""))).startsWith("42P07");
+    assertThat(client.run("TABLE t")).isEqualTo("7");
+  }
+}

@@ -1,0 +1,57 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Path;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A fresh cluster of four workers for each test. */
+abstract class InMemoryClusterTestBase {
+  /** Makes the table {@code t} of 1,000 rows, with the given layout. */
+  static final String MAKE_T =
+      "CREATE TABLE t %s AS SELECT i AS k, i %% 10 AS v FROM generate_series(1, 1000) g(i)";
+
+  InMemoryTestCluster cluster;
+  SessionTestClient client;
+
+  /** The naive plan hides an internal error from the client, so any other fallback fails a test. */
+  String plantedFallbacks = "";
+
+  @BeforeEach
+  void start(@TempDir Path folder) {
+    cluster = new InMemoryTestCluster(folder, 4);
+    client = cluster.connect();
+  }
+
+  @AfterEach
+  void stop() {
+    try (InMemoryTestCluster stopping = cluster) {
+      assertThat(stopping.fallbacks()).as("system.jobs.fallback").isEqualTo(plantedFallbacks);
+    }
+  }
+
+  void makeT(String layout) {
+    client.run(MAKE_T.formatted(layout));
+  }
+
+  /** A client of another coordinator, which the first one's tap does not see. */
+  SessionTestClient elsewhere() {
+    return cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect("ann");
+  }
+
+  /**
+   * Joins a table with a copy of its keys, in place, and so finds any row that lies in the wrong
+   * partition.
+   */
+  String rowsInPlace(String table) {
+    client.run(
+        "CREATE OR REPLACE TABLE probe PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 5000) g(i)");
+    String count =
+        client.run(
+            "SET broadcast = off; SELECT count(*) FROM %s JOIN probe USING (k)".formatted(table));
+    assertThat(Long.parseLong(client.lastJob("shuffled_bytes"))).isLessThan(500);
+    return count;
+  }
+}

@@ -1,0 +1,227 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.CatalogRequest;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.worker.core.OperatorObserverFactory;
+import io.stowage.worker.local.InProcessEngine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * A catalog, production workers and any number of coordinators, in one process and without sockets.
+ */
+public final class InMemoryTestCluster implements AutoCloseable {
+  private static final int CORES = 1;
+  private static final long MEMORY = 128 << 20;
+
+  private final Path folder;
+  private volatile Duration skipped = Duration.ZERO;
+  private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
+  private final InProcessEngine engine;
+  private final List<TestCoordinator> coordinators = new ArrayList<>();
+
+  /**
+   * Stands between a coordinator and the catalog. It may act before or after a call, or lose it.
+   */
+  interface CatalogInterceptor {
+    CatalogInterceptor NONE = (_, call) -> call.get();
+
+    Object pass(CatalogRequest<?> request, Supplier<Object> call);
+  }
+
+  /** One coordinator. */
+  final class TestCoordinator implements Catalog {
+    final ClusterView view;
+    final JobService jobs;
+    volatile CatalogInterceptor interceptor = CatalogInterceptor.NONE;
+
+    private TestCoordinator(String name, int maxQueued) {
+      view =
+          new ClusterView(
+              this,
+              () ->
+                  new NodeCommand.RegisterCoordinator(
+                      name, NodeAddress.loopback(1), name, UUID.randomUUID().toString()),
+              _ -> {});
+      view.refresh();
+      jobs =
+          new JobService(
+              this,
+              view,
+              Map.of(JobSettings.NATIVE, engine),
+              new JobServiceOptions(maxQueued, folder.resolve(name), Duration.ofMillis(200)));
+    }
+
+    @Override
+    @SuppressWarnings("unchecked") // A tap answers with what the call did.
+    public <R> R call(CatalogRequest<R> request) {
+      return (R) interceptor.pass(request, () -> catalog.call(request));
+    }
+
+    /** Acts once, just before the first request of a kind reaches the catalog. */
+    void before(Class<?> kind, Runnable action) {
+      AtomicBoolean fired = new AtomicBoolean();
+      interceptor =
+          (request, call) -> {
+            if (kind.isInstance(request) && !fired.getAndSet(true)) {
+              action.run();
+            }
+            return call.get();
+          };
+    }
+
+    SessionTestClient connect(String user) {
+      return new SessionTestClient(
+          new ClientSession(
+              catalog.call(new CatalogQuery.ReadUser(user)).orElseThrow().principal(), jobs));
+    }
+
+    void tick() {
+      view.refresh();
+      jobs.tick();
+    }
+  }
+
+  /**
+   * Starts workers w0, w1 and so on, each on a machine of its own, and one coordinator. The first
+   * two jobs create the users ann and bob, of whom bob is a superuser.
+   */
+  public InMemoryTestCluster(Path folder, int workers) {
+    this.folder = folder;
+    engine = new InProcessEngine(folder, workers, CORES, MEMORY);
+    for (WorkerId id : engine.workers()) {
+      RegisteredWorker joining =
+          catalog.call(
+              new NodeCommand.RegisterWorker(
+                  new WorkerSpec(id, NodeAddress.loopback(1), "m" + id, "", CORES, MEMORY),
+                  id.name()));
+      catalog.call(new NodeCommand.ReportInventory(id, joining.incarnation(), List.of()));
+    }
+    addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
+    first().connect(BuiltInUsers.ADMIN).run("CREATE USER ann; CREATE USER bob SUPERUSER");
+  }
+
+  /** What sessions of the first coordinator talk to. */
+  public StatementExecutor backend() {
+    return first().jobs;
+  }
+
+  TestCoordinator first() {
+    return coordinators.getFirst();
+  }
+
+  TestCoordinator addCoordinator(int maxQueued) {
+    coordinators.add(new TestCoordinator("c" + coordinators.size(), maxQueued));
+    return coordinators.getLast();
+  }
+
+  SessionTestClient connect() {
+    return first().connect("ann");
+  }
+
+  Catalog catalog() {
+    return catalog;
+  }
+
+  /** Moves the catalog's time forward. */
+  synchronized void advanceClock(Duration time) {
+    skipped = skipped.plus(time);
+  }
+
+  InProcessEngine engine() {
+    return engine;
+  }
+
+  TableManifest manifest(String table) {
+    return catalog.call(new CatalogQuery.ReadManifest(table)).orElseThrow();
+  }
+
+  /** Why jobs fell back to the naive plan, a line for each. */
+  String fallbacks() {
+    return catalog
+        .allJobs()
+        .flatMap(job -> job.metrics().fallback().stream())
+        .collect(Collectors.joining("\n"));
+  }
+
+  /** Kills a worker, and has the catalog know it. */
+  void killAndDeclareDead(WorkerId id) {
+    engine.kill(id);
+    catalog.call(
+        new NodeCommand.DeclareWorkerDead(
+            id, catalog.topology().worker(id).orElseThrow().incarnation()));
+  }
+
+  /** Holds every task at its start, until the result is closed. */
+  PausePoint holdTasks() {
+    PausePoint hold = new PausePoint();
+    engine.observe(
+        (stage, task) -> {
+          hold.stay();
+          return OperatorObserverFactory.NONE.of(stage, task);
+        });
+    return hold;
+  }
+
+  /** A point at which threads wait. */
+  static final class PausePoint implements AutoCloseable {
+    private final CompletableFuture<Boolean> reached = new CompletableFuture<>();
+    private final CompletableFuture<Boolean> released =
+        new CompletableFuture<Boolean>().completeOnTimeout(true, 1, TimeUnit.MINUTES);
+
+    void stay() {
+      reached.complete(true);
+      released.join();
+    }
+
+    void awaitArrival() {
+      eventually(reached::isDone);
+    }
+
+    @Override
+    public void close() {
+      released.complete(true);
+    }
+  }
+
+  public static void eventually(BooleanSupplier condition) {
+    long end = System.nanoTime() + Duration.ofSeconds(30).toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(end - System.nanoTime()).as("time left to wait").isPositive();
+      new StatementCancellation().sleep(Duration.ofMillis(5));
+    }
+  }
+
+  @Override
+  public void close() {
+    coordinators.forEach(node -> node.jobs.close());
+    engine.close();
+  }
+}

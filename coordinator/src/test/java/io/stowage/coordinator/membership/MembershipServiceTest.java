@@ -1,0 +1,149 @@
+package io.stowage.coordinator.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredCoordinator;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Two coordinators and three workers, with the test's clock and the test's choice of who hears
+ * whom.
+ */
+class MembershipServiceTest {
+  private final Catalog catalog = new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH));
+  private final Map<NodeAddress, MembershipService> reachable = new HashMap<>();
+  private Duration now = Duration.ZERO;
+  private final ClusterView viewOfA = view("a", 1);
+  private final ClusterView viewOfB = view("b", 2);
+  private final MembershipService a = registrar(viewOfA, 1);
+  private final MembershipService b = registrar(viewOfB, 2);
+  private final List<WorkerIncarnation> workers =
+      IntStream.range(0, 3).mapToObj(this::join).toList();
+
+  private ClusterView view(String name, int port) {
+    return new ClusterView(
+        catalog,
+        () ->
+            new NodeCommand.RegisterCoordinator(
+                name, NodeAddress.loopback(port), "m", UUID.randomUUID().toString()),
+        _ -> {});
+  }
+
+  private MembershipService registrar(ClusterView view, int port) {
+    ClusterView none = view("nobody", 0);
+    MembershipService unanswering = new MembershipService(catalog, none, _ -> a, () -> now);
+    MembershipService membershipService =
+        new MembershipService(
+            catalog, view, at -> reachable.getOrDefault(at, unanswering), () -> now);
+    membershipService.refreshTopology();
+    reachable.put(NodeAddress.loopback(port), membershipService);
+    return membershipService;
+  }
+
+  private WorkerIncarnation join(int number) {
+    WorkerIncarnation member =
+        a.register(
+            new WorkerRegistration(
+                new WorkerId("w" + number),
+                NodeAddress.loopback(9),
+                "m" + number,
+                "",
+                1,
+                1,
+                UUID.randomUUID().toString(),
+                SoftwareRelease.CURRENT,
+                Optional.empty()));
+    assertThat(a.reportInventory(member, List.of()).current()).isTrue();
+    return member;
+  }
+
+  private void pass(int seconds, List<MembershipService> awake, Runnable heartbeats) {
+    for (int i = 0; i < seconds; i++) {
+      now = now.plusSeconds(1);
+      awake.forEach(MembershipService::refreshTopology);
+      heartbeats.run();
+      awake.forEach(membershipService -> membershipService.declareSilentNodesDead(Runnable::run));
+    }
+  }
+
+  private static void beat(MembershipService to, List<WorkerIncarnation> from) {
+    from.forEach(member -> to.heartbeat(member, List.of(), WorkerLoad.IDLE));
+  }
+
+  private List<Boolean> serving() {
+    return workers.stream().map(member -> catalog.topology().serves(member.worker())).toList();
+  }
+
+  @Test
+  void aWorkerIsDeadOnlyIfNoCoordinatorHearsIt() {
+    pass(
+        8,
+        List.of(a, b),
+        () -> {
+          beat(a, workers.subList(0, 1));
+          beat(b, workers.subList(0, 2));
+        });
+    assertThat(serving()).containsExactly(true, true, false);
+    assertThat(catalog.topology().coordinators()).allMatch(RegisteredCoordinator::alive);
+    a.refreshTopology();
+    assertThat(a.heartbeat(workers.get(2), List.of(), WorkerLoad.IDLE).current()).isFalse();
+    assertThat(b.heartbeat(join(2), List.of(), WorkerLoad.IDLE).current()).isTrue();
+  }
+
+  @Test
+  void aPausedCoordinatorDeclaresNobodyDeadAndRegistersAgain() {
+    CoordinatorId before = viewOfB.self();
+    pass(10, List.of(a), () -> beat(a, workers));
+    assertThat(catalog.topology().coordinators())
+        .extracting(RegisteredCoordinator::alive)
+        .containsExactly(true, false);
+    reachable.clear();
+    b.declareSilentNodesDead(Runnable::run);
+    pass(2, List.of(b), () -> {});
+    assertThat(serving()).containsOnly(true);
+    assertThat(viewOfB.self().incarnation()).isGreaterThan(before.incarnation());
+    assertThat(catalog.topology().coordinators()).allMatch(RegisteredCoordinator::alive);
+  }
+
+  @Test
+  void aCoordinatorCutOffFromAllButTheCatalogDeclaresNobodyDead() {
+    reachable.clear();
+    pass(30, List.of(a, b), () -> beat(a, workers));
+    assertThat(serving()).containsOnly(true);
+    assertThat(viewOfA.self().incarnation()).isLessThan(workers.getFirst().incarnation());
+  }
+
+  @Test
+  void workersVouchForCoordinatorsThatCannotReachEachOther() {
+    reachable.clear();
+    List<RegisteredCoordinator> before = catalog.topology().coordinators();
+    List<Long> both = List.of(viewOfA.self().incarnation(), viewOfB.self().incarnation());
+    pass(
+        30,
+        List.of(a, b),
+        () ->
+            workers.forEach(
+                worker ->
+                    List.of(a, b).forEach(to -> to.heartbeat(worker, both, WorkerLoad.IDLE))));
+    assertThat(catalog.topology().coordinators()).isEqualTo(before);
+  }
+}

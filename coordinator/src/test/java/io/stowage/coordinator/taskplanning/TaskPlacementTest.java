@@ -1,0 +1,64 @@
+package io.stowage.coordinator.taskplanning;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+final class TaskPlacementTest {
+  private static final TableWrite WRITE =
+      new TableWrite(
+          new LogicalWrite("t", List.of(), List.of(), Optional.empty(), List.of(), List.of()),
+          new Layout(new TablePartitioning.Unpartitioned(1), List.of()),
+          List.of());
+
+  /** Otherwise a spare that overtakes a slow member lets a job be published in a single rack. */
+  @Test
+  void aWriterIsToldWhichSparesShareItsRack() {
+    TaskPlacement taskPlacement = homesOf("a0", "a1", "a2", "a3", "b0", "b1");
+
+    WriteDestination destination =
+        taskPlacement
+            .destinations(WRITE, List.of(), 0, new WorkerId("a0"), _ -> true, true)
+            .getFirst();
+
+    assertThat(destination.copies().getFirst().name()).startsWith("b");
+    assertThat(destination.spares()).anyMatch(spare -> spare.name().startsWith("a"));
+    assertThat(Stream.concat(destination.copies().stream(), destination.spares().stream()))
+        .filteredOn(worker -> worker.name().startsWith("a"))
+        .containsExactlyInAnyOrderElementsOf(destination.policy().writersRack());
+  }
+
+  /** A worker's rack is the first letter of its name. */
+  private static TaskPlacement homesOf(String... names) {
+    SortedMap<WorkerId, RegisteredWorker> workers = new TreeMap<>();
+    for (String name : names) {
+      WorkerSpec spec =
+          new WorkerSpec(
+              new WorkerId(name), NodeAddress.loopback(1), name, name.substring(0, 1), 1, 1);
+      workers.put(spec.id(), new RegisteredWorker(spec, 0, "", WorkerState.UP, false, 0));
+    }
+    ClusterPlacement placement =
+        ClusterPlacement.over(workers.values().stream().map(RegisteredWorker::spec).toList());
+    return new TaskPlacement(
+        new ClusterTopology(1, workers, List.of(), placement, 1),
+        new CopysetLoadBalancer(placement, _ -> true, _ -> 0, 0),
+        0);
+  }
+}

@@ -1,0 +1,168 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BatchSizeLimiter;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.model.expr.Column;
+import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The accumulators of all the calls of one aggregation. Their input may be raw rows, intermediate
+ * states from a partial aggregation, or a mix of both.
+ */
+final class AggregateAccumulatorSet {
+  private static final int NO_MARKER = -1;
+
+  private final List<AggregateAccumulator> accumulators;
+  private final List<AggregateArgumentReader> inputs;
+  private final int marker;
+  private final int[] statePositions;
+
+  AggregateAccumulatorSet(Aggregate aggregate, List<Column> columns) {
+    accumulators = aggregate.calls().stream().map(AggregateAccumulator::of).toList();
+    inputs =
+        aggregate.calls().stream().map(call -> new AggregateArgumentReader(call, columns)).toList();
+    marker =
+        aggregate
+            .states()
+            .map(states -> ColumnPositions.position(states.marker(), columns))
+            .orElse(NO_MARKER);
+    statePositions =
+        ColumnPositions.positions(
+            aggregate.states().map(Aggregate.PartialStates::columns).orElse(List.of()), columns);
+  }
+
+  /**
+   * Cuts an aggregation's input into batches that are small enough for their keys and states to
+   * take about one batch's bytes.
+   */
+  static BatchOperator bounded(Aggregate aggregate, BatchOperator input) {
+    Stream<Column> texts =
+        aggregate.calls().stream()
+            .filter(call -> call.output().type().equals(DataType.TEXT))
+            .flatMap(call -> call.argument().stream());
+    List<Column> copied = Stream.concat(aggregate.keys().stream(), texts).toList();
+    return new BatchSizeLimiter(
+        input, input.positionsOf(copied), (long) Long.BYTES * aggregate.calls().size());
+  }
+
+  /**
+   * Makes room for this many groups. One group cannot be spilled in parts, so this fails if the
+   * state of a group grows far beyond the largest row allowed.
+   */
+  void grow(int groups) {
+    WorkLimits limits = WorkLimits.current();
+    if (weightBound(groups) > 2L * limits.rowBytes() * Math.max(groups, 1)) {
+      throw limits.exceededBy("a group's row of aggregates");
+    }
+    accumulators.forEach(accumulator -> accumulator.grow(groups));
+  }
+
+  /** Adds each row of the input to its group. */
+  void add(Batch batch, int[] groups) {
+    int passedThrough = marker == NO_MARKER ? batch.rows() : batch.column(marker).nullCount();
+    boolean[] stateRows = null;
+    if (passedThrough < batch.rows()) {
+      merge(batch.project(statePositions), groups);
+      if (passedThrough == 0) {
+        return;
+      }
+      stateRows = present(batch.column(marker));
+    }
+    for (int c = 0; c < inputs.size(); c++) {
+      accumulators
+          .get(c)
+          .add(AggregateArgumentReader.without(inputs.get(c).read(batch), stateRows), groups);
+    }
+  }
+
+  /** As {@link #add}, where group {@code g} has the rows from {@code starts[g]} up to the next. */
+  void addRuns(Batch batch, int[] starts, int runs) {
+    if (marker != NO_MARKER) {
+      int[] groups = new int[batch.rows()];
+      for (int run = 0; run < runs; run++) {
+        Arrays.fill(groups, starts[run], starts[run + 1], run);
+      }
+      add(batch, groups);
+      return;
+    }
+    for (int c = 0; c < inputs.size(); c++) {
+      AggregateAccumulator accumulator = accumulators.get(c);
+      Vector values = inputs.get(c).read(batch);
+      for (int run = 0; run < runs; run++) {
+        accumulator.addRange(values, starts[run], starts[run + 1], run);
+      }
+    }
+  }
+
+  /** Adds what {@link #states} returned. */
+  void merge(Batch states, int[] groups) {
+    for (int c = 0; c < accumulators.size(); c++) {
+      accumulators.get(c).prefetch(groups, states.rows());
+      accumulators.get(c).merge(states.column(c), groups);
+    }
+  }
+
+  /** Empties the first {@code groups} groups. */
+  void reset(int groups) {
+    accumulators.forEach(accumulator -> accumulator.reset(0, groups));
+  }
+
+  /**
+   * Empties the first {@code groups} groups, and moves the state of the next one, which must exist,
+   * to group 0.
+   */
+  void dropFirst(int groups) {
+    for (AggregateAccumulator accumulator : accumulators) {
+      accumulator.reset(0, groups);
+      accumulator.combine(0, groups);
+      accumulator.reset(groups);
+    }
+  }
+
+  Batch results(int from, int to) {
+    return Batch.of(to - from, accumulators.stream().map(a -> a.results(from, to)).toList());
+  }
+
+  Batch states(int from, int to) {
+    return Batch.of(to - from, accumulators.stream().map(a -> a.states(from, to)).toList());
+  }
+
+  long bytes() {
+    return accumulators.stream().mapToLong(AggregateAccumulator::bytes).sum();
+  }
+
+  /** See {@link AggregateAccumulator#widestResult}. */
+  long widestResults() {
+    return accumulators.stream().mapToLong(AggregateAccumulator::widestResult).sum();
+  }
+
+  /** See {@link AggregateAccumulator#weightBound}. */
+  long weightBound(int groups) {
+    return accumulators.stream().mapToLong(a -> a.weightBound(groups)).sum();
+  }
+
+  /** See {@link AggregateAccumulator#growthBound}. */
+  long growthBound(Batch batch) {
+    long bound = 0;
+    for (int c = 0; c < inputs.size(); c++) {
+      bound += accumulators.get(c).growthBound(inputs.get(c).read(batch));
+    }
+    return bound;
+  }
+
+  private static boolean[] present(Vector vector) {
+    boolean[] present = new boolean[vector.size()];
+    for (int row = 0; row < present.length; row++) {
+      present[row] = !vector.isNull(row);
+    }
+    return present;
+  }
+}

@@ -1,0 +1,62 @@
+package io.stowage.execution.aggregate;
+
+import io.stowage.columns.vector.NullMasks;
+import io.stowage.execution.hash.CachePrefetcher;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An accumulator whose state is a fixed number of adjacent longs (cells) per group. All cells of an
+ * empty group are zero.
+ */
+abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
+    permits CountAccumulator,
+        IntegerSumAccumulator,
+        MinMaxAccumulator,
+        WideDecimalMinMaxAccumulator {
+  private final int cellsPerGroup;
+  private final int stateWidth;
+  long[] cells = new long[0];
+
+  FixedWidthAccumulator(int cellsPerGroup, int stateWidth) {
+    this.cellsPerGroup = cellsPerGroup;
+    this.stateWidth = stateWidth;
+  }
+
+  @Override
+  public void grow(int groups) {
+    int capacity = cells.length / cellsPerGroup;
+    if (groups > capacity) {
+      cells = Arrays.copyOf(cells, cellsPerGroup * grown(capacity, groups));
+    }
+  }
+
+  @Override
+  public void reset(int from, int to) {
+    Arrays.fill(cells, cellsPerGroup * from, cellsPerGroup * to, 0);
+  }
+
+  @Override
+  public long bytes() {
+    return (long) Long.BYTES * cells.length;
+  }
+
+  @Override
+  final void prefetch(int[] groups, int rows) {
+    CachePrefetcher.of(cells, cellsPerGroup, groups, 0, rows);
+  }
+
+  @Override
+  final long weightBound(int groups) {
+    return (long) stateWidth * groups;
+  }
+
+  /** NULL flags for groups whose last cell is zero. */
+  final boolean @Nullable [] emptyGroups(int from, int to) {
+    boolean[] empty = new boolean[to - from];
+    for (int group = from; group < to; group++) {
+      empty[group - from] = cells[cellsPerGroup * (group + 1) - 1] == 0;
+    }
+    return NullMasks.ifAny(empty, empty.length);
+  }
+}

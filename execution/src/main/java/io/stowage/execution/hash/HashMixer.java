@@ -1,0 +1,29 @@
+package io.stowage.execution.hash;
+
+/**
+ * The hash function used inside hash tables. It is independent of the routing hash, because all the
+ * rows of one task agree in the top bits of that.
+ */
+final class HashMixer {
+  private static final long ODD = 0x9FB21C651E98DF25L;
+
+  private HashMixer() {}
+
+  /** Every bit of the word affects the low half of the result. */
+  static long mix(long word) {
+    long mixed = (word ^ (word >>> 32)) * ODD;
+    mixed = (mixed ^ (mixed >>> 29)) * ODD;
+    return mixed ^ (mixed >>> 32);
+  }
+
+  /** A hash of all the words of each row in a range. */
+  static long[] mix(long[][] words, int from, int to) {
+    long[] hashes = new long[to - from];
+    for (long[] word : words) {
+      for (int i = 0; i < hashes.length; i++) {
+        hashes[i] = mix(hashes[i] + word[from + i]);
+      }
+    }
+    return hashes;
+  }
+}

@@ -1,0 +1,126 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Assigns ids to the distinct keys of a join's build side, whose rows are all known beforehand.
+ * After construction it is read-only, and any number of threads may look keys up. NULL equals NULL.
+ */
+public final class JoinKeyIndex {
+  /** What a {@link Lookup} answers for a key that is not there. */
+  public static final int ABSENT = PackedKeyIndex.ABSENT;
+
+  private static final int DIRECT_SLOTS_PER_ROW = 4;
+  private static final int BITMAP_BITS_PER_ROW = 256;
+
+  /**
+   * Smaller inputs are sized as if they had this many rows, so that they get a direct index at the
+   * cost of a few kilobytes.
+   */
+  private static final int LEAST_ROWS = 1024;
+
+  private final HashKeyEncoder lanes;
+  private final KeyBitPacker packer;
+  private final PackedKeyIndex index;
+  private final @Nullable JoinKeyBloomFilter filter;
+  private final int size;
+
+  /**
+   * Indexes at least one row.
+   *
+   * @param ids receives the id of each row's key; they count from 0 in order of first appearance
+   */
+  public JoinKeyIndex(List<DataType> types, Batch keys, int[] ids) {
+    int rows = keys.rows();
+    lanes = HashKeyEncoder.of(types);
+    long[][] values = lanes.encode(keys);
+    KeyValueRange[] ranges =
+        Arrays.stream(values)
+            .map(lane -> KeyValueRange.of(lane, rows))
+            .toArray(KeyValueRange[]::new);
+    int[] bits = Arrays.stream(ranges).mapToInt(KeyValueRange::bits).toArray();
+    packer = new KeyBitPacker(ranges, bits, false);
+    long[][] words = new long[packer.words()][rows];
+    packer.pack(values, rows, words);
+    index = indexFor(Arrays.stream(bits).sum(), words, rows);
+    size = index.insert(words, rows, ids, words, 0);
+    filter = index instanceof LinearProbingIndex ? new JoinKeyBloomFilter(words, size) : null;
+  }
+
+  private static PackedKeyIndex indexFor(int bits, long[][] words, int rows) {
+    double slotsPerRow = Math.scalb(1.0, bits) / Math.max(rows, LEAST_ROWS);
+    if (slotsPerRow <= DIRECT_SLOTS_PER_ROW) {
+      return new DirectArrayKeyIndex(bits);
+    }
+    return slotsPerRow <= BITMAP_BITS_PER_ROW
+        ? new BitmapKeyIndex(bits, words[0], rows)
+        : LinearProbingIndex.of(Math.max(rows, Math.min(4 * rows, 8 * LEAST_ROWS)), words.length);
+  }
+
+  /** About how much memory it takes to index these keys. */
+  public static long bytesFor(Batch keys) {
+    long bytes = (32L + 24L * keys.width()) * keys.rows();
+    for (Vector key : keys.columns()) {
+      bytes += key instanceof TextVector text ? text.totalLength() : 0;
+    }
+    return keys.width() == 0 ? 0 : bytes;
+  }
+
+  /** The number of distinct keys. */
+  public int size() {
+    return size;
+  }
+
+  public long bytes() {
+    return index.bytes() + lanes.bytes() + (filter == null ? 0 : filter.bytes());
+  }
+
+  public Lookup lookup() {
+    return new Lookup();
+  }
+
+  private static int countAbsent(int[] ids, int rows) {
+    int absent = 0;
+    for (int row = 0; row < rows; row++) {
+      absent += ids[row] >>> 31;
+    }
+    return absent;
+  }
+
+  /** Looks keys up in the index. It has scratch arrays, so each thread needs its own. */
+  public final class Lookup {
+    private final HashKeyEncoder reader = lanes.reader();
+    private long[][] words = new long[1][0];
+
+    /**
+     * Whether most keys of the last batch were absent. Only then is the Bloom filter worth its
+     * cost.
+     */
+    private boolean mostlyAbsent;
+
+    private Lookup() {}
+
+    /** Writes the id of each row's key, or {@link #ABSENT}. */
+    public void find(Batch keys, int[] ids) {
+      int rows = keys.rows();
+      long[][] values = reader.encode(keys);
+      words = packer.allocateWords(words, rows);
+      boolean allFit = packer.pack(values, rows, words);
+      if (filter != null && mostlyAbsent) {
+        filter.find(index, words, rows, ids);
+      } else {
+        index.find(words, rows, ids);
+      }
+      mostlyAbsent = filter != null && 2 * countAbsent(ids, rows) > rows;
+      if (!allFit) {
+        packer.rejectOutOfRange(values, rows, ids);
+      }
+    }
+  }
+}

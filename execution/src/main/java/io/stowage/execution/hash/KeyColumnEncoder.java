@@ -1,0 +1,37 @@
+package io.stowage.execution.hash;
+
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import java.util.Iterator;
+import java.util.List;
+
+/** Encodes one key column as lanes of longs, and decodes it again: see {@link HashKeyEncoder}. */
+sealed interface KeyColumnEncoder permits NumericKeyEncoder, TextKeyEncoder {
+  static KeyColumnEncoder of(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP, DECIMAL ->
+          new NumericKeyEncoder(false);
+      case DOUBLE -> new NumericKeyEncoder(true);
+      case TEXT, BYTES -> new TextKeyEncoder(new StringInternTable(), true);
+    };
+  }
+
+  /** Appends this key's lanes, always equally many. */
+  void encode(Vector keys, List<long[]> lanes);
+
+  /** Consumes this key's lanes from the iterator, and turns them back into a vector. */
+  Vector decode(Iterator<long[]> lanes, int rows);
+
+  /** See {@link HashKeyEncoder#reader}. */
+  KeyColumnEncoder reader();
+
+  /** Says that no lane encoded so far will be decoded or compared again. */
+  default void clear() {}
+
+  long bytes();
+
+  /** What encoding one more batch could take beside {@link #bytes}, while an array is copied. */
+  default long growthBytes() {
+    return 0;
+  }
+}

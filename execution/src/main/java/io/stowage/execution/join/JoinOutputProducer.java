@@ -1,0 +1,184 @@
+package io.stowage.execution.join;
+
+import io.stowage.columns.expression.CompiledFilter;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns match candidates into a join's output rows: it applies the residual condition, and adds the
+ * unpaired rows of outer, semi and anti joins. Hash and merge joins share it. Rows come in the
+ * probe side's order, in batches of bounded size whatever the fan-out.
+ */
+final class JoinOutputProducer {
+  private final TaskContext context;
+  private final JoinSideRoles roles;
+  private final @Nullable CompiledFilter residual;
+  private final int[] output;
+  private final UnpairedJoinRows unpairedProbeRows;
+  private final UnpairedJoinRows unpairedBuildRows;
+  private final JoinMatchCandidates candidates = new JoinMatchCandidates();
+  private final JoinRowPairs pairs = new JoinRowPairs();
+  private final int[] scratch = new int[Batch.TARGET_ROWS + 1];
+
+  private Batch probe = Batch.of(0);
+  private boolean[] probeMatched = new boolean[0];
+  private int probeEnd;
+
+  private Batch build = Batch.of(0);
+  private boolean[] buildMatched = new boolean[0];
+  private int buildRow;
+  private int buildEnd;
+
+  /**
+   * Creates a producer that has no rows yet.
+   *
+   * @param unpairedProbeRows which probe rows to return unpaired: normally as {@code roles} says,
+   *     but none if the probe rows are still to be matched against further build rows
+   */
+  JoinOutputProducer(TaskContext context, JoinSideRoles roles, UnpairedJoinRows unpairedProbeRows) {
+    this.context = context;
+    this.roles = roles;
+    Expr condition = roles.join().residual();
+    this.residual =
+        condition.conjuncts().isEmpty()
+            ? null
+            : CompiledFilter.compile(condition, roles.pairColumns());
+    this.output = roles.positionsInPair(roles.join().output());
+    this.unpairedProbeRows = unpairedProbeRows;
+    this.unpairedBuildRows = roles.unpairedBuildRows();
+  }
+
+  /** Candidates will be among the rows from {@code from} up to {@code to}. */
+  void setBuild(Batch rows, int from, int to) {
+    build = rows;
+    buildMatched = new boolean[unpairedBuildRows == UnpairedJoinRows.NONE ? 0 : to];
+    buildRow = from;
+    buildEnd = to;
+  }
+
+  /** To be filled in before {@link #setProbe}. */
+  JoinMatchCandidates candidates() {
+    return candidates;
+  }
+
+  void setProbe(Batch rows, int from, int to) {
+    candidates.removeUnmatchable(JoinInputProjection.unmatchable(roles.join(), rows), from, to);
+    if (probeMatched.length < to) {
+      probeMatched = new boolean[rows.rows()];
+    }
+    Arrays.fill(probeMatched, from, to, false);
+    probe = rows;
+    probeEnd = to;
+    pairs.start(from);
+  }
+
+  /** Which probe rows found a match, if the join's kind cares. */
+  boolean[] probeMatched() {
+    return probeMatched;
+  }
+
+  /** The next rows for the current probe rows, or null when they are done. */
+  @Nullable Batch next() {
+    while (pairs.row < probeEnd) {
+      context.checkCancelled();
+      int from = pairs.row;
+      if (roles.returnsPairs() || residual != null) {
+        matchPairs();
+      } else {
+        matchByCandidates(Math.min(probeEnd, from + Batch.TARGET_ROWS));
+      }
+      int alone = unpairedProbeRows.choose(probeMatched, from, pairs.row, scratch);
+      Batch rows = roles.returnsPairs() ? pairsWith(alone) : probeRowsAlone(probe, scratch, alone);
+      if (rows != null) {
+        return rows;
+      }
+    }
+    return null;
+  }
+
+  /**
+   * After the last probe row, returns the next batch of unpaired build rows, or null if there are
+   * no more.
+   */
+  @Nullable Batch nextOfBuild() {
+    while (unpairedBuildRows != UnpairedJoinRows.NONE && buildRow < buildEnd) {
+      int from = buildRow;
+      buildRow = Math.min(buildEnd, from + Batch.TARGET_ROWS);
+      int count = unpairedBuildRows.choose(buildMatched, from, buildRow, scratch);
+      if (count > 0) {
+        return nulls(roles.probeColumns(), count)
+            .beside(build.select(scratch, count))
+            .project(output);
+      }
+    }
+    return null;
+  }
+
+  /** The join's rows for these probe rows without partners, or null if there are none. */
+  @Nullable Batch probeRowsAlone(Batch rows, int[] chosen, int count) {
+    if (count == 0) {
+      return null;
+    }
+    Batch alone = count == rows.rows() ? rows : rows.select(chosen, count);
+    return (roles.returnsPairs() ? alone.beside(nulls(roles.buildColumns(), count)) : alone)
+        .project(output);
+  }
+
+  private void matchPairs() {
+    pairs.fill(candidates, probeEnd);
+    if (residual != null && pairs.size > 0) {
+      pairs.keep(scratch, residual.select(pairs.rows(probe, build, false), scratch));
+    }
+    if (unpairedBuildRows != UnpairedJoinRows.NONE) {
+      mark(buildMatched, pairs.build, pairs.size);
+    }
+    if (roles.unpairedProbeRows() != UnpairedJoinRows.NONE) {
+      mark(probeMatched, pairs.probe, pairs.size);
+      if (!roles.returnsPairs() && pairs.row < probeEnd && probeMatched[pairs.row]) {
+        pairs.skipRow();
+      }
+    }
+  }
+
+  /** Where every candidate matches and no pair is returned, pairs need not be listed. */
+  private void matchByCandidates(int to) {
+    int[] first = candidates.first;
+    if (unpairedBuildRows == UnpairedJoinRows.NONE) {
+      for (int row = pairs.row; row < to; row++) {
+        probeMatched[row] = first[row] >= 0;
+      }
+    } else {
+      for (int row = pairs.row; row < to; row++) {
+        if (first[row] >= 0 && !buildMatched[first[row]]) {
+          int count = candidates.atMostOne ? 1 : candidates.count[row];
+          Arrays.fill(buildMatched, first[row], first[row] + count, true);
+        }
+      }
+    }
+    pairs.start(to);
+  }
+
+  private @Nullable Batch pairsWith(int alone) {
+    if (pairs.size == 0) {
+      return probeRowsAlone(probe, scratch, alone);
+    }
+    pairs.interleave(scratch, alone);
+    return pairs.rows(probe, build, alone > 0).project(output);
+  }
+
+  private static void mark(boolean[] matched, int[] rows, int count) {
+    for (int i = 0; i < count; i++) {
+      matched[rows[i]] = true;
+    }
+  }
+
+  private static Batch nulls(List<Column> columns, int rows) {
+    return Batch.allNull(ColumnPositions.types(columns), rows);
+  }
+}

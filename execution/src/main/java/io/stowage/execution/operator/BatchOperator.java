@@ -1,0 +1,48 @@
+package io.stowage.execution.operator;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.DataType;
+import java.util.Iterator;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A stream of batches that its consumer pulls. An operator owns its inputs, and closes them when it
+ * is closed, which may be before its end. Constructors do no work: that starts with {@link #next}.
+ */
+public interface BatchOperator extends CloseableResource {
+  /** What each position of a batch holds. */
+  List<Column> columns();
+
+  /** The next batch, which is never empty; or null at the end, and on every call after that. */
+  @Nullable Batch next();
+
+  default List<DataType> types() {
+    return ColumnPositions.types(columns());
+  }
+
+  /** Where these columns are in this operator's batches. */
+  default int[] positionsOf(List<Column> wanted) {
+    return ColumnPositions.positions(wanted, columns());
+  }
+
+  /** An operator that returns these batches, skipping the empty ones. */
+  static BatchOperator of(List<Column> columns, List<Batch> batches) {
+    Iterator<Batch> remaining = batches.stream().filter(batch -> batch.rows() > 0).iterator();
+    return new BatchOperator() {
+      @Override
+      public List<Column> columns() {
+        return columns;
+      }
+
+      @Override
+      public @Nullable Batch next() {
+        return remaining.hasNext() ? remaining.next() : null;
+      }
+
+      @Override
+      public void close() {}
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package io.stowage.execution.operator;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/**
+ * A flag with which any thread can stop the tasks that share it. Tasks check it between batches.
+ */
+public final class CancellationToken {
+  private volatile boolean cancelled;
+
+  public void cancel() {
+    cancelled = true;
+  }
+
+  public boolean isCancelled() {
+    return cancelled;
+  }
+
+  /** Throws if the work is no longer wanted. */
+  public void check() {
+    if (cancelled) {
+      throw new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.stowage.execution.operator;
+
+import io.stowage.columns.vector.Batch;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Joins small batches into larger ones, keeping their order. Large ones pass without a copy. */
+public final class CoalesceBatchesOperator extends SingleInputOperator {
+  private static final int SMALL_ROWS = Batch.TARGET_ROWS / 8;
+  private static final int SMALL_BYTES = Batch.TARGET_BYTES / 4;
+
+  private @Nullable Batch waiting;
+
+  public CoalesceBatchesOperator(BatchOperator input) {
+    super(input);
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    Batch first = waiting != null ? waiting : input.next();
+    waiting = null;
+    if (first == null || isLarge(first)) {
+      return first;
+    }
+    List<Batch> parts = new ArrayList<>();
+    int rows = 0;
+    long bytes = 0;
+    for (Batch batch = first; batch != null; batch = input.next()) {
+      if (isLarge(batch)) {
+        waiting = batch;
+        break;
+      }
+      parts.add(batch.compact());
+      rows += batch.rows();
+      bytes += Math.max(parts.getLast().retainedBytes(), parts.getLast().expandedBytes());
+      if (rows >= Batch.TARGET_ROWS / 2 || bytes >= Batch.TARGET_BYTES - SMALL_BYTES) {
+        break;
+      }
+    }
+    return Batch.concat(parts);
+  }
+
+  private static boolean isLarge(Batch batch) {
+    return batch.rows() >= SMALL_ROWS || batch.expandedBytes() >= SMALL_BYTES;
+  }
+}

@@ -1,0 +1,42 @@
+package io.stowage.execution.operator;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An operator that is created only when it is first read, because creating it takes time or opens a
+ * file.
+ */
+public final class LazyOperator implements BatchOperator {
+  private final List<Column> columns;
+  private final Supplier<BatchOperator> maker;
+  private @Nullable BatchOperator made;
+
+  public LazyOperator(List<Column> columns, Supplier<BatchOperator> maker) {
+    this.columns = columns;
+    this.maker = maker;
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (made == null) {
+      made = maker.get();
+    }
+    return made.next();
+  }
+
+  @Override
+  public void close() {
+    if (made != null) {
+      made.close();
+    }
+  }
+}

@@ -1,0 +1,64 @@
+package io.stowage.execution.sort;
+
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.compare.SortKeyPrefixes;
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import java.util.List;
+
+/** A sort order bound to column positions, with which batches are compared and sorted. */
+final class BatchSortOrder {
+  private final int[] positions;
+  private final RowOrder order;
+  private final List<SortKey> keys;
+
+  BatchSortOrder(List<SortKey> keys, List<Column> columns) {
+    this.keys = keys;
+    this.positions =
+        ColumnPositions.positions(keys.stream().map(SortKey::column).toList(), columns);
+    this.order = new RowOrder(keys.stream().map(SortKey::direction).toList());
+  }
+
+  RowComparator between(Batch left, Batch right) {
+    return order.between(left.project(positions), right.project(positions));
+  }
+
+  RadixRowSorter sorter(Batch batch) {
+    return new RadixRowSorter(batch.project(positions), order.directions());
+  }
+
+  SortedRowIterator sort(Batch batch) {
+    RadixRowSorter sorter = sorter(batch);
+    sorter.sort(0, batch.rows());
+    return new SortedRowIterator(batch, sorter.rows());
+  }
+
+  /** The rows that come strictly before the only row of {@code bound}. */
+  Batch rowsBefore(Batch batch, Batch bound) {
+    if (keys.isEmpty()) {
+      return batch.slice(0, 0);
+    }
+    // The first key's prefixes rule out most rows, and then no other column is gathered for them.
+    SortKeyPrefixes first =
+        new SortKeyPrefixes(keys.getFirst().column().type(), keys.getFirst().direction());
+    long[] prefixes = first.of(batch.column(positions[0]));
+    long limit = first.of(bound.column(positions[0]))[0];
+    int[] rows = new int[prefixes.length];
+    int count = 0;
+    for (int row = 0; row < prefixes.length; row++) {
+      rows[count] = row;
+      count += prefixes[row] <= limit ? 1 : 0;
+    }
+    Batch likely = batch.select(rows, count);
+    RowComparator exact = between(likely, bound);
+    count = 0;
+    for (int row = 0; row < likely.rows(); row++) {
+      rows[count] = row;
+      count += exact.compare(row, 0) < 0 ? 1 : 0;
+    }
+    return likely.select(rows, count);
+  }
+}

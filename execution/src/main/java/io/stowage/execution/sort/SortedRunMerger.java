@@ -1,0 +1,269 @@
+package io.stowage.execution.sort;
+
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.BatchBuilder;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.DataType;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Merges sorted runs that are all open at once, in rounds.
+ *
+ * <p>In each round, the smallest last row among the runs' current batches is the bound, and a
+ * binary search finds each run's rows up to it. For example, with current batches [1 4 6], [2 3 9]
+ * and [7 8], the bound is 6 and the round takes [1 4 6] and [2 3]. If only one run has such rows,
+ * they are passed on without a copy. Otherwise they are copied together and radix sorted, which
+ * costs the same per row for two runs as for sixty.
+ *
+ * <p>The width of the rows is known only as they are read. If the current batches outgrow memory,
+ * half of the open runs are first merged into a spill file, which replaces them.
+ */
+final class SortedRunMerger implements BatchOperator {
+  /**
+   * A run that consists of one batch with fewer rows than this does not set the bound, because it
+   * is not worth a round of its own.
+   */
+  private static final int SHORT_RUN_ROWS = 256;
+
+  /**
+   * Current batches up to this total size are kept without asking the pool, so that a merge always
+   * makes progress.
+   */
+  private static final int ALWAYS_HELD_BYTES = 4 * Batch.TARGET_BYTES;
+
+  private final TaskContext context;
+  private final BatchSortOrder ordering;
+  private final List<Column> columns;
+  private final List<DataType> types;
+  private final List<BatchOperator> inputs;
+  private final List<RunCursor> heads = new ArrayList<>();
+  private final MemoryReservation memory;
+  private final int batchRows;
+  private SortedRowIterator round = SortedRowIterator.NONE;
+
+  SortedRunMerger(
+      TaskContext context,
+      BatchSortOrder ordering,
+      List<BatchOperator> inputs,
+      MemoryReservation memory,
+      int batchRows) {
+    this.context = context;
+    this.ordering = ordering;
+    this.columns = inputs.getFirst().columns();
+    this.types = ColumnPositions.types(columns);
+    this.inputs = new ArrayList<>(inputs);
+    this.memory = memory;
+    this.batchRows = batchRows;
+    inputs.forEach(input -> heads.add(new RunCursor(input)));
+  }
+
+  /** The memory that a row in a run's current batch may come to take. */
+  static long bytesToMerge(long bytesPerRow) {
+    return 2 * bytesPerRow + RadixRowSorter.BYTES_PER_ROW;
+  }
+
+  @Override
+  public List<Column> columns() {
+    return columns;
+  }
+
+  @Override
+  public @Nullable Batch next() {
+    if (round.hasNext()) {
+      return round.next(batchRows);
+    }
+    round = SortedRowIterator.NONE;
+    fillHeads();
+    if (heads.isEmpty()) {
+      memory.close();
+      return null;
+    }
+    List<RunCursor> due = markStretches();
+    long held = heads.stream().mapToLong(head -> head.batch.retainedBytes()).sum();
+    if (due.size() == 1) {
+      memory.resize(held);
+      return due.getFirst().takeStretch();
+    }
+    Batch together = copyStretches(due);
+    memory.resize(held + together.retainedBytes());
+    round = ordering.sort(together);
+    return round.next(batchRows);
+  }
+
+  @Override
+  public void close() {
+    heads.clear();
+    round = SortedRowIterator.NONE;
+    memory.close();
+    CloseableResource.closeAll(inputs);
+  }
+
+  private void fillHeads() {
+    context.checkCancelled();
+    int open = 0;
+    long bytes = 0;
+    while (open < heads.size()) {
+      if (!heads.get(open).fill()) {
+        heads.remove(open);
+        continue;
+      }
+      bytes += heads.get(open++).bytes;
+      if (open > 2 && bytes > ALWAYS_HELD_BYTES && !memory.tryResize(2 * bytes)) {
+        mergeToFile(Math.max(2, open / 2));
+        open = 0;
+        bytes = 0;
+      }
+    }
+  }
+
+  /** Replaces the first runs by one at the end, which holds no memory until it is reached. */
+  private void mergeToFile(int count) {
+    List<BatchOperator> first = heads.subList(0, count).stream().map(RunCursor::rest).toList();
+    heads.subList(0, count).clear();
+    memory.resize(heads.stream().mapToLong(head -> head.bytes).sum());
+    SpillFile file = new SpillFile(context, columns);
+    try (BatchOperator merge =
+        new SortedRunMerger(context, ordering, first, context.reserve(), batchRows)) {
+      for (Batch batch = merge.next(); batch != null; batch = merge.next()) {
+        file.append(batch);
+      }
+    }
+    inputs.add(file.drain());
+    heads.add(new RunCursor(inputs.getLast()));
+  }
+
+  /** Marks what each run adds to this round, and returns the runs that add anything. */
+  private List<RunCursor> markStretches() {
+    RunCursor bound = null;
+    for (RunCursor head : heads) {
+      if (!head.isWholeRun && (bound == null || endsBefore(head, bound))) {
+        bound = head;
+      }
+    }
+    List<RunCursor> due = new ArrayList<>();
+    for (RunCursor head : heads) {
+      head.end = bound == null || head == bound ? head.batch.rows() : firstNotBefore(head, bound);
+      if (head.end > head.position) {
+        due.add(head);
+      }
+    }
+    return due;
+  }
+
+  private boolean endsBefore(RunCursor head, RunCursor other) {
+    return ordering.between(head.batch, other.batch).compare(head.last(), other.last()) < 0;
+  }
+
+  /**
+   * Finds the run's first row that is not before the bound. Rows equal to the bound are left for a
+   * later round, so that long runs of one key pass through without a copy.
+   */
+  private int firstNotBefore(RunCursor head, RunCursor bound) {
+    RowComparator order = ordering.between(head.batch, bound.batch);
+    int low = head.position;
+    int high = order.compare(low, bound.last()) < 0 ? head.batch.rows() : low;
+    while (low < high) {
+      int middle = (low + high) >>> 1;
+      if (order.compare(middle, bound.last()) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  private Batch copyStretches(List<RunCursor> due) {
+    int rows = due.stream().mapToInt(head -> head.end - head.position).sum();
+    BatchBuilder together = new BatchBuilder(types, rows);
+    for (RunCursor head : due) {
+      together.appendRange(head.batch, head.position, head.end);
+      head.position = head.end;
+    }
+    return together.build();
+  }
+
+  /** A run's current batch, whose rows from {@code position} on are still to be merged. */
+  private static final class RunCursor {
+    private final BatchOperator run;
+    private Batch batch = Batch.of(0);
+    private @Nullable Batch following;
+    private boolean isWholeRun;
+    private int position;
+    private int end;
+
+    /** What the batch, and any that was read ahead, would take written out. */
+    private long bytes;
+
+    RunCursor(BatchOperator run) {
+      this.run = run;
+    }
+
+    /** Whether the run has rows left. */
+    boolean fill() {
+      if (position < batch.rows()) {
+        return true;
+      }
+      Batch next = following != null ? following : run.next();
+      following = null;
+      if (next == null) {
+        run.close();
+        return false;
+      }
+      if (batch.rows() == 0 && next.rows() < SHORT_RUN_ROWS) {
+        following = run.next();
+        isWholeRun = following == null;
+      }
+      batch = next;
+      position = 0;
+      bytes = batch.expandedBytes() + (following == null ? 0 : following.expandedBytes());
+      return true;
+    }
+
+    /** The rows that are still to be merged. */
+    BatchOperator rest() {
+      Deque<Batch> inHand = new ArrayDeque<>(List.of(batch.slice(position, batch.rows())));
+      if (following != null) {
+        inHand.add(following);
+      }
+      return new RestOfRun(inHand, run);
+    }
+
+    int last() {
+      return batch.rows() - 1;
+    }
+
+    Batch takeStretch() {
+      Batch stretch = batch.slice(position, end);
+      position = end;
+      return stretch;
+    }
+  }
+
+  /** Some batches that were read already, and then the rest of their run. */
+  private static final class RestOfRun extends SingleInputOperator {
+    private final Deque<Batch> inHand;
+
+    RestOfRun(Deque<Batch> inHand, BatchOperator run) {
+      super(run);
+      this.inHand = inHand;
+    }
+
+    @Override
+    public @Nullable Batch next() {
+      return inHand.isEmpty() ? input.next() : inHand.removeFirst();
+    }
+  }
+}

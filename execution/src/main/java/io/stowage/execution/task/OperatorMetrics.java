@@ -1,0 +1,81 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.BatchSizeLimiter;
+import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.SingleInputOperator;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.type.DataSize;
+import io.stowage.model.type.DataType;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Counts the rows and bytes that each plan node of one task returns. The same wrapper also cuts
+ * oversized batches and checks for cancellation between operators.
+ */
+final class OperatorMetrics {
+  /** A row is read, computed, copied and encoded, and no operator reserves memory for that. */
+  private static final int COPIES_IN_HAND = 6;
+
+  private final MemoryReservation wideRowMemory;
+  private final DataSize[] measures;
+  private final TaskInputOutput links;
+
+  /**
+   * {@code wideRowMemory} accounts for the copies of very wide rows that are passed between
+   * operators.
+   */
+  OperatorMetrics(int nodes, TaskInputOutput links, MemoryReservation wideRowMemory) {
+    this.wideRowMemory = wideRowMemory;
+    this.measures = new DataSize[nodes];
+    this.links = links;
+    Arrays.fill(measures, DataSize.ZERO);
+  }
+
+  BatchOperator meter(NumberedPlanNode node, BatchOperator operator) {
+    List<DataType> types = operator.types();
+    return new SingleInputOperator(new BatchSizeLimiter(operator)) {
+      @Override
+      public @Nullable Batch next() {
+        links.cancellation().check();
+        Batch batch = input.next();
+        if (batch != null) {
+          if (batch.rows() == 1) {
+            wideRowMemory.resize(
+                Math.max(
+                    wideRowMemory.bytes(),
+                    COPIES_IN_HAND * Math.max(0, batch.expandedBytes() - Batch.TARGET_BYTES)));
+          }
+          add(node, node.countsBytes() ? batch.measure(types) : new DataSize(batch.rows(), 0));
+          if (node.plan().operator() instanceof Exchange) {
+            add(node.input(), new DataSize(batch.rows(), 0));
+          }
+          links.observer().observe(node.number(), node.plan(), batch);
+        }
+        return batch;
+      }
+    };
+  }
+
+  CancellationToken cancellation() {
+    return links.cancellation();
+  }
+
+  /** The measures of a node and of all below it. */
+  List<DataSize> of(NumberedPlanNode subtree) {
+    return List.of(Arrays.copyOfRange(measures, subtree.number(), subtree.end()));
+  }
+
+  /** Takes over what another task measured. */
+  void adopt(NumberedPlanNode subtree, List<DataSize> measured) {
+    System.arraycopy(measured.toArray(), 0, measures, subtree.number(), measured.size());
+  }
+
+  private void add(NumberedPlanNode node, DataSize measure) {
+    measures[node.number()] = measures[node.number()].plus(measure);
+  }
+}

@@ -1,0 +1,225 @@
+package io.stowage.execution.task;
+
+import io.stowage.execution.aggregate.HashAggregateOperator;
+import io.stowage.execution.aggregate.PartialAggregateOperator;
+import io.stowage.execution.aggregate.StreamAggregateOperator;
+import io.stowage.execution.filter.RuntimeFilterBuilder;
+import io.stowage.execution.filter.RuntimeJoinFilter;
+import io.stowage.execution.join.HashJoinOperator;
+import io.stowage.execution.join.MergeJoinOperator;
+import io.stowage.execution.join.SharedJoinBuildSide;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.LazyOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.rowwise.ConcatOperator;
+import io.stowage.execution.rowwise.ExpandOperator;
+import io.stowage.execution.rowwise.FilterOperator;
+import io.stowage.execution.rowwise.LimitOperator;
+import io.stowage.execution.rowwise.ProjectOperator;
+import io.stowage.execution.rowwise.RowGeneratorOperator;
+import io.stowage.execution.sort.SortOperator;
+import io.stowage.execution.sort.SortedMergeOperator;
+import io.stowage.execution.sort.TopNOperator;
+import io.stowage.execution.window.FirstOfGroupOperator;
+import io.stowage.execution.window.TopNPerGroupOperator;
+import io.stowage.execution.window.WindowOperator;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+
+/**
+ * Builds the tree of operators for one task from the stage's plan. Each operator is wrapped so that
+ * its output is counted.
+ */
+final class OperatorTreeBuilder {
+  private static final int SPARSE_ONE_IN = 4;
+
+  private final TaskContext context;
+  private final LeafOperatorFactory leaves;
+  private final OperatorMetrics metrics;
+  private final SharedJoinBuildCache builds;
+  private final RuntimeFilterPushdown filters = new RuntimeFilterPushdown();
+
+  OperatorTreeBuilder(
+      TaskContext context,
+      LeafOperatorFactory leaves,
+      OperatorMetrics metrics,
+      SharedJoinBuildCache builds) {
+    this.context = context;
+    this.leaves = leaves;
+    this.metrics = metrics;
+    this.builds = builds;
+  }
+
+  BatchOperator build(NumberedPlanNode node) {
+    return filters.over(node, metrics.meter(node, operator(node)));
+  }
+
+  private BatchOperator operator(NumberedPlanNode node) {
+    return switch (node.plan().operator()) {
+      case TableScan scan ->
+          combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));
+      case MaterializedScan _, Exchange _ -> combine(node, leaves.materialized(context, node));
+      case Values values -> RowGeneratorOperator.of(values, leaves.stretch(node));
+      case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.stretch(node));
+      case Filter filter -> new FilterOperator(filter, input(node));
+      case Project project -> ProjectOperator.of(project, input(node));
+      case Expand expand -> new ExpandOperator(expand, coalesced(node.input()));
+      case HashJoin join -> hashJoin(node, join);
+      case MergeJoin join -> mergeJoin(node, join);
+      case HashAggregate plan -> new HashAggregateOperator(context, plan, input(node));
+      case StreamAggregate plan -> new StreamAggregateOperator(context, plan, input(node));
+      case PartialAggregate plan -> new PartialAggregateOperator(context, plan, input(node));
+      case Window window -> new WindowOperator(context, window, input(node));
+      case TopNPerGroup plan ->
+          node.order().isEmpty()
+              ? new TopNPerGroupOperator(context, plan, input(node))
+              : new FirstOfGroupOperator(plan, input(node));
+      case Limit limit -> new LimitOperator(limit.offset(), limit.count(), input(node));
+      case PartialLimit limit -> new LimitOperator(0, limit.count(), input(node));
+      case TopN top -> new TopNOperator(context, top, input(node));
+      case Sort sort -> SortOperator.of(context, sort, input(node));
+      case UnionAll union -> combine(node, branches(node, union));
+      case ResultSink _, TableWrite _ -> ProjectOperator.keeping(node.columns(), input(node));
+    };
+  }
+
+  private BatchOperator input(NumberedPlanNode node) {
+    return build(node.input());
+  }
+
+  private BatchOperator coalesced(NumberedPlanNode node) {
+    return new CoalesceBatchesOperator(build(node));
+  }
+
+  /** Merges a node's streams if it claims an order, and otherwise reads them one by one. */
+  private BatchOperator combine(NumberedPlanNode node, List<BatchOperator> streams) {
+    if (streams.size() == 1) {
+      return streams.getFirst();
+    }
+    return new CoalesceBatchesOperator(
+        node.order().isEmpty() || streams.isEmpty()
+            ? new ConcatOperator(node.columns(), streams)
+            : new SortedMergeOperator(context, node.order(), streams));
+  }
+
+  private List<BatchOperator> branches(NumberedPlanNode node, UnionAll union) {
+    List<BatchOperator> branches = new ArrayList<>();
+    for (int i = 0; i < node.inputs().size(); i++) {
+      if (leaves.namesAnyOf(node.inputs().get(i))) {
+        BatchOperator branch = build(node.inputs().get(i));
+        int[] positions = branch.positionsOf(union.sources().get(i));
+        branches.add(ProjectOperator.picking(union.columns(), positions, branch));
+      }
+    }
+    return branches;
+  }
+
+  /**
+   * Builds a merge join. The smaller input is read first and filters the other, unless the join
+   * returns the other's unmatched rows.
+   */
+  private BatchOperator mergeJoin(NumberedPlanNode node, MergeJoin merge) {
+    Join join = merge.join();
+    JoinSide first =
+        Collections.min(
+            List.of(JoinSide.values()),
+            Comparator.comparing((JoinSide side) -> join.kind().keepsUnmatched(side.other()))
+                .thenComparingLong(side -> side.of(node.inputs()).plan().estimate().rows()));
+    NumberedPlanNode leader = first.of(node.inputs());
+    NumberedPlanNode follower = first.other().of(node.inputs());
+    boolean sparse =
+        leader.plan().estimate().rows() < follower.plan().estimate().rows() / SPARSE_ONE_IN;
+    RuntimeFilterBuilder filterBuilder =
+        new RuntimeFilterBuilder(context, join, first, coalesced(leader));
+    BatchOperator second =
+        filtered(
+            follower,
+            () -> filterBuilder.buildFiltersFromSorted(merge.directions().getFirst(), sparse));
+    List<BatchOperator> inputs = first.pair(filterBuilder, new CoalesceBatchesOperator(second));
+    return new MergeJoinOperator(context, merge, inputs.getFirst(), inputs.getLast());
+  }
+
+  private BatchOperator hashJoin(NumberedPlanNode node, HashJoin join) {
+    boolean keepOrder = !node.order().isEmpty();
+    NumberedPlanNode build = join.build().of(node.inputs());
+    NumberedPlanNode probe = join.build().other().of(node.inputs());
+    if (!(build.plan().distribution() instanceof Distribution.Replicated)
+        || join.join().kind().tracksMatchesOf(join.build())) {
+      RuntimeFilterBuilder filterBuilder =
+          new RuntimeFilterBuilder(context, join.join(), join.build(), build(build));
+      List<BatchOperator> inputs =
+          join.build().pair(filterBuilder, filtered(probe, filterBuilder::buildFilters));
+      return new HashJoinOperator(context, join, inputs.getFirst(), inputs.getLast(), keepOrder);
+    }
+    return new LazyOperator(
+        node.columns(),
+        () -> {
+          SharedJoinBuildCache.LoadedBuild shared = shared(join, build);
+          return new HashJoinOperator(
+              context, join, shared.side(), filtered(probe, shared::filters), keepOrder);
+        });
+  }
+
+  /**
+   * Builds a join's input lazily, once the other input has produced the run-time filters for it.
+   */
+  private BatchOperator filtered(NumberedPlanNode node, Supplier<List<RuntimeJoinFilter>> learned) {
+    return new LazyOperator(
+        node.columns(),
+        () -> {
+          filters.place(node, learned.get());
+          return build(node);
+        });
+  }
+
+  private SharedJoinBuildCache.LoadedBuild shared(HashJoin join, NumberedPlanNode build) {
+    SharedJoinBuildCache.LoadedBuild shared =
+        builds.get(
+            build.number(),
+            metrics.cancellation(),
+            lasting -> {
+              try (RuntimeFilterBuilder rows =
+                  new RuntimeFilterBuilder(
+                      lasting,
+                      join.join(),
+                      join.build(),
+                      new OperatorTreeBuilder(lasting, leaves, metrics, builds).build(build))) {
+                return new SharedJoinBuildCache.LoadedBuild(
+                    SharedJoinBuildSide.load(lasting, join, rows),
+                    rows.buildFilters(),
+                    metrics.of(build));
+              }
+            });
+    metrics.adopt(build, shared.measures());
+    return shared;
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.hash.RowHashes;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.layout.KeyHash;
+import java.util.Arrays;
+
+/**
+ * A checksum of a task's output that does not depend on the order or batching of the rows: the sum
+ * of the rows' hashes. It shows whether a repeated task produced the same rows. Every materialized
+ * value is hashed, so each column costs just one multiplication, and only the hash of the whole row
+ * is mixed thoroughly.
+ */
+final class OutputChecksum {
+  private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
+  private static final int ROTATION = 29;
+
+  private long[] hashes = new long[0];
+  private long sum;
+
+  void add(Batch batch) {
+    int rows = batch.rows();
+    if (hashes.length < rows) {
+      hashes = new long[rows];
+    }
+    Arrays.fill(hashes, 0, rows, KeyHash.SEED);
+    for (int c = 0; c < batch.width(); c++) {
+      fold(batch.column(c), hashes);
+    }
+    sum += mixedSum(hashes, rows);
+  }
+
+  long value() {
+    return sum;
+  }
+
+  private static void fold(Vector column, long[] hashes) {
+    int rows = column.size();
+    if (column.isAllNull()) {
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = fold(hashes[row], KeyHash.NULL_WORD);
+      }
+      return;
+    }
+    long[] words = RowHashes.words(column);
+    boolean[] nulls = column.nulls();
+    if (nulls == null) {
+      for (int row = 0; row < rows; row++) {
+        hashes[row] = fold(hashes[row], words[row]);
+      }
+    } else {
+      for (int row = 0; row < rows; row++) {
+        long word = words[row];
+        hashes[row] = fold(hashes[row], nulls[row] ? KeyHash.NULL_WORD : word);
+      }
+    }
+  }
+
+  private static long fold(long hash, long word) {
+    return Long.rotateLeft(hash * MULTIPLIER + word, ROTATION);
+  }
+
+  private static long mixedSum(long[] hashes, int rows) {
+    long total = 0;
+    for (int row = 0; row < rows; row++) {
+      total += KeyHash.combine(hashes[row], 0);
+    }
+    return total;
+  }
+}

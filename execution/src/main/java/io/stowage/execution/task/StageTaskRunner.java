@@ -1,0 +1,107 @@
+package io.stowage.execution.task;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.CoalesceBatchesOperator;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskReport;
+import io.stowage.model.type.Value;
+import io.stowage.storage.write.TableWriteResult;
+import io.stowage.storage.write.TableWriter;
+import io.stowage.storage.write.WrittenFile;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Runs one worker's tasks of one stage, each on its caller's thread and any number at once. Close
+ * it after the last of them has returned: it keeps the build sides that they share.
+ */
+public final class StageTaskRunner implements CloseableResource {
+  private final Stage stage;
+  private final TaskResources resources;
+  private final NumberedPlanNode root;
+  private final SharedJoinBuildCache builds;
+
+  public StageTaskRunner(Stage stage, TaskResources resources) {
+    this.stage = stage;
+    this.resources = resources;
+    this.root = NumberedPlanNode.root(stage.plan());
+    this.builds = new SharedJoinBuildCache(resources);
+  }
+
+  /** Runs a task to its end. However that comes, its memory and spill files have been released. */
+  public TaskResult run(Task task, TaskInputOutput links) {
+    return resources.limits(links.cancellation()).apply(() -> compute(task, links));
+  }
+
+  private TaskResult compute(Task task, TaskInputOutput links) {
+    MemoryReservation wideRowMemory = new MemoryReservation(resources.memory());
+    OperatorMetrics metrics = new OperatorMetrics(root.end(), links, wideRowMemory);
+    LeafOperatorFactory leaves =
+        new LeafOperatorFactory(stage, task, resources.reader(), links.inputs());
+    try (wideRowMemory;
+        TaskContext context = resources.newContext(links.cancellation());
+        BatchOperator rows =
+            new CoalesceBatchesOperator(
+                new OperatorTreeBuilder(context, leaves, metrics, builds).build(root))) {
+      Output output =
+          stage.plan().operator() instanceof TableWrite write
+              ? write(write, task, rows, context)
+              : materialize(rows, links.output());
+      List<WrittenFile> files = output.written().files();
+      TaskReport report =
+          new TaskReport(
+              task.id(),
+              metrics.of(root),
+              context.counters().plus(builds.takeCounters()),
+              output.fingerprint(),
+              output.sample(),
+              files.stream().map(WrittenFile::file).toList(),
+              output.written().summaries());
+      return new TaskResult(report, files);
+    }
+  }
+
+  @Override
+  public void close() {
+    builds.close();
+  }
+
+  private record Output(long fingerprint, List<List<Value>> sample, TableWriteResult written) {}
+
+  private Output materialize(BatchOperator rows, Consumer<Batch> holder) {
+    OutputChecksum fingerprint = new OutputChecksum();
+    PartitionKeySampler sample =
+        new PartitionKeySampler(
+            stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
+    for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+      fingerprint.add(batch);
+      sample.add(batch);
+      holder.accept(batch);
+    }
+    return new Output(
+        fingerprint.value(), sample.keys(), new TableWriteResult(List.of(), List.of()));
+  }
+
+  private Output write(TableWrite plan, Task task, BatchOperator rows, TaskContext context) {
+    Stage.FieldsAndLayout shape = new Stage.FieldsAndLayout(plan.write().fields(), plan.layout());
+    try (MemoryReservation memory = context.reserve();
+        TableWriter writer =
+            new TableWriter(
+                resources.store(), shape, task.destinations(), stage.attempt(), task.id())) {
+      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
+        writer.write(batch);
+        if (!memory.tryResize(writer.retainedBytes())) {
+          writer.limitMemory(memory.allowance());
+          memory.resize(writer.retainedBytes());
+        }
+      }
+      return new Output(0, List.of(), writer.finish());
+    }
+  }
+}

@@ -1,0 +1,49 @@
+package io.stowage.execution.window;
+
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.WindowCall;
+import java.util.List;
+
+/** FIRST_VALUE, NTH_VALUE and LAST_VALUE. */
+final class NthValueFunction implements WindowFunction {
+  private final WindowCall.NthValue call;
+  private final WindowFrameBounds frames;
+  private final WindowColumnCursor argument;
+  private long firstRowNeeded;
+
+  NthValueFunction(
+      WindowCall.NthValue call,
+      WindowFrameBounds frames,
+      WindowRowBuffer pages,
+      List<Column> columns) {
+    int position = ColumnPositions.position(call.argument(), columns);
+    this.call = call;
+    this.frames = frames;
+    this.argument = new WindowColumnCursor(pages, batch -> batch.column(position));
+  }
+
+  @Override
+  public Values evaluate(CurrentWindowPage page) {
+    frames.advance(page);
+    long[] from = frames.from();
+    long[] to = frames.to();
+    long position = call.position();
+    long[] rows = new long[page.rows()];
+    for (int i = 0; i < rows.length; i++) {
+      long row = position < 0 ? to[i] - 1 : from[i] + position - 1;
+      rows[i] = to[i] - from[i] >= Math.abs(position) ? row : -1;
+    }
+
+    long last = rows[rows.length - 1];
+    // Once it has been found, the n-th row of a frame without a start stays in the cursor's hands.
+    boolean settled = call.frame().start().isEmpty() && position > 0 && last >= 0;
+    firstRowNeeded = settled ? Long.MAX_VALUE : Math.max(last, from[rows.length - 1]);
+    return (first, end) -> argument.gather(rows, first, end, call.output().type());
+  }
+
+  @Override
+  public long firstRowNeeded() {
+    return Math.min(firstRowNeeded, frames.firstRowNeeded());
+  }
+}

@@ -1,0 +1,181 @@
+package io.stowage.execution.window;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.KeyChangeDetector;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.execution.spill.SpillFile;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Buffers the input rows that window functions may still need, as pages of one batch each. Rows are
+ * numbered from zero. It reads ahead on demand, and spills the pages for which memory is refused.
+ */
+final class WindowRowBuffer implements CloseableResource {
+  private static final Column MARKS = new Column(-1, "marks", DataType.BIGINT);
+
+  private static final int BOTH_MARKS = BoundaryFlag.PARTITION.bit | BoundaryFlag.PEERS.bit;
+
+  /** The current page and its neighbours stay in memory without asking the pool. */
+  private static final int ALWAYS_RESIDENT = 3;
+
+  /** Flags a row that starts a window partition or a peer group. */
+  enum BoundaryFlag {
+    PARTITION(1),
+    PEERS(2);
+
+    final int bit;
+
+    BoundaryFlag(int bit) {
+      this.bit = bit;
+    }
+  }
+
+  /**
+   * One batch of the input, with one more column that holds the bits of each row's marks.
+   *
+   * @param resident absent if the page is the {@code block}-th of the spill file
+   * @param firstPartition where in the page the first partition begins; its size if none does
+   * @param firstPeers likewise for a group of peers
+   */
+  record Page(
+      long start,
+      int rows,
+      @Nullable Batch resident,
+      long bytes,
+      int block,
+      int firstPartition,
+      int firstPeers) {
+    long end() {
+      return start + rows;
+    }
+
+    long first(BoundaryFlag mark) {
+      return start + (mark == BoundaryFlag.PARTITION ? firstPartition : firstPeers);
+    }
+  }
+
+  private final BatchOperator input;
+  private final KeyChangeDetector partitions;
+  private final KeyChangeDetector peers;
+  private final MemoryReservation memory;
+  private final SpillFile spilled;
+  private final NavigableMap<Long, Page> pages = new TreeMap<>();
+  private int pagesOnDisk;
+  private long rowsRead;
+  private final int[] texts;
+  private int longestText;
+
+  /** Also tracks the longest value in the columns {@code texts}. */
+  WindowRowBuffer(TaskContext context, Window plan, BatchOperator input, List<Column> texts) {
+    this.texts = input.positionsOf(texts);
+    this.input = input;
+    this.partitions = new KeyChangeDetector(input.positionsOf(plan.keys()));
+    this.peers =
+        new KeyChangeDetector(
+            input.positionsOf(plan.order().stream().map(SortKey::column).toList()));
+    this.memory = context.reserve();
+    this.spilled =
+        new SpillFile(context, Stream.concat(input.columns().stream(), Stream.of(MARKS)).toList());
+  }
+
+  /** The page of a row that has not been discarded; null if the input ends before that row. */
+  @Nullable Page at(long row) {
+    while (row >= rowsRead) {
+      Batch batch = input.next();
+      if (batch == null) {
+        return null;
+      }
+      append(batch);
+    }
+    return Objects.requireNonNull(pages.floorEntry(row), "the row was discarded").getValue();
+  }
+
+  /** No watched text that has been read is longer than this. */
+  int longestText() {
+    return longestText;
+  }
+
+  Batch load(Page page) {
+    return page.resident() != null ? page.resident() : spilled.batch(page.block());
+  }
+
+  static long[] marksOf(Batch page) {
+    return ((LongVector) page.column(page.width() - 1)).values();
+  }
+
+  void discardBefore(long row) {
+    while (!pages.isEmpty() && pages.firstEntry().getValue().end() <= row) {
+      Page page = pages.pollFirstEntry().getValue();
+      memory.resize(memory.bytes() - page.bytes());
+      if (page.resident() == null && --pagesOnDisk == 0) {
+        spilled.close();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    pages.clear();
+    memory.close();
+    spilled.close();
+  }
+
+  private void append(Batch batch) {
+    int rows = batch.rows();
+    for (int position : texts) {
+      longestText = Math.max(longestText, ((TextVector) batch.column(position)).longestBound());
+    }
+    boolean[] newPartition = partitions.changes(batch);
+    boolean[] newPeers = peers.changes(batch);
+    long[] marks = new long[rows];
+    for (int i = 0; i < rows; i++) {
+      marks[i] = (newPartition[i] ? BOTH_MARKS : 0) | (newPeers[i] ? BoundaryFlag.PEERS.bit : 0);
+    }
+    int firstPartition = firstWith(BoundaryFlag.PARTITION, marks);
+    int firstPeers = firstWith(BoundaryFlag.PEERS, marks);
+
+    Batch marked = batch.beside(Batch.of(rows, LongVector.of(marks)));
+    long before = memory.bytes();
+    Batch resident = keep(marked);
+    int block = spilled.batches();
+    if (resident == null) {
+      spilled.append(marked);
+      pagesOnDisk++;
+    }
+    long bytes = memory.bytes() - before;
+    pages.put(
+        rowsRead, new Page(rowsRead, rows, resident, bytes, block, firstPartition, firstPeers));
+    rowsRead += rows;
+  }
+
+  private @Nullable Batch keep(Batch batch) {
+    if (pages.size() < ALWAYS_RESIDENT) {
+      // Such a batch often looks into a sort's rows, which the sort has accounted for.
+      return batch;
+    }
+    Batch compact = batch.compact();
+    return memory.tryGrow(compact.retainedBytes()) ? compact : null;
+  }
+
+  private static int firstWith(BoundaryFlag mark, long[] marks) {
+    int row = 0;
+    while (row < marks.length && (marks[row] & mark.bit) == 0) {
+      row++;
+    }
+    return row;
+  }
+}

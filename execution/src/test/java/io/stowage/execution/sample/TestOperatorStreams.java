@@ -1,0 +1,81 @@
+package io.stowage.execution.sample;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.RandomVectors;
+import io.stowage.execution.operator.BatchOperator;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.model.expr.Column;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/** Rows into operators and out again, for tests that draw them from {@link RandomVectors}. */
+public final class TestOperatorStreams {
+  public static final long PLENTY = 1 << 30;
+
+  private TestOperatorStreams() {}
+
+  /** These rows in batches of random sizes and physical shapes. */
+  public static BatchOperator source(
+      RandomVectors samples, List<Column> columns, List<List<Value>> rows) {
+    int largest = samples.pick(List.of(3, 40, 300));
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0; from < rows.size(); from += batches.getLast().rows()) {
+      int to = Math.min(rows.size(), from + 1 + samples.below(largest));
+      batches.add(samples.batch(ColumnPositions.types(columns), rows.subList(from, to)));
+    }
+    return BatchOperator.of(columns, batches);
+  }
+
+  /** So many rows of BIGINTs, each column a function of the row's number. */
+  public static BatchOperator series(List<Column> columns, int rows, LongUnaryOperator... values) {
+    List<Batch> batches = new ArrayList<>();
+    for (int from = 0; from < rows; from += Batch.TARGET_ROWS) {
+      long[] numbers = LongStream.range(from, Math.min(rows, from + Batch.TARGET_ROWS)).toArray();
+      batches.add(
+          Batch.of(
+              numbers.length,
+              Arrays.stream(values)
+                  .map(value -> LongVector.of(Arrays.stream(numbers).map(value).toArray()))
+                  .toList()));
+    }
+    return BatchOperator.of(columns, batches);
+  }
+
+  /** Reads and closes an operator, whose batches must be neither empty nor huge. */
+  public static void drain(BatchOperator operator, Consumer<Batch> consumer) {
+    try (operator) {
+      for (Batch batch = operator.next(); batch != null; batch = operator.next()) {
+        assertThat(batch.rows()).isBetween(1, 2 * Batch.TARGET_ROWS);
+        consumer.accept(batch);
+      }
+      assertThat(operator.next()).isNull();
+    }
+  }
+
+  public static List<List<Value>> rows(BatchOperator operator) {
+    List<List<Value>> rows = new ArrayList<>();
+    drain(operator, batch -> rows.addAll(batch.toRows(operator.types())));
+    return rows;
+  }
+
+  public static <T> Map<T, Long> multiset(List<T> rows) {
+    return rows.stream().collect(Collectors.groupingBy(row -> row, Collectors.counting()));
+  }
+
+  /** Values that are equal as lists exactly when they are as keys. */
+  public static List<Value> key(List<Value> values) {
+    return values.stream()
+        .map(v -> v instanceof Value.Real(double x) ? new Value.Real(x + 0.0) : v)
+        .toList();
+  }
+}

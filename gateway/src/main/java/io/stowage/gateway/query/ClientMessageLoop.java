@@ -1,0 +1,145 @@
+package io.stowage.gateway.query;
+
+import io.stowage.gateway.wire.BackendMessageWriter;
+import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.Field;
+import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** Handles an authenticated client's messages, one after another, until it disconnects. */
+public final class ClientMessageLoop {
+  private static final System.Logger LOGGER = System.getLogger(ClientMessageLoop.class.getName());
+
+  private final AuthenticatedClient client;
+  private final BackendMessageWriter out;
+  private final ExtendedQueryProtocol extended;
+  private final Map<String, String> reportedSettings = new HashMap<>();
+
+  /** After an error in an extended query, the client's messages are ignored until its next Sync. */
+  private boolean awaitingSync;
+
+  private interface MessageHandler {
+    void handle(FrontendMessage message) throws IOException;
+  }
+
+  public ClientMessageLoop(AuthenticatedClient client) {
+    this.client = client;
+    this.out = client.out();
+    this.extended = new ExtendedQueryProtocol(client);
+  }
+
+  /** Ends only by throwing: an IOException when the client goes, or a protocol violation. */
+  public void run() throws IOException {
+    try {
+      ready();
+      while (true) {
+        receive(client.in().take());
+      }
+    } finally {
+      extended.closePortals();
+    }
+  }
+
+  private void receive(FrontendMessage message) throws IOException {
+    switch (message.type()) {
+      case FrontendMessage.QUERY -> {
+        if (!awaitingSync) {
+          attempt(this::query, message);
+          ready();
+        }
+      }
+      case FrontendMessage.PARSE -> step(extended::parse, message);
+      case FrontendMessage.BIND -> step(extended::bind, message);
+      case FrontendMessage.DESCRIBE -> step(extended::describe, message);
+      case FrontendMessage.EXECUTE -> step(extended::execute, message);
+      case FrontendMessage.CLOSE -> step(extended::close, message);
+      case FrontendMessage.FLUSH -> out.flush();
+      case FrontendMessage.SYNC -> ready();
+      case FrontendMessage.COPY_DATA, FrontendMessage.COPY_DONE, FrontendMessage.COPY_FAIL -> {
+        // The rest of a COPY that has failed.
+      }
+      default ->
+          throw FrontendMessage.violation("there is no message of type " + (int) message.type());
+    }
+  }
+
+  private void query(FrontendMessage message) throws IOException {
+    String text = message.string();
+    long bytes =
+        MessageMemoryEstimator.of(message, text.chars().filter(letter -> letter == ';').count());
+    client.memory().reserve(bytes);
+    try {
+      execute(client.session().parse(text));
+    } finally {
+      client.memory().release(bytes);
+    }
+  }
+
+  private void execute(List<SqlStatement> statements) throws IOException {
+    for (SqlStatement statement : statements) {
+      try (StatementPortal portal =
+          new StatementPortal(
+              client,
+              new PreparedSqlStatement(statement, List.of()),
+              List.of(),
+              ValueFormatCodes.TEXT)) {
+        Optional<List<Field>> fields = portal.fields();
+        if (fields.isPresent()) {
+          out.fields(fields.get(), ValueFormatCodes.TEXT);
+        }
+        portal.execute(StatementPortal.ALL_ROWS);
+      }
+    }
+  }
+
+  private void step(MessageHandler handler, FrontendMessage message) throws IOException {
+    awaitingSync = awaitingSync || !attempt(handler, message);
+  }
+
+  /**
+   * Handles a message. Returns false if that failed, in which case the client has been sent the
+   * error.
+   */
+  private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
+    try {
+      handler.handle(message);
+      return true;
+    } catch (StowageException e) {
+      out.error(e);
+    } catch (StackOverflowError e) {
+      out.error(
+          new StowageException(
+              SqlState.STATEMENT_TOO_COMPLEX,
+              "the statement nests too deeply; split it into several",
+              e));
+    } catch (RuntimeException e) {
+      LOGGER.log(System.Logger.Level.ERROR, "a statement failed unexpectedly", e);
+      out.error(
+          new StowageException(
+              SqlState.INTERNAL_ERROR,
+              "internal error; please report it, with the details from the coordinator's log: " + e,
+              e));
+    }
+    return false;
+  }
+
+  private void ready() throws IOException {
+    awaitingSync = false;
+    if (!client.session().inTransaction()) {
+      extended.closePortals();
+    }
+    for (var setting : client.session().reportedSettings().entrySet()) {
+      if (!setting.getValue().equals(reportedSettings.put(setting.getKey(), setting.getValue()))) {
+        out.setting(setting.getKey(), setting.getValue());
+      }
+    }
+    out.ready(client.session().inTransaction());
+  }
+}

@@ -1,0 +1,111 @@
+package io.stowage.gateway.query;
+
+import io.stowage.gateway.type.PgType;
+import io.stowage.gateway.wire.BackendMessageWriter;
+import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+
+/** A connection's prepared statements and portals, and the messages that work on them. */
+final class ExtendedQueryProtocol {
+
+  private static final char STATEMENT = 'S';
+  private static final char PORTAL = 'P';
+
+  private final AuthenticatedClient client;
+  private final BackendMessageWriter out;
+  private final NamedSessionObjects<PreparedSqlStatement> statements;
+  private final NamedSessionObjects<StatementPortal> portals;
+
+  ExtendedQueryProtocol(AuthenticatedClient client) {
+    this.client = client;
+    this.out = client.out();
+    statements =
+        new NamedSessionObjects<>(
+            "prepared statement",
+            SqlState.INVALID_SQL_STATEMENT_NAME,
+            SqlState.DUPLICATE_PREPARED_STATEMENT,
+            client.memory(),
+            _ -> {});
+    portals =
+        new NamedSessionObjects<>(
+            "portal",
+            SqlState.INVALID_CURSOR_NAME,
+            SqlState.DUPLICATE_CURSOR,
+            client.memory(),
+            StatementPortal::close);
+  }
+
+  void parse(FrontendMessage message) throws IOException {
+    String name = message.string();
+    statements.makeAvailable(name);
+    String text = message.string();
+    List<Optional<PgType>> declared = message.list(() -> PgType.declared(message.int32()));
+    List<SqlStatement> parsed = client.session().parse(text);
+    if (parsed.size() > 1) {
+      throw new StowageException(
+          SqlState.SYNTAX_ERROR, "a prepared statement cannot hold several; send them one by one");
+    }
+    PreparedSqlStatement prepared = new PreparedSqlStatement(parsed.getFirst(), declared);
+    statements.put(name, prepared, MessageMemoryEstimator.of(message, prepared.parameterCount()));
+    out.signal(BackendMessageWriter.EmptyMessage.PARSE_COMPLETE);
+  }
+
+  void bind(FrontendMessage message) throws IOException {
+    String name = message.string();
+    portals.makeAvailable(name);
+    PreparedSqlStatement prepared = statements.get(message.string());
+    ValueFormatCodes formats = ValueFormatCodes.read(message);
+    var parameters = prepared.parameters(message.list(message::value), formats, client.session());
+    // A portal keeps its statement alive, even after that has been closed.
+    long bytes =
+        MessageMemoryEstimator.of(message, parameters.size())
+            + MessageMemoryEstimator.of(prepared.statement());
+    portals.put(
+        name,
+        new StatementPortal(client, prepared, parameters, ValueFormatCodes.read(message)),
+        bytes);
+    out.signal(BackendMessageWriter.EmptyMessage.BIND_COMPLETE);
+  }
+
+  void describe(FrontendMessage message) throws IOException {
+    if (isAboutPortal(message)) {
+      portals.get(message.string()).describe();
+      return;
+    }
+    PreparedSqlStatement prepared = statements.get(message.string());
+    StatementDescription description = prepared.describe(client.session());
+    out.parameterTypes(prepared.parameterTypes(description).stream().map(PgType::oid).toList());
+    prepared.announce(description.result(), ValueFormatCodes.TEXT, out);
+  }
+
+  void execute(FrontendMessage message) throws IOException {
+    StatementPortal portal = portals.get(message.string());
+    int limit = message.int32();
+    portal.execute(limit > 0 ? limit : StatementPortal.ALL_ROWS);
+  }
+
+  void close(FrontendMessage message) throws IOException {
+    NamedSessionObjects<?> names = isAboutPortal(message) ? portals : statements;
+    names.remove(message.string());
+    out.signal(BackendMessageWriter.EmptyMessage.CLOSE_COMPLETE);
+  }
+
+  void closePortals() {
+    portals.clear();
+  }
+
+  private static boolean isAboutPortal(FrontendMessage message) {
+    char kind = message.letter();
+    if (kind != STATEMENT && kind != PORTAL) {
+      throw FrontendMessage.violation("a message is about neither a statement nor a portal");
+    }
+    return kind == PORTAL;
+  }
+}

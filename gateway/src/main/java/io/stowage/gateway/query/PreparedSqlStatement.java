@@ -1,0 +1,157 @@
+package io.stowage.gateway.query;
+
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.type.PgBinaryFormat;
+import io.stowage.gateway.type.PgType;
+import io.stowage.gateway.wire.BackendMessageWriter;
+import io.stowage.gateway.wire.FrontendMessage;
+import io.stowage.gateway.wire.ResultChangedException;
+import io.stowage.gateway.wire.ValueFormatCodes;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.SqlStatement;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A parsed statement. It is bound anew at every execution, to the tables as they are then. */
+final class PreparedSqlStatement {
+  private static final int MAX_NUMERIC_CHARS = 1100;
+
+  private final SqlStatement statement;
+  private final List<Optional<PgType>> declared;
+
+  /** The result's types as they were last described to the client. */
+  private Optional<List<PgType>> announced = Optional.empty();
+
+  PreparedSqlStatement(SqlStatement statement, List<Optional<PgType>> declared) {
+    this.statement = statement;
+    SqlStatement explained =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    int used = explained instanceof SqlStatement.Planned planned ? planned.parameters() : 0;
+    this.declared =
+        Stream.concat(declared.stream(), Stream.generate(Optional::<PgType>empty))
+            .limit(Math.max(used, declared.size()))
+            .toList();
+  }
+
+  SqlStatement statement() {
+    return statement;
+  }
+
+  int parameterCount() {
+    return declared.size();
+  }
+
+  StatementDescription describe(ClientSession session) {
+    return session.describe(
+        statement, declared.stream().map(type -> type.map(PgType::dataType)).toList());
+  }
+
+  /** The declared types, and for the rest those that were inferred. */
+  List<PgType> parameterTypes(StatementDescription description) {
+    return IntStream.range(0, declared.size())
+        .mapToObj(
+            i ->
+                declared
+                    .get(i)
+                    .orElseGet(
+                        () ->
+                            i < description.parameters().size()
+                                ? PgType.of(description.parameters().get(i))
+                                : PgType.TEXT))
+        .toList();
+  }
+
+  void announce(Optional<List<Field>> result, ValueFormatCodes formats, BackendMessageWriter out)
+      throws IOException {
+    announced = result.map(PreparedSqlStatement::typesOf);
+    if (result.isPresent()) {
+      out.fields(result.get(), formats);
+    } else {
+      out.signal(BackendMessageWriter.EmptyMessage.NO_DATA);
+    }
+  }
+
+  void requireAsAnnounced(List<Field> result) {
+    if (announced.isPresent() && !announced.get().equals(typesOf(result))) {
+      throw new ResultChangedException();
+    }
+  }
+
+  List<ParameterValue> parameters(
+      List<Optional<ByteBuffer>> values, ValueFormatCodes formats, ClientSession session) {
+    if (values.size() != declared.size()) {
+      throw FrontendMessage.violation(
+          "it gave %d parameters to a statement that has %d"
+              .formatted(values.size(), declared.size()));
+    }
+    formats.requireFor(values.size());
+    // A binary value needs a type. If the client declared none, it used the inferred one.
+    boolean inferred =
+        IntStream.range(0, values.size())
+            .anyMatch(
+                i -> formats.isBinary(i) && declared.get(i).isEmpty() && values.get(i).isPresent());
+    List<PgType> types =
+        parameterTypes(
+            inferred ? describe(session) : new StatementDescription(List.of(), Optional.empty()));
+    return IntStream.range(0, values.size())
+        .mapToObj(
+            i ->
+                parameter(
+                    declared.get(i),
+                    values
+                        .get(i)
+                        .map(
+                            bytes ->
+                                FrontendMessage.text(
+                                    formats.isBinary(i)
+                                        ? PgBinaryFormat.toText(types.get(i), bytes)
+                                        : bytes))))
+        .toList();
+  }
+
+  private static ParameterValue parameter(Optional<PgType> declared, Optional<String> text) {
+    if (declared.isEmpty()) {
+      return new ParameterValue.Untyped(text);
+    }
+    if (text.isEmpty()) {
+      return new ParameterValue.Typed(Literal.nullOf(declared.get().dataType()));
+    }
+    DataType type =
+        declared.get() == PgType.NUMERIC ? decimalFor(text.get()) : declared.get().dataType();
+    return new ParameterValue.Typed(new Literal(ValueTextFormat.parse(type, text.get()), type));
+  }
+
+  /** The narrowest type that holds the number, or else one that rounds or refuses it. */
+  private static DataType decimalFor(String text) {
+    BigDecimal number = text.length() > MAX_NUMERIC_CHARS ? null : decimalOrNull(text);
+    if (number == null) {
+      return DataType.decimal(DataType.MAX_PRECISION, 0);
+    }
+    int whole = Math.clamp((long) number.precision() - number.scale(), 0, DataType.MAX_PRECISION);
+    int scale = Math.clamp(number.scale(), 0, DataType.MAX_PRECISION - whole);
+    return DataType.decimal(Math.max(1, whole + scale), scale);
+  }
+
+  private static @Nullable BigDecimal decimalOrNull(String text) {
+    try {
+      return new BigDecimal(text.strip());
+    } catch (NumberFormatException _) {
+      return null;
+    }
+  }
+
+  private static List<PgType> typesOf(List<Field> fields) {
+    return fields.stream().map(field -> PgType.of(field.type())).toList();
+  }
+}

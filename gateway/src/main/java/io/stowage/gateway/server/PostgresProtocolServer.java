@@ -1,0 +1,168 @@
+package io.stowage.gateway.server;
+
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.gateway.login.StartupHandshake;
+import io.stowage.gateway.login.StartupOutcome;
+import io.stowage.gateway.query.AuthenticatedClient;
+import io.stowage.gateway.query.ClientMessageLoop;
+import io.stowage.gateway.wire.BackendMessageWriter;
+import io.stowage.gateway.wire.ClientMemoryPool;
+import io.stowage.gateway.wire.ClientMemoryPool.SessionMemory;
+import io.stowage.gateway.wire.ClientMessageQueue;
+import io.stowage.gateway.wire.ClientSocket;
+import io.stowage.gateway.wire.FrontendMessageReader;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.channels.ServerSocketChannel;
+import java.time.Duration;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
+
+/**
+ * Serves PostgreSQL's protocol, with a virtual thread for each connection. A failure in one
+ * connection ends only that connection.
+ */
+public final class PostgresProtocolServer implements AutoCloseable {
+  private static final System.Logger LOGGER =
+      System.getLogger(PostgresProtocolServer.class.getName());
+  private static final Duration PAUSE_AFTER_FAILURE = Duration.ofMillis(200);
+
+  private final ServerSocket port;
+  private final LoginAccounts accounts;
+  private final ClientTlsPolicy tls;
+  private final Function<UserIdentity, ClientSession> sessionFor;
+  private final UnauthenticatedConnections unauthenticated;
+  private final SessionRegistry sessions;
+  private final ClientMemoryPool memory;
+  private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
+
+  private PostgresProtocolServer(
+      ServerSocket port,
+      LoginAccounts accounts,
+      ClientTlsPolicy tls,
+      Function<UserIdentity, ClientSession> sessionFor,
+      ConnectionLimits limits) {
+    this.port = port;
+    this.accounts = accounts;
+    this.tls = tls;
+    this.sessionFor = sessionFor;
+    unauthenticated = new UnauthenticatedConnections(limits);
+    sessions = new SessionRegistry(limits.sessions());
+    memory = new ClientMemoryPool(limits.memoryBytes());
+  }
+
+  /** Returns once it listens. {@code sessionFor} opens a session for a user who has logged in. */
+  public static PostgresProtocolServer start(
+      NodeAddress address,
+      LoginAccounts accounts,
+      ClientTlsPolicy tls,
+      Function<UserIdentity, ClientSession> sessionFor,
+      ConnectionLimits limits) {
+    try {
+      InetSocketAddress local = address.resolve();
+      ServerSocket port = ServerSocketChannel.open().socket();
+      try {
+        port.bind(local, limits.handshakes());
+      } catch (IOException e) {
+        port.close();
+        throw e;
+      }
+      PostgresProtocolServer gateway =
+          new PostgresProtocolServer(port, accounts, tls, sessionFor, limits);
+      Thread.ofVirtual().name("gateway").start(gateway::acceptUntilClosed);
+      return gateway;
+    } catch (IOException e) {
+      throw address.cannotListen(e);
+    }
+  }
+
+  public int port() {
+    return port.getLocalPort();
+  }
+
+  /**
+   * Closes every client's connection. For a client with a running statement, that means that its
+   * outcome is unknown.
+   */
+  @Override
+  public void close() {
+    closeQuietly(port);
+    sockets.forEach(PostgresProtocolServer::closeQuietly);
+  }
+
+  private void acceptUntilClosed() {
+    while (!port.isClosed()) {
+      try {
+        Socket socket = port.accept();
+        sockets.add(socket);
+        unauthenticated.add(socket, () -> closeQuietly(socket));
+        Thread.ofVirtual().name("client").start(() -> serve(socket));
+      } catch (IOException e) {
+        LOGGER.log(
+            port.isClosed() ? System.Logger.Level.DEBUG : System.Logger.Level.WARNING,
+            "cannot accept a client: " + e.getMessage());
+        LockSupport.parkNanos(PAUSE_AFTER_FAILURE.toNanos());
+      }
+    }
+  }
+
+  private void serve(Socket socket) {
+    try (socket;
+        ClientSocket client = new ClientSocket(socket)) {
+      try {
+        StartupOutcome outcome = StartupHandshake.receive(client, accounts, tls);
+        unauthenticated.release(socket);
+        switch (outcome) {
+          case StartupOutcome.Cancel(long key) ->
+              sessions.find(key).ifPresent(ClientSession::cancel);
+          case StartupOutcome.Login login -> runSession(login, client.in(), client.out());
+        }
+      } catch (StowageException e) {
+        client.out().fatal(e);
+      }
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "a client has gone", e);
+    } finally {
+      unauthenticated.release(socket);
+      sockets.remove(socket);
+    }
+  }
+
+  private void runSession(
+      StartupOutcome.Login login, FrontendMessageReader in, BackendMessageWriter out)
+      throws IOException {
+    try (ClientSession session = sessionFor.apply(login.account().user());
+        SessionMemory held = memory.open(login.account().user().name())) {
+      login.settings().forEach(session::set);
+      long key = sessions.add(session, login.account());
+      ClientMessageQueue inbox = ClientMessageQueue.of(in, held, () -> sessions.disconnect(key));
+      try (inbox) {
+        out.cancelKey(key);
+        new ClientMessageLoop(new AuthenticatedClient(session, inbox, out, held)).run();
+      } catch (EOFException e) {
+        throw inbox.violation().orElseThrow(() -> e);
+      } finally {
+        sessions.remove(key);
+      }
+    }
+  }
+
+  private static void closeQuietly(Closeable socket) {
+    try {
+      socket.close();
+    } catch (IOException e) {
+      LOGGER.log(System.Logger.Level.DEBUG, "a socket did not close cleanly", e);
+    }
+  }
+}

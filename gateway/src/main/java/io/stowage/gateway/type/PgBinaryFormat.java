@@ -1,0 +1,86 @@
+package io.stowage.gateway.type;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.math.BigDecimal;
+import java.nio.ByteBuffer;
+import java.time.LocalDate;
+import java.util.Arrays;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Converts values between PostgreSQL's binary format and the text format that the rest of the
+ * system uses for results and parameters.
+ */
+public final class PgBinaryFormat {
+  private static final long EPOCH_DAYS = LocalDate.of(2000, 1, 1).toEpochDay();
+  private static final long EPOCH_MICROS = TimeUnit.DAYS.toMicros(EPOCH_DAYS);
+
+  private PgBinaryFormat() {}
+
+  public static byte[] fromText(DataType type, byte[] text) {
+    PgType known = PgType.of(type);
+    if (known == PgType.TEXT) {
+      return text;
+    }
+    return switch (ValueTextFormat.parse(type, new String(text, UTF_8))) {
+      case Value.Exact(BigDecimal exact) -> PgNumericCodec.encode(exact);
+      case Value.Real(double real) -> bigEndian(Double.doubleToRawLongBits(real), known.size());
+      case Value.Whole(long whole) -> bigEndian(whole - epoch(known), known.size());
+      case Value.Text _, Value.Null _ -> text;
+    };
+  }
+
+  /** The UTF-8 of the value's text form. */
+  public static ByteBuffer toText(PgType type, ByteBuffer bytes) {
+    if (type.size() > 0 && bytes.remaining() != type.size()) {
+      throw malformed(type);
+    }
+    return switch (type) {
+      case TEXT, BPCHAR, VARCHAR -> bytes;
+      case BOOL -> text(type, Value.of(bytes.get() != 0));
+      case INT2 -> text(type, new Value.Whole(bytes.getShort()));
+      case INT4, DATE -> text(type, whole(type, bytes.getInt()));
+      case INT8, TIMESTAMP -> text(type, whole(type, bytes.getLong()));
+      case FLOAT4 -> text(type, new Value.Real(bytes.getFloat()));
+      case FLOAT8 -> text(type, new Value.Real(bytes.getDouble()));
+      case NUMERIC ->
+          UTF_8.encode(
+              PgNumericCodec.decode(bytes).orElseThrow(() -> malformed(type)).toPlainString());
+    };
+  }
+
+  private static Value whole(PgType type, long sinceEpoch) {
+    if (sinceEpoch > Long.MAX_VALUE - epoch(type)) {
+      throw malformed(type);
+    }
+    return new Value.Whole(sinceEpoch + epoch(type));
+  }
+
+  private static long epoch(PgType type) {
+    if (type == PgType.DATE) {
+      return EPOCH_DAYS;
+    }
+    return type == PgType.TIMESTAMP ? EPOCH_MICROS : 0;
+  }
+
+  private static ByteBuffer text(PgType type, Value value) {
+    return UTF_8.encode(ValueTextFormat.format(type.dataType(), value));
+  }
+
+  private static byte[] bigEndian(long value, int size) {
+    return Arrays.copyOfRange(
+        ByteBuffer.allocate(Long.BYTES).putLong(value).array(), Long.BYTES - size, Long.BYTES);
+  }
+
+  private static StowageException malformed(PgType type) {
+    return new StowageException(
+        SqlState.INVALID_BINARY_REPRESENTATION,
+        "a binary parameter is not a %s that Stowage can hold".formatted(type));
+  }
+}

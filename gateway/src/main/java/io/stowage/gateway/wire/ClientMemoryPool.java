@@ -1,0 +1,108 @@
+package io.stowage.gateway.wire;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Limits the memory that clients make a coordinator hold: messages, prepared statements, portals
+ * with their parameters, and the pages of open results.
+ *
+ * <p>A user's reservation is granted only if at least as much of the pool stays free as that user
+ * then holds. With a pool of 64 MB, the first user can get 32 MB, the next at least 16 MB, and so
+ * on, so the pool is never exhausted. Each session also has a small allowance outside the pool, so
+ * that a short statement such as CANCEL JOB can always run.
+ */
+public final class ClientMemoryPool {
+  private static final long ALLOWANCE_BYTES = 16 << 10;
+  private static final long MAX_SESSION_BYTES = 256 << 20;
+
+  private final Map<String, Long> heldByUser = new HashMap<>();
+  private long free;
+
+  public ClientMemoryPool(long poolBytes) {
+    free = poolBytes;
+  }
+
+  public SessionMemory open(String user) {
+    return new SessionMemory(user);
+  }
+
+  /** One session's share. Closing it gives back whatever is still reserved. */
+  public final class SessionMemory implements AutoCloseable {
+    private final String user;
+    private long held;
+    private boolean closed;
+
+    private SessionMemory(String user) {
+      this.user = user;
+    }
+
+    /** Reserves the bytes or, if that would pass a limit, nothing. */
+    public synchronized boolean tryReserve(long bytes) {
+      if (closed || held + bytes > MAX_SESSION_BYTES) {
+        return false;
+      }
+      long more = pooled(held + bytes) - pooled(held);
+      if (more > 0 && !take(user, more)) {
+        return false;
+      }
+      held += bytes;
+      return true;
+    }
+
+    public void reserve(long bytes) {
+      if (!tryReserve(bytes)) {
+        throw refusal(bytes);
+      }
+    }
+
+    public synchronized void release(long bytes) {
+      if (!closed) {
+        long less = pooled(held) - pooled(held - bytes);
+        held -= bytes;
+        if (less > 0) {
+          giveBack(user, less);
+        }
+      }
+    }
+
+    synchronized StowageException refusal(long bytes) {
+      return held + bytes > MAX_SESSION_BYTES
+          ? new StowageException(
+              SqlState.PROGRAM_LIMIT_EXCEEDED,
+              "a session may hold %d MB of statements, parameters and open results; close some"
+                  .formatted(MAX_SESSION_BYTES >> 20))
+          : new StowageException(
+              SqlState.INSUFFICIENT_RESOURCES,
+              "the coordinator has no room for %,d more bytes of the statements, parameters and open results of user \"%s\"; close some, or try again later"
+                  .formatted(bytes, user));
+    }
+
+    @Override
+    public synchronized void close() {
+      release(held);
+      closed = true;
+    }
+  }
+
+  private static long pooled(long held) {
+    return Math.max(0, held - ALLOWANCE_BYTES);
+  }
+
+  private synchronized boolean take(String user, long bytes) {
+    long after = heldByUser.getOrDefault(user, 0L) + bytes;
+    if (after > free - bytes) {
+      return false;
+    }
+    heldByUser.put(user, after);
+    free -= bytes;
+    return true;
+  }
+
+  private synchronized void giveBack(String user, long bytes) {
+    heldByUser.computeIfPresent(user, (_, held) -> held == bytes ? null : held - bytes);
+    free += bytes;
+  }
+}

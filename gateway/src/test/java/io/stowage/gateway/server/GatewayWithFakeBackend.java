@@ -1,0 +1,298 @@
+package io.stowage.gateway.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.stowage.coordinator.reply.CommandTag;
+import io.stowage.coordinator.reply.CopyInSink;
+import io.stowage.coordinator.reply.ResultFormat;
+import io.stowage.coordinator.reply.ResultRowStream;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.request.StatementCancellation;
+import io.stowage.coordinator.request.StatementExecutor;
+import io.stowage.coordinator.request.StatementRequest;
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.model.access.LoginAccount;
+import io.stowage.model.access.ScramVerifier;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.protocol.engine.CopyToLineFormatter;
+import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.security.TlsKeyring;
+import io.stowage.sql.bind.ParameterValue;
+import io.stowage.sql.bind.StatementDescription;
+import io.stowage.sql.statement.SqlStatement;
+import java.nio.ByteBuffer;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.LongStream;
+
+/**
+ * A gateway over real sessions, with a backend whose tables behave as tests need: {@code echo}
+ * returns the parameters, {@code numbers} has 10,000 rows, {@code endless} never ends, {@code
+ * broken} fails after its first page, {@code slow} waits to be cancelled, and {@code shifting} has
+ * whatever type it is told.
+ */
+final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
+  static final String PASSWORD = "tide & swell";
+  private static final TlsKeyring PLAIN = TlsKeyring.generate(false);
+  private static final int PAGE_ROWS = 1000;
+
+  final Semaphore started = new Semaphore(0);
+  final Semaphore cancelled = new Semaphore(0);
+  final Semaphore released = new Semaphore(0);
+  final AtomicLong pagesFetched = new AtomicLong();
+  final List<String> published = new CopyOnWriteArrayList<>();
+  final Map<String, ScramVerifier> created = new ConcurrentHashMap<>();
+  volatile DataType shifting = DataType.BIGINT;
+
+  private final PostgresProtocolServer gateway;
+
+  GatewayWithFakeBackend(ConnectionLimits limits) {
+    this(
+        limits,
+        new ClientTlsPolicy(
+            () -> PLAIN, new ClientTlsPolicy.Options(List.of(), Optional.empty(), false), true));
+  }
+
+  GatewayWithFakeBackend(ConnectionLimits limits, ClientTlsPolicy tls) {
+    gateway =
+        PostgresProtocolServer.start(
+            NodeAddress.loopback(0),
+            new LoginAccounts(
+                PASSWORD,
+                new UUID(0, 0),
+                user ->
+                    Optional.ofNullable(created.get(user))
+                        .map(
+                            password ->
+                                new LoginAccount(
+                                    new UserIdentity(user, 1),
+                                    password,
+                                    false,
+                                    UserLimit.MAX_SESSIONS.byDefault()))),
+            tls,
+            user -> new ClientSession(user, this),
+            limits);
+  }
+
+  int port() {
+    return gateway.port();
+  }
+
+  Connection connect(String options) throws SQLException {
+    return connect(options, "admin", PASSWORD);
+  }
+
+  Connection connect(String options, String user, String password) throws SQLException {
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + port() + "/stowage?" + options, user, password);
+  }
+
+  @Override
+  public StatementDescription describe(
+      UserIdentity user, SqlStatement statement, List<Optional<DataType>> declared) {
+    List<DataType> types = declared.stream().map(type -> type.orElse(DataType.TEXT)).toList();
+    List<DataType> result = statement.reads().contains("echo") ? types : List.of(shifting);
+    return new StatementDescription(
+        types,
+        statement instanceof SqlStatement.Select ? Optional.of(fields(result)) : Optional.empty());
+  }
+
+  @Override
+  public StatementReply execute(StatementRequest request, StatementCancellation cancellation) {
+    SqlStatement statement = request.statement();
+    if (statement instanceof SqlStatement.CopyIn) {
+      return new StatementReply.CopyIn(1, new Sink(statement));
+    }
+    if (statement.writes().isPresent()) {
+      published.add(
+          statement.writes().get() + literals(request).stream().map(Literal::value).toList());
+      return new StatementReply.Done(CommandTag.of(statement, 1));
+    }
+    ResultRowStream rows = read(request, cancellation);
+    return statement instanceof SqlStatement.CopyOut
+        ? new StatementReply.CopyOut(new Lines(rows, ResultFormat.of(statement, rows.fields())))
+        : new StatementReply.Rows(rows);
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return false;
+  }
+
+  @Override
+  public void recordFailure(JobSettings jobSettings, String text, StowageException failure) {}
+
+  @Override
+  public void close() {
+    gateway.close();
+  }
+
+  private ResultRowStream read(StatementRequest request, StatementCancellation cancellation) {
+    return switch (request.statement().reads().stream().findFirst().orElse("")) {
+      case "echo" ->
+          ResultRowStream.of(
+              fields(literals(request).stream().map(Literal::type).toList()),
+              List.of(literals(request).stream().map(Literal::value).toList()));
+      case "numbers" -> new Numbers(10, false);
+      case "endless" -> new Numbers(Long.MAX_VALUE, false);
+      case "broken" -> new Numbers(1, true);
+      case "shifting" ->
+          ResultRowStream.of(
+              fields(List.of(shifting)), List.of(List.of(ValueTextFormat.parse(shifting, "7"))));
+      case "slow" -> stall(cancellation);
+      default -> throw new StowageException(SqlState.UNDEFINED_TABLE, "there is no such table");
+    };
+  }
+
+  private ResultRowStream stall(StatementCancellation cancellation) {
+    started.release();
+    try {
+      cancellation.sleep(Duration.ofHours(1));
+    } finally {
+      cancelled.release();
+    }
+    throw new AssertionError("nobody cancelled");
+  }
+
+  private static List<Literal> literals(StatementRequest request) {
+    return request.parameters().stream()
+        .map(
+            parameter ->
+                switch (parameter) {
+                  case ParameterValue.Typed(Literal literal) -> literal;
+                  case ParameterValue.Untyped(Optional<String> text) ->
+                      text.map(Literal::text).orElse(Literal.nullOf(DataType.TEXT));
+                })
+        .toList();
+  }
+
+  private static List<Field> fields(List<DataType> types) {
+    return types.stream().map(type -> new Field("n", type)).toList();
+  }
+
+  private static final class Lines implements ResultRowStream {
+    private final ResultRowStream rows;
+    private final ResultRowFormat.Lines form;
+    private Optional<EncodedResultRows> header;
+
+    Lines(ResultRowStream rows, ResultFormat format) {
+      this.rows = rows;
+      this.form = (ResultRowFormat.Lines) format.form();
+      this.header = format.header();
+    }
+
+    @Override
+    public List<Field> fields() {
+      return rows.fields();
+    }
+
+    @Override
+    public Optional<EncodedResultRows> next() {
+      Optional<EncodedResultRows> page =
+          header.or(
+              () ->
+                  rows.next().map(values -> CopyToLineFormatter.of(values, fields().size(), form)));
+      header = Optional.empty();
+      return page;
+    }
+
+    @Override
+    public void close() {
+      rows.close();
+    }
+  }
+
+  private final class Numbers implements ResultRowStream {
+    private final long pages;
+    private final boolean breaks;
+    private long page;
+
+    Numbers(long pages, boolean breaks) {
+      this.pages = pages;
+      this.breaks = breaks;
+    }
+
+    @Override
+    public List<Field> fields() {
+      return GatewayWithFakeBackend.fields(List.of(DataType.BIGINT));
+    }
+
+    @Override
+    public long bufferBytes() {
+      return 1 << 20;
+    }
+
+    @Override
+    public Optional<EncodedResultRows> next() {
+      if (page == pages) {
+        if (breaks) {
+          throw new StowageException(SqlState.IO_ERROR, "the worker with the rows is gone");
+        }
+        return Optional.empty();
+      }
+      pagesFetched.incrementAndGet();
+      long first = PAGE_ROWS * page++;
+      return ResultRowStream.of(
+              fields(),
+              LongStream.range(first, first + PAGE_ROWS)
+                  .mapToObj(n -> List.<Value>of(new Value.Whole(n)))
+                  .toList())
+          .next();
+    }
+
+    @Override
+    public void close() {
+      released.release();
+    }
+  }
+
+  private final class Sink implements CopyInSink {
+    private final SqlStatement statement;
+    private final StringBuilder input = new StringBuilder();
+
+    Sink(SqlStatement statement) {
+      this.statement = statement;
+    }
+
+    @Override
+    public void write(ByteBuffer bytes) {
+      if (input.append(UTF_8.decode(bytes)).indexOf("bad") == 0) {
+        throw new StowageException(SqlState.BAD_COPY_FILE_FORMAT, "line 1 is bad");
+      }
+    }
+
+    @Override
+    public CommandTag finish() {
+      published.add(input.toString());
+      return CommandTag.of(statement, input.toString().lines().count());
+    }
+
+    @Override
+    public void close() {
+      released.release();
+    }
+  }
+}

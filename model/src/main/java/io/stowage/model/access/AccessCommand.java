@@ -1,0 +1,47 @@
+package io.stowage.model.access;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A statement about users, rights or job cancellation, which the catalog executes atomically
+ * without workers.
+ */
+public sealed interface AccessCommand {
+  /** A user without a password cannot log in. */
+  record CreateUser(
+      String name,
+      Optional<ScramVerifier> password,
+      boolean superuser,
+      List<UserLimit.Setting> limits)
+      implements AccessCommand {}
+
+  /**
+   * Changes only the attributes that are present. The password is used only if {@code
+   * setsPassword}.
+   */
+  record AlterUser(
+      String name,
+      boolean setsPassword,
+      Optional<ScramVerifier> password,
+      Optional<Boolean> superuser,
+      List<UserLimit.Setting> limits)
+      implements AccessCommand {}
+
+  record DropUser(String name, boolean ifExists) implements AccessCommand {}
+
+  record SetOwner(String table, String owner) implements AccessCommand {}
+
+  record GrantPrivileges(Privileges privileges) implements AccessCommand {}
+
+  record RevokePrivileges(Privileges privileges) implements AccessCommand {}
+
+  record CancelJob(long id) implements AccessCommand {}
+
+  /**
+   * Every listed privilege, on every listed table, for every listed grantee.
+   *
+   * @param tables empty to mean all tables, including those created later
+   */
+  record Privileges(List<Privilege> kinds, List<String> tables, List<String> grantees) {}
+}

@@ -1,8 +1,0 @@
-package io.stowage.model.access;
-
-/**
- * Everything that a login needs to know about a user, read from one state of the catalog.
- *
- * @param maxSessions the most sessions at each coordinator; superusers are exempt
- */
-public record Account(Principal user, Verifier password, boolean superuser, long maxSessions) {}

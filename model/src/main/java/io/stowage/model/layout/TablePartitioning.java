@@ -1,0 +1,50 @@
+package io.stowage.model.layout;
+
+import java.util.List;
+
+/** How a table's rows are divided into partitions. */
+public sealed interface TablePartitioning {
+  int partitions();
+
+  /**
+   * Rows are routed by the fields at {@code keys}.
+   *
+   * @param scheme the partitions that users see
+   * @param slices the intervals, under the same routing, whose files are kept on the same workers.
+   *     No file crosses a bound of either scheme. Tables with equal slices join in place, whatever
+   *     their partitions.
+   */
+  record Partitioned(Scheme scheme, List<Integer> keys, Scheme slices)
+      implements TablePartitioning {
+    public Partitioned {
+      keys = List.copyOf(keys);
+      if (!scheme.routing().equals(slices.routing())) {
+        throw new IllegalArgumentException("partitions and slices must share one routing");
+      }
+    }
+
+    @Override
+    public int partitions() {
+      return scheme.partitions();
+    }
+
+    /**
+     * The scheme that has the bounds of both the partitions and the slices. Each file lies within
+     * one of its intervals.
+     */
+    public Scheme cuts() {
+      return scheme.equals(slices) ? scheme : scheme.cutAt(slices.bounds());
+    }
+  }
+
+  /** A row may be in any partition. */
+  record Unpartitioned(int partitions) implements TablePartitioning {}
+
+  /** Every worker has every row. */
+  record Replicated() implements TablePartitioning {
+    @Override
+    public int partitions() {
+      return 1;
+    }
+  }
+}

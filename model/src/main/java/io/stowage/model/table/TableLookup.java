@@ -1,0 +1,28 @@
+package io.stowage.model.table;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.util.Collection;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** Looks up tables by name, in one state of the catalog. */
+@FunctionalInterface
+public interface TableLookup {
+  Optional<Table> find(String name);
+
+  default Table get(String name) {
+    return find(name)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.UNDEFINED_TABLE, "table \"%s\" does not exist".formatted(name)));
+  }
+
+  static TableLookup of(Collection<Table> tables) {
+    Map<String, Table> byName =
+        tables.stream().collect(Collectors.toMap(Table::name, table -> table));
+    return name -> Optional.ofNullable(byName.get(name));
+  }
+}

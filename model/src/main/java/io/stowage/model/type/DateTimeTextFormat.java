@@ -1,0 +1,198 @@
+package io.stowage.model.type;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.DateTimeException;
+import java.time.LocalDate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Parses and formats dates and timestamps in PostgreSQL's ISO style. */
+final class DateTimeTextFormat {
+  private static final long MICROS_PER_SECOND = 1_000_000;
+  private static final long MICROS_PER_DAY = 86_400 * MICROS_PER_SECOND;
+  private static final long FIRST_DAY = LocalDate.of(-4713, 11, 24).toEpochDay();
+  private static final long LAST_DAY = LocalDate.of(5_874_897, 12, 31).toEpochDay();
+
+  /** The form that PostgreSQL writes, with the greatest digit that each place may have. */
+  private static final String USUAL = "9999-19-39 29:59:59.999999";
+
+  private static final int DATE_END = USUAL.indexOf(' ');
+  private static final int SECONDS_END = USUAL.indexOf('.');
+
+  /** A zone is read and ignored, as for PostgreSQL's TIMESTAMP WITHOUT TIME ZONE. */
+  private static final Pattern MOMENT =
+      Pattern.compile(
+          """
+          (?<year>\\d{4,9}) (?<mark>[-/]?) (?<month>\\d\\d?) \\k<mark> (?<day>\\d\\d?)
+          (?: (?:T|\\s+) (?<hour>\\d\\d?) : (?<minute>\\d\\d?)
+              (?: : (?<second>\\d\\d?) (?<fraction>\\.\\d*)? )? (?: \\s* (?<half>AM|PM) )? )?
+          (?: \\s* (?<early>BC|AD) )?
+          (?: \\s* (?: Z | UTC | GMT | [A-Z]{1,3}[SDE]T | [A-Z]+ / [A-Z_/]+
+                     | [+-] \\d\\d? (?: :? \\d\\d ){0,2} ) )?
+          (?: \\s+ (?<late>BC|AD) )?
+          """,
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern COMPACT_DATE =
+      Pattern.compile("^(\\d{4})(\\d\\d)(\\d\\d)(?![\\d/-])");
+
+  private DateTimeTextFormat() {}
+
+  private record Moment(long day, long microOfDay) {}
+
+  static long parseDate(String text) {
+    return parse("date", text).day();
+  }
+
+  static long parseTimestamp(String text) {
+    Moment moment = parse("timestamp", text);
+    try {
+      return Math.addExact(Math.multiplyExact(moment.day(), MICROS_PER_DAY), moment.microOfDay());
+    } catch (ArithmeticException _) {
+      throw overflow(text);
+    }
+  }
+
+  private static Moment parse(String type, String text) {
+    String moment = text.trim();
+    if (isUsual(moment)) {
+      return parseUsual(moment, text);
+    }
+    if (moment.equalsIgnoreCase("epoch")) {
+      return new Moment(0, 0);
+    }
+    Matcher parts = MOMENT.matcher(COMPACT_DATE.matcher(moment).replaceFirst("$1-$2-$3"));
+    if (!parts.matches()) {
+      throw new StowageException(
+          SqlState.INVALID_DATETIME_FORMAT,
+          "invalid input syntax for type %s: \"%s\"".formatted(type, text));
+    }
+    int year = number(parts, "year");
+    if (year == 0) {
+      throw overflow(text);
+    }
+    if ("BC".equalsIgnoreCase(parts.group("early")) || "BC".equalsIgnoreCase(parts.group("late"))) {
+      year = 1 - year;
+    }
+    long day = epochDay(year, number(parts, "month"), number(parts, "day"), text);
+    return new Moment(day, microOfDay(parts, text));
+  }
+
+  /** Whether the text is {@link #USUAL}, up to its date or its seconds or any later digit. */
+  private static boolean isUsual(String moment) {
+    int length = moment.length();
+    if (length != DATE_END && (length < SECONDS_END || length > USUAL.length())) {
+      return false;
+    }
+    for (int i = 0; i < length; i++) {
+      char limit = USUAL.charAt(i);
+      char c = moment.charAt(i);
+      if (Character.isDigit(limit) ? c < '0' || c > limit : c != limit) {
+        return false;
+      }
+    }
+    return !moment.startsWith("0000") && (length == DATE_END || digits(moment, 11, 13) < 24);
+  }
+
+  /** A fast path that avoids the regular expression for the usual format. */
+  private static Moment parseUsual(String moment, String text) {
+    long day = epochDay(digits(moment, 0, 4), digits(moment, 5, 7), digits(moment, 8, 10), text);
+    long seconds =
+        (digits(moment, 11, 13) * 60L + digits(moment, 14, 16)) * 60 + digits(moment, 17, 19);
+    return new Moment(day, seconds * MICROS_PER_SECOND + digits(moment, 20, USUAL.length()));
+  }
+
+  private static long epochDay(int year, int month, int dayOfMonth, String text) {
+    long day;
+    try {
+      day = LocalDate.of(year, month, dayOfMonth).toEpochDay();
+    } catch (DateTimeException _) {
+      throw overflow(text);
+    }
+    if (day < FIRST_DAY || day > LAST_DAY) {
+      throw overflow(text);
+    }
+    return day;
+  }
+
+  /** Accepts a leap second and 24:00:00, which both carry into what follows. */
+  private static long microOfDay(Matcher parts, String text) {
+    int hour = number(parts, "hour");
+    int minute = number(parts, "minute");
+    int second = number(parts, "second");
+    String half = parts.group("half");
+    if (minute > 59 || second > 60 || (half != null && hour > 12)) {
+      throw overflow(text);
+    }
+    if (half != null) {
+      hour = hour % 12 + (half.equalsIgnoreCase("PM") ? 12 : 0);
+    }
+    long micros = ((hour * 60L + minute) * 60 + second) * MICROS_PER_SECOND;
+    String fraction = parts.group("fraction");
+    if (fraction != null) {
+      micros += (long) Math.rint(Double.parseDouble("0" + fraction) * MICROS_PER_SECOND);
+    }
+    if (micros > MICROS_PER_DAY) {
+      throw overflow(text);
+    }
+    return micros;
+  }
+
+  static String formatDate(long day) {
+    return format(day, "");
+  }
+
+  static String formatTimestamp(long micros) {
+    long seconds = Math.floorMod(micros, MICROS_PER_DAY) / MICROS_PER_SECOND;
+    String time =
+        " "
+            + padded(seconds / 3600, 2)
+            + ":"
+            + padded(seconds / 60 % 60, 2)
+            + ":"
+            + padded(seconds % 60, 2);
+    long fraction = Math.floorMod(micros, MICROS_PER_SECOND);
+    if (fraction != 0) {
+      int places = 6;
+      for (; fraction % 10 == 0; fraction /= 10) {
+        places--;
+      }
+      time += "." + padded(fraction, places);
+    }
+    return format(Math.floorDiv(micros, MICROS_PER_DAY), time);
+  }
+
+  private static String format(long day, String time) {
+    LocalDate date = LocalDate.ofEpochDay(day);
+    boolean commonEra = date.getYear() > 0;
+    String year = padded(commonEra ? date.getYear() : 1 - date.getYear(), 4);
+    String rest = "-" + padded(date.getMonthValue(), 2) + "-" + padded(date.getDayOfMonth(), 2);
+    return year + rest + time + (commonEra ? "" : " BC");
+  }
+
+  private static String padded(long number, int width) {
+    String digits = Long.toString(number);
+    return "0".repeat(Math.max(0, width - digits.length())) + digits;
+  }
+
+  private static int number(Matcher parts, String name) {
+    String digits = parts.group(name);
+    return digits == null ? 0 : Integer.parseInt(digits);
+  }
+
+  /** The number in {@code text[from, to)}, as if the text went on with zeros. */
+  private static int digits(String text, int from, int to) {
+    int number = 0;
+    for (int i = from; i < to; i++) {
+      number = number * 10 + (i < text.length() ? text.charAt(i) - '0' : 0);
+    }
+    return number;
+  }
+
+  private static StowageException overflow(String text) {
+    return new StowageException(
+        SqlState.DATETIME_FIELD_OVERFLOW,
+        "date/time field value out of range: \"%s\"".formatted(text));
+  }
+}

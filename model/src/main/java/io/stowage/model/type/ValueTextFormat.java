@@ -1,0 +1,79 @@
+package io.stowage.model.type;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.math.BigDecimal;
+import java.util.Locale;
+
+/**
+ * Parses and formats values as PostgreSQL does. NULL has no text form, so callers must handle it.
+ */
+public final class ValueTextFormat {
+  /** Reading a number takes time that grows with the square of its length. */
+  private static final int LONGEST_SPELLING = 2000;
+
+  private ValueTextFormat() {}
+
+  /** Reads {@code text} as PostgreSQL's input function for {@code type} does, with its errors. */
+  public static Value parse(DataType type, String text) {
+    if (text.length() > LONGEST_SPELLING && type.kind() != DataType.Kind.TEXT) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a text of %d characters is too long to read as %s; the limit is %d"
+              .formatted(text.length(), type, LONGEST_SPELLING));
+    }
+    return switch (type.kind()) {
+      case BOOLEAN -> Value.of(parseBoolean(text));
+      case SMALLINT, INTEGER, BIGINT -> new Value.Whole(NumberTextFormat.parseInteger(type, text));
+      case DOUBLE -> new Value.Real(NumberTextFormat.parseDouble(text));
+      case DECIMAL -> new Value.Exact(NumberTextFormat.parseDecimal(type, text));
+      case DATE -> new Value.Whole(DateTimeTextFormat.parseDate(text));
+      case TIMESTAMP -> new Value.Whole(DateTimeTextFormat.parseTimestamp(text));
+      case TEXT -> new Value.Text(withoutNul(text));
+      case BYTES -> throw new IllegalArgumentException("BYTES has no text form");
+    };
+  }
+
+  /** Writes a value as clients see it. A BOOLEAN is t or f here, unlike in a cast to TEXT. */
+  public static String format(DataType type, Value value) {
+    return switch (value) {
+      case Value.Null _ -> throw new IllegalArgumentException("NULL has no text form");
+      case Value.Whole(long whole) -> formatWhole(type, whole);
+      case Value.Real(double real) -> NumberTextFormat.formatDouble(real);
+      case Value.Exact(BigDecimal exact) -> exact.toPlainString();
+      case Value.Text(String text) -> text;
+    };
+  }
+
+  private static String formatWhole(DataType type, long value) {
+    return switch (type.kind()) {
+      case BOOLEAN -> value == 0 ? "f" : "t";
+      case SMALLINT, INTEGER, BIGINT -> Long.toString(value);
+      case DATE -> DateTimeTextFormat.formatDate(value);
+      case TIMESTAMP -> DateTimeTextFormat.formatTimestamp(value);
+      case DOUBLE, DECIMAL, TEXT, BYTES ->
+          throw new IllegalArgumentException("a whole number is no " + type);
+    };
+  }
+
+  /** Any unambiguous prefix of a truth word will do. */
+  private static boolean parseBoolean(String text) {
+    return switch (text.trim().toLowerCase(Locale.ROOT)) {
+      case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1" -> true;
+      case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0" -> false;
+      default ->
+          throw new StowageException(
+              SqlState.INVALID_TEXT_REPRESENTATION,
+              "invalid input syntax for type boolean: \"%s\"".formatted(text));
+    };
+  }
+
+  private static String withoutNul(String text) {
+    if (text.indexOf('\0') >= 0) {
+      throw new StowageException(
+          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+          "invalid byte sequence for encoding \"UTF8\": 0x00");
+    }
+    return text;
+  }
+}

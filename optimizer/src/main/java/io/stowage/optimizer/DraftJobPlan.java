@@ -1,0 +1,61 @@
+package io.stowage.optimizer;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.optimizer.property.RequiredProperties;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The logical form of a job, together with the decisions that earlier planning passes have fixed.
+ *
+ * @param materialized the logical plan of every materialized subplan, each after those that it
+ *     reads
+ * @param finished the physical plans that have already run, and so cannot change
+ * @param preferredLayouts for each other materialized subplan, the properties that its readers
+ *     prefer
+ */
+record DraftJobPlan(
+    SequencedMap<Integer, LogicalPlan> materialized,
+    LogicalPlan root,
+    Map<Integer, PhysicalPlan> finished,
+    Map<Integer, RequiredProperties> preferredLayouts) {
+
+  static DraftJobPlan of(LogicalQuery query) {
+    return new DraftJobPlan(new LinkedHashMap<>(query.shared()), query.root(), Map.of(), Map.of());
+  }
+
+  static DraftJobPlan of(JobPlan plan, Set<Integer> finished) {
+    SequencedMap<Integer, LogicalPlan> materialized = new LinkedHashMap<>();
+    plan.materialized()
+        .forEach((id, physical) -> materialized.put(id, PhysicalToLogical.of(physical)));
+    return new DraftJobPlan(
+        materialized,
+        PhysicalToLogical.of(plan.root()),
+        finished.stream().collect(Collectors.toMap(id -> id, plan::materialized)),
+        Map.of());
+  }
+
+  boolean hasUndecidedLayouts() {
+    return materialized.size() > finished.size();
+  }
+
+  int firstFreeColumnId() {
+    Stream<Column> logical =
+        Stream.concat(materialized.values().stream(), Stream.of(root))
+            .flatMap(LogicalPlan::nodes)
+            .flatMap(node -> node.columns().stream());
+    Stream<Column> states =
+        finished.values().stream()
+            .flatMap(PhysicalPlan::nodes)
+            .flatMap(node -> node.columns().stream());
+    return Stream.concat(logical, states).mapToInt(Column::id).max().orElse(0) + 1;
+  }
+}

@@ -1,0 +1,51 @@
+package io.stowage.optimizer;
+
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Converts a physical plan back to the logical plan that it computes, keeping the chosen join
+ * order. Re-planning starts from the result.
+ */
+final class PhysicalToLogical {
+  private PhysicalToLogical() {}
+
+  static LogicalPlan of(PhysicalPlan plan) {
+    List<LogicalPlan> inputs = plan.inputs().stream().map(PhysicalToLogical::of).toList();
+    Optional<LogicalOperator> operator =
+        switch (plan.operator()) {
+          case TableScan table -> Optional.of(table.scan());
+          case PhysicalJoin joining -> Optional.of(joining.join());
+          case HashAggregate hash -> Optional.of(over(inputs.getFirst(), hash.aggregate()));
+          case StreamAggregate stream -> Optional.of(over(inputs.getFirst(), stream.aggregate()));
+          case TableWrite table -> Optional.of(table.write());
+          case LogicalOperator both -> Optional.of(both);
+          case Exchange _, Sort _, PartialAggregate _, TopNPerGroup _, TopN _, PartialLimit _ ->
+              Optional.empty();
+        };
+    return operator.map(logical -> new LogicalPlan(logical, inputs)).orElseGet(inputs::getFirst);
+  }
+
+  /** An aggregate keeps its partial states only if the partial aggregate has already run. */
+  private static Aggregate over(LogicalPlan input, Aggregate aggregate) {
+    return new Aggregate(
+        aggregate.keys(),
+        aggregate.calls(),
+        aggregate.states().filter(states -> input.columns().contains(states.marker())));
+  }
+}

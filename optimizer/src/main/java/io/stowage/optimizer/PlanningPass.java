@@ -1,0 +1,162 @@
+package io.stowage.optimizer;
+
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.type.DataSize;
+import io.stowage.optimizer.cost.CostModel;
+import io.stowage.optimizer.estimate.CardinalityEstimator;
+import io.stowage.optimizer.memo.MaterializedSubplan;
+import io.stowage.optimizer.memo.Memo;
+import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.memo.PlannerTableView;
+import io.stowage.optimizer.property.RequiredProperties;
+import io.stowage.optimizer.rule.ImplementationRules;
+import io.stowage.optimizer.rule.RulePolicy;
+import io.stowage.optimizer.search.CostedPlan;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.SearchBudget;
+import io.stowage.optimizer.search.TopDownSearch;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.function.Function;
+
+/** One pass of the search over a whole job, with its own memo. */
+final class PlanningPass {
+  private final DraftJobPlan draft;
+  private final RuntimeFeedback feedback;
+  private final SearchBudget budget;
+  private final Memo memo;
+  private final ImplementationRules rules;
+
+  /** A job's plan and the cost of what is still to run. */
+  record Outcome(JobPlan plan, double cost) {}
+
+  PlanningPass(
+      DraftJobPlan draft,
+      TableLookup tables,
+      ClusterShape cluster,
+      OptimizerSettings settings,
+      RuntimeFeedback feedback,
+      SearchBudget budget) {
+    this.draft = draft;
+    this.feedback = feedback;
+    this.budget = budget;
+    boolean reuse = settings.planner() != PlannerMode.NAIVE;
+    PlannerTableView tableView =
+        new PlannerTableView(
+            tables, settings.planner() == PlannerMode.AWARE, settings.trustContents() && reuse);
+    memo =
+        new Memo(tableView, new CostModel(cluster, settings.widths()), draft.firstFreeColumnId());
+    rules =
+        new ImplementationRules(
+            memo,
+            new RulePolicy(
+                reuse,
+                reuse && settings.broadcast(),
+                feedback.unbroadcastable(),
+                feedback.bounds()));
+  }
+
+  /**
+   * Chooses a distribution and order for each shared subplan. It plans the readers first, to learn
+   * which properties they prefer.
+   *
+   * @param reorder whether join orders are chosen too
+   */
+  DraftJobPlan chooseSharedLayouts(boolean reorder) {
+    Function<LogicalPlan, MemoGroup> add = reorder ? memo::addReordering : memo::addAsWritten;
+    Map<Integer, MemoGroup> groups = new HashMap<>();
+    draft
+        .materialized()
+        .forEach(
+            (id, plan) -> {
+              if (!registerIfFinished(id, plan)) {
+                groups.put(id, add.apply(plan));
+                memo.registerMaterialized(
+                    id,
+                    new MaterializedSubplan.Undecided(
+                        Objects.requireNonNull(groups.get(id)), plan.columns()));
+              }
+            });
+    SharedSubplanLayoutVote vote = new SharedSubplanLayoutVote();
+    CostedPlan root = best(add.apply(draft.root()), RequiredProperties.NOTHING);
+    vote.addVotesOf(root, memo);
+    SequencedMap<Integer, LogicalPlan> materialized = new LinkedHashMap<>(draft.materialized());
+    Map<Integer, RequiredProperties> winners = new HashMap<>();
+    draft
+        .materialized()
+        .reversed()
+        .forEach(
+            (id, plan) -> {
+              MemoGroup group = groups.get(id);
+              if (group != null) {
+                CostedPlan shared = best(group, vote.winner(id));
+                vote.addVotesOf(shared, memo);
+                winners.put(id, vote.winner(id));
+                materialized.put(id, PhysicalToLogical.of(shared.plan()));
+              }
+            });
+    return new DraftJobPlan(
+        materialized, PhysicalToLogical.of(root.plan()), draft.finished(), winners);
+  }
+
+  /**
+   * Builds the physical plan. Each materialized subplan is planned before its readers, so that they
+   * rely only on what it really delivers.
+   */
+  Outcome build(boolean reorder) {
+    SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>();
+    double cost = 0;
+    for (Map.Entry<Integer, LogicalPlan> entry : draft.materialized().entrySet()) {
+      int id = entry.getKey();
+      PhysicalPlan plan = draft.finished().get(id);
+      if (!registerIfFinished(id, entry.getValue())) {
+        MemoGroup group = memo.addAsWritten(entry.getValue());
+        CostedPlan shared =
+            best(group, draft.preferredLayouts().getOrDefault(id, RequiredProperties.NOTHING));
+        plan = shared.plan();
+        memo.registerMaterialized(
+            id, new MaterializedSubplan.Planned(group, plan, group.estimate()));
+        cost += shared.cost();
+      }
+      materialized.put(id, Objects.requireNonNull(plan));
+    }
+    CostedPlan root =
+        best(
+            reorder ? memo.addReordering(draft.root()) : memo.addAsWritten(draft.root()),
+            RequiredProperties.NOTHING);
+    return new Outcome(new JobPlan(materialized, root.plan()), cost + root.cost());
+  }
+
+  private boolean registerIfFinished(int id, LogicalPlan logical) {
+    PhysicalPlan plan = draft.finished().get(id);
+    DataSize measure = feedback.measured().get(id);
+    if (plan == null || measure == null) {
+      return false;
+    }
+    MemoGroup group = memo.addAsWritten(logical);
+    memo.registerMaterialized(
+        id,
+        new MaterializedSubplan.Planned(
+            group,
+            plan,
+            CardinalityEstimator.extended(plan.columns(), group.estimate()).measured(measure)));
+    return true;
+  }
+
+  /** The best plan that has the preferred properties, or the best plan of all if none has them. */
+  private CostedPlan best(MemoGroup group, RequiredProperties preferred) {
+    return TopDownSearch.best(OptimizationGoal.inPlace(group, preferred), rules, budget)
+        .or(() -> TopDownSearch.best(OptimizationGoal.unconstrained(group), rules, budget))
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "the search found no plan, although repartitioning every input always gives one"));
+  }
+}

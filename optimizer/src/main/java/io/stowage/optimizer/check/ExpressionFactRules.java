@@ -1,0 +1,127 @@
+package io.stowage.optimizer.check;
+
+import static io.stowage.model.expr.ScalarFunction.CAST;
+import static io.stowage.model.expr.ScalarFunction.IN;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+
+/** Derives the facts that follow from computing an expression, or from knowing that it is true. */
+final class ExpressionFactRules {
+  private ExpressionFactRules() {}
+
+  static void addComputed(Column column, Expr value, VerifiedFacts facts) {
+    if (isNeverNull(value, facts)) {
+      facts.addNotNull(column);
+    }
+    addSame(column, value, facts);
+  }
+
+  static void addTrue(Expr condition, VerifiedFacts facts) {
+    for (Expr conjunct : condition.conjuncts()) {
+      notNullIfTrue(conjunct).forEach(facts::addNotNull);
+      switch (conjunct) {
+        case Column column -> facts.addEquality(column, Literal.TRUE);
+        case FunctionCall call -> addEqualities(call, facts);
+        case Literal _ -> {}
+      }
+    }
+  }
+
+  /** The columns that are not NULL in any row for which the condition is true. */
+  static Set<Column> notNullIfTrue(Expr condition) {
+    if (!(condition instanceof FunctionCall call)) {
+      return nullWith(condition);
+    }
+    Set<Column> columns = new HashSet<>();
+    switch (call.function()) {
+      case AND -> call.arguments().forEach(part -> columns.addAll(notNullIfTrue(part)));
+      case OR -> {
+        columns.addAll(notNullIfTrue(call.argument(0)));
+        call.arguments().stream().skip(1).forEach(part -> columns.retainAll(notNullIfTrue(part)));
+      }
+      case IS_NOT_NULL -> columns.addAll(nullWith(call.argument(0)));
+      default -> columns.addAll(nullWith(call));
+    }
+    return columns;
+  }
+
+  private static void addEqualities(FunctionCall call, VerifiedFacts facts) {
+    Expr first = withoutKeyCasts(call.argument(0));
+    Expr last = withoutKeyCasts(call.arguments().getLast());
+    switch (call.function()) {
+      case EQUAL, NOT_DISTINCT, IN -> {
+        if (call.arguments().size() == 2) {
+          addSame(first, last, facts);
+          addSame(last, first, facts);
+        }
+      }
+      case IS_NULL -> addSame(first, Literal.nullOf(first.type()), facts);
+      case NOT -> addSame(first, Literal.FALSE, facts);
+      default -> {}
+    }
+  }
+
+  /** No dependency is drawn through a DOUBLE: -0.0 equals 0.0, but as text they differ. */
+  private static void addSame(Expr target, Expr value, VerifiedFacts facts) {
+    if (!(target instanceof Column column)) {
+      return;
+    }
+    if (withoutKeyCasts(value) instanceof ColumnOrLiteral source
+        && source.type().keyType().equals(column.type().keyType())) {
+      facts.addEquality(column, source);
+      return;
+    }
+    List<Column> arguments = value.columns().toList();
+    if (arguments.stream().noneMatch(argument -> argument.type().equals(DataType.DOUBLE))) {
+      facts.addFunction(arguments, column, !nullWith(value).isEmpty());
+    }
+  }
+
+  private static Expr withoutKeyCasts(Expr expr) {
+    return expr instanceof FunctionCall call
+            && call.function() == CAST
+            && call.argument(0).type().keyType().equals(call.type().keyType())
+        ? withoutKeyCasts(call.argument(0))
+        : expr;
+  }
+
+  /** The columns that make the expression NULL whenever any one of them is NULL. */
+  private static Set<Column> nullWith(Expr expr) {
+    return switch (expr) {
+      case Column column -> Set.of(column);
+      case FunctionCall call when call.function() == IN -> nullWith(call.argument(0));
+      case FunctionCall call when call.function().isStrict() -> {
+        Set<Column> columns = new HashSet<>();
+        call.arguments().forEach(argument -> columns.addAll(nullWith(argument)));
+        yield columns;
+      }
+      case FunctionCall _, Literal _ -> Set.of();
+    };
+  }
+
+  private static boolean isNeverNull(Expr expr, VerifiedFacts facts) {
+    if (!(expr instanceof FunctionCall call)) {
+      return facts.isNotNull((ColumnOrLiteral) expr);
+    }
+    List<Expr> arguments = call.arguments();
+    IntPredicate never = i -> isNeverNull(arguments.get(i), facts);
+    IntStream all = IntStream.range(0, arguments.size());
+    return switch (call.function()) {
+      case IS_NULL, IS_NOT_NULL, NOT_DISTINCT, KEY_HASH -> true;
+      case REGEXP_SUBSTR -> false;
+      case COALESCE, GREATEST, LEAST -> all.anyMatch(never);
+      case CASE -> all.filter(i -> i % 2 == 1 || i == arguments.size() - 1).allMatch(never);
+      default -> all.allMatch(never);
+    };
+  }
+}

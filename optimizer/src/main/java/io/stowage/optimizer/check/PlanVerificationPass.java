@@ -1,0 +1,135 @@
+package io.stowage.optimizer.check;
+
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.DeliveredProperties;
+import io.stowage.model.table.Table;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * One bottom-up pass over a plan that derives each operator's properties. It either accepts the
+ * plan or throws a {@link PlanRejection}.
+ */
+final class PlanVerificationPass {
+  /** The levels of detail for successive passes, from the fastest to the most exact. */
+  private static final List<MaterializedOutputChecks.SummaryLimits> DETAILS =
+      List.of(
+          new MaterializedOutputChecks.SummaryLimits(256, 0),
+          new MaterializedOutputChecks.SummaryLimits(256, 16),
+          new MaterializedOutputChecks.SummaryLimits(8192, 0));
+
+  private final LeafOperatorChecks leaves;
+  private final MaterializedOutputChecks materialized;
+
+  private PlanVerificationPass(
+      JobPlan plan,
+      Map<String, Table> tables,
+      Set<String> trusted,
+      MaterializedOutputChecks.SummaryLimits limits) {
+    this.leaves = new LeafOperatorChecks(new FactVariableRegistry(), tables, trusted);
+    this.materialized = new MaterializedOutputChecks(plan, limits);
+  }
+
+  /**
+   * Checks the plan, using the unique keys and NULL counts of the {@code trusted} tables only. If
+   * all tables are trusted, a rejection is final, so the pass is repeated in more detail in case a
+   * summary of facts lost something.
+   */
+  static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
+    for (MaterializedOutputChecks.SummaryLimits limits : DETAILS) {
+      try {
+        new PlanVerificationPass(plan, tables, trusted, limits).walk(plan);
+        return;
+      } catch (PlanRejection rejection) {
+        if (limits.equals(DETAILS.getLast()) || !trusted.containsAll(tables.keySet())) {
+          throw rejection;
+        }
+      }
+    }
+  }
+
+  private void walk(JobPlan plan) {
+    plan.materialized().forEach((id, subplan) -> materialized.add(id, rows(subplan)));
+    rows(plan.root());
+  }
+
+  private VerifiedOutput rows(PhysicalPlan node) {
+    List<VerifiedOutput> inputs = new ArrayList<>();
+    node.inputs().forEach(input -> inputs.add(rows(input)));
+    try {
+      if (inputs.size() == 1) {
+        SortAndLimitChecks.requireSameCut(node.operator(), node.input(), inputs.getFirst());
+      }
+      return derive(node.operator(), inputs, node.delivered()).claiming(node.delivered());
+    } catch (PlanRejection rejection) {
+      throw rejection.at(node.operator());
+    }
+  }
+
+  /**
+   * Derives what an operator really delivers. If it can run in several ways, its claim selects one.
+   */
+  private VerifiedOutput derive(
+      PhysicalOperator operator, List<VerifiedOutput> inputs, DeliveredProperties claim) {
+    return switch (operator) {
+      case TableScan scan -> leaves.scan(scan, claim.distribution());
+      case Values values -> leaves.values(values);
+      case GenerateSeries series -> leaves.series(series);
+      case MaterializedScan scan -> materialized.read(scan, claim);
+      case Filter filter -> FilterAndProjectChecks.filter(filter, only(inputs));
+      case Project project -> FilterAndProjectChecks.project(project, only(inputs));
+      case Expand expand -> FilterAndProjectChecks.expand(expand, only(inputs));
+      case HashJoin join ->
+          new JoinChecks(join.join(), inputs).hashed(join.build(), claim.distribution());
+      case MergeJoin join -> new JoinChecks(join.join(), inputs).merged(join, claim.distribution());
+      case HashAggregate(Aggregate aggregate) ->
+          AggregateAndWindowChecks.hashed(aggregate, only(inputs));
+      case StreamAggregate aggregate -> AggregateAndWindowChecks.streamed(aggregate, only(inputs));
+      case PartialAggregate partial -> AggregateAndWindowChecks.partial(partial, only(inputs));
+      case Window window -> AggregateAndWindowChecks.window(window, only(inputs));
+      case TopNPerGroup top -> SortAndLimitChecks.topPerGroup(top, only(inputs), claim);
+      case Limit limit -> SortAndLimitChecks.limit(limit, only(inputs));
+      case TopN top -> SortAndLimitChecks.top(top, only(inputs));
+      case PartialLimit _ -> SortAndLimitChecks.firstRows(only(inputs));
+      case Sort sort -> SortAndLimitChecks.sort(sort, only(inputs));
+      case UnionAll union -> ExchangeAndUnionChecks.union(union, inputs, claim);
+      case Exchange(ExchangeKind movement) ->
+          ExchangeAndUnionChecks.exchange(movement, only(inputs), claim.order());
+      case ResultSink result -> ResultAndWriteChecks.result(result, only(inputs));
+      case TableWrite write -> ResultAndWriteChecks.write(write, only(inputs));
+    };
+  }
+
+  private static VerifiedOutput only(List<VerifiedOutput> inputs) {
+    PlanRejection.require(inputs.size() == 1, "it takes one input");
+    return inputs.getFirst();
+  }
+}

@@ -1,0 +1,112 @@
+package io.stowage.optimizer.cost;
+
+import io.stowage.optimizer.estimate.OutputEstimate;
+
+/**
+ * Cost formulas for each algorithm: its time summed over all tasks, in nanoseconds of one core. A
+ * byte on the network costs as much as its time on a gigabit link, which makes exchanges the most
+ * expensive operators.
+ */
+public final class OperatorCosts {
+  private static final double NETWORK_BYTE = 8;
+  private static final double STAGE = 2e6;
+  private static final double BLOCK = 500;
+  private static final double COPIED_BYTE = 0.25;
+  private static final double SPILLED_BYTE = 4;
+  private static final double COMPARISON = 5;
+
+  /** The cache size that one core can expect, and the cost of one access that misses it. */
+  private static final double CACHE_BYTES = 4e6;
+
+  private static final double CACHE_MISS = 20;
+
+  private OperatorCosts() {}
+
+  public static double scan(OutputEstimate read) {
+    return read.bytes() * 0.5;
+  }
+
+  public static double compute(OutputEstimate input) {
+    return input.rows() * 2;
+  }
+
+  public static double copy(OutputEstimate rows) {
+    return rows.rows() + rows.bytes() * COPIED_BYTE;
+  }
+
+  public static double network(double bytes) {
+    return bytes * NETWORK_BYTE;
+  }
+
+  /** What an exchange costs before it has moved a byte. */
+  public static double stage(int senders, int receivers) {
+    return STAGE + BLOCK * senders * receivers;
+  }
+
+  public static double route(OutputEstimate rows) {
+    return rows.rows() * 10 + network(rows.bytes());
+  }
+
+  /**
+   * Sorting rows in segments of the given length. Gathering the rows of a long segment causes cache
+   * misses.
+   */
+  public static double sort(OutputEstimate rows, double segmentRows) {
+    return rows.rows() * COMPARISON * log2(1 + segmentRows)
+        + 4 * copy(rows)
+        + cacheMisses(2 * rows.rows(), rows.bytes() * segmentRows / rows.rows());
+  }
+
+  public static double merge(OutputEstimate rows, double runs) {
+    return runs <= 1 ? 0 : rows.rows() * COMPARISON * log2(runs) + copy(rows);
+  }
+
+  public static double topN(OutputEstimate input, OutputEstimate kept) {
+    return input.rows() * COMPARISON + sort(kept, kept.rows());
+  }
+
+  public static double topNPerGroup(OutputEstimate input, OutputEstimate kept) {
+    return probeTable(input) + input.rows() * COMPARISON + buildTable(kept);
+  }
+
+  public static double firstOfGroups(OutputEstimate input, OutputEstimate kept) {
+    return stream(input) + input.rows() * COMPARISON + copy(kept);
+  }
+
+  public static double write(OutputEstimate rows) {
+    return rows.bytes() * 2;
+  }
+
+  public static double buildTable(OutputEstimate rows) {
+    return rows.rows() * 30 + 2 * copy(rows);
+  }
+
+  public static double probeTable(OutputEstimate rows) {
+    return rows.rows() * 12;
+  }
+
+  /**
+   * The cache misses of this many lookups in a hash table that is larger than the cache: one for
+   * the index and one for the row.
+   */
+  public static double cacheMisses(double lookups, double tableBytes) {
+    return lookups * 2 * CACHE_MISS * Math.max(0, 1 - CACHE_BYTES / tableBytes);
+  }
+
+  public static double stream(OutputEstimate rows) {
+    return rows.rows() * 4;
+  }
+
+  /** Testing pairs of rows one by one. */
+  public static double comparePairs(double pairs) {
+    return pairs * 3;
+  }
+
+  public static double spill(double bytes) {
+    return bytes * SPILLED_BYTE;
+  }
+
+  private static double log2(double x) {
+    return Math.log(x) / Math.log(2);
+  }
+}

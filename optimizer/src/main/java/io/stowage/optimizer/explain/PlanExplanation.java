@@ -1,0 +1,181 @@
+package io.stowage.optimizer.explain;
+
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.table.TableLookup;
+import java.util.ArrayList;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * The text of EXPLAIN: a plan with the reason for each exchange and sort that it needs, and for
+ * each that it skips.
+ */
+public final class PlanExplanation {
+  private final JobPlan plan;
+  private final PlanPrinter printer;
+  private final PropertyOriginTracer origins;
+  private final IdentityHashMap<PhysicalPlan, List<ExplainNote>> notes = new IdentityHashMap<>();
+
+  public PlanExplanation(JobPlan plan, TableLookup tables) {
+    this.plan = plan;
+    this.printer = PlanPrinter.of(plan);
+    this.origins = new PropertyOriginTracer(plan, tables, printer);
+    plan.nodes().forEach(this::explainInputs);
+  }
+
+  /**
+   * The notes on a node. An exchange or sort carries its own note. A skipped one is noted on the
+   * operator that would have needed it.
+   */
+  public List<ExplainNote> notes(PhysicalPlan node) {
+    return List.copyOf(notes.getOrDefault(node, List.of()));
+  }
+
+  /** The plan as a tree, with its estimates. */
+  public String text() {
+    return text(
+        node ->
+            "about %,d rows, %,d bytes".formatted(node.estimate().rows(), node.estimate().bytes()));
+  }
+
+  /** The plan as a tree, with figures of the caller's for each operator. */
+  public String text(Function<PhysicalPlan, String> figures) {
+    return PlanPrinter.tree(
+        plan,
+        node -> {
+          String line =
+              "%s  {%s}  %s"
+                  .formatted(
+                      printer.operator(node.operator()),
+                      printer.delivered(node.delivered()),
+                      figures.apply(node));
+          return line.strip()
+              + notes(node).stream().map(note -> "\n  -- " + note).collect(Collectors.joining());
+        });
+  }
+
+  private void explainInputs(PhysicalPlan consumer) {
+    for (int i = 0; i < consumer.inputs().size(); i++) {
+      PhysicalPlan input = consumer.inputs().get(i);
+      InputRequirementText.of(consumer.operator(), i == 0 ? JoinSide.LEFT : JoinSide.RIGHT, printer)
+          .ifPresent(
+              need -> {
+                if (ByteMetering.hasNaiveTwin(consumer.operator())) {
+                  explainDistribution(consumer, input, need.distribution());
+                }
+                need.order().ifPresent(order -> explainOrder(consumer, input, order));
+              });
+    }
+  }
+
+  private void explainDistribution(PhysicalPlan consumer, PhysicalPlan input, String need) {
+    PhysicalOperator operator = input.operator();
+    boolean againstCopies =
+        !PropertyOriginTracer.isReplicated(input)
+            && consumer.inputs().stream().anyMatch(PropertyOriginTracer::isReplicated);
+    if (againstCopies) {
+      note(
+          consumer,
+          ExplainNote.Subject.EXCHANGE,
+          false,
+          "one input stays where it is, because every worker has the other");
+    } else if (operator instanceof Exchange(ExchangeKind movement)) {
+      note(input, ExplainNote.Subject.EXCHANGE, true, whyMoved(movement, input.input(), need));
+    } else if (operator instanceof Sort
+        || operator instanceof TopN
+        || operator instanceof UnionAll) {
+      input.inputs().forEach(below -> explainDistribution(consumer, below, need));
+    } else {
+      note(consumer, ExplainNote.Subject.EXCHANGE, false, origins.ofDistribution(input));
+    }
+  }
+
+  private String whyMoved(ExchangeKind movement, PhysicalPlan rows, String need) {
+    return switch (movement) {
+      case ExchangeKind.Align _ ->
+          "some partitions of the inputs have no worker in common, and only those move";
+      case ExchangeKind.Broadcast _ ->
+          need + ", and a copy of this input for every worker moves less than repartitioning";
+      case ExchangeKind.Repartition _, ExchangeKind.Gather _ ->
+          "%s, but the rows are %s (%s)"
+              .formatted(
+                  need, printer.distribution(rows.distribution()), origins.ofDistribution(rows));
+    };
+  }
+
+  private void explainOrder(PhysicalPlan consumer, PhysicalPlan input, String need) {
+    if (input.operator() instanceof Sort(List<SortKey> order, int presorted) && presorted > 0) {
+      String start = printer.order(order.subList(0, presorted));
+      note(
+          input,
+          ExplainNote.Subject.SORT,
+          true,
+          "%s, but only within each (%s), because %s"
+              .formatted(need, start, origins.ofOrder(input.input())));
+    } else if (input.operator() instanceof Sort || input.operator() instanceof TopN) {
+      note(
+          input,
+          ExplainNote.Subject.SORT,
+          true,
+          "%s, but %s".formatted(need, whyUnsorted(input.input())));
+    } else {
+      String origin = origins.ofOrder(input);
+      note(
+          consumer,
+          ExplainNote.Subject.SORT,
+          false,
+          origin.isEmpty() ? "the keys are constant or unique" : origin);
+      explainSortsFurtherDown(input, need);
+    }
+  }
+
+  /**
+   * A sort may be cheaper below the operator that needs it, if what lies between keeps the order.
+   */
+  private void explainSortsFurtherDown(PhysicalPlan node, String need) {
+    if (node.delivered().order().isEmpty()) {
+      return;
+    }
+    if (node.operator() instanceof Sort || node.operator() instanceof TopN) {
+      notes.putIfAbsent(
+          node,
+          new ArrayList<>(
+              List.of(new ExplainNote(ExplainNote.Subject.SORT, true, need + ", further up"))));
+    } else if (node.operator() instanceof MaterializedScan scan) {
+      explainSortsFurtherDown(plan.materialized(scan.outputId()), need);
+    } else {
+      node.inputs().forEach(input -> explainSortsFurtherDown(input, need));
+    }
+  }
+
+  private String whyUnsorted(PhysicalPlan rows) {
+    return rows.operator() instanceof Exchange
+        ? "they come out of an exchange in no order"
+        : "they do not come so (%s)".formatted(origins.ofDistribution(rows));
+  }
+
+  private void note(PhysicalPlan node, ExplainNote.Subject subject, boolean kept, String reason) {
+    List<ExplainNote> own = notes.computeIfAbsent(node, _ -> new ArrayList<>());
+    ExplainNote note = new ExplainNote(subject, kept, reason);
+    if (kept) {
+      own.removeIf(earlier -> earlier.subject() == subject && earlier.kept());
+    }
+    if (!own.contains(note)) {
+      own.add(note);
+    }
+  }
+}

@@ -1,0 +1,118 @@
+package io.stowage.optimizer.explain;
+
+import io.stowage.model.notation.PlanPrinter;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.HashJoin;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.MergeJoin;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Traces a distribution or an order down to the table, exchange or sort that it comes from. */
+record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notation) {
+
+  String ofDistribution(PhysicalPlan node) {
+    return distribution(node).distinct().collect(Collectors.joining(", and "));
+  }
+
+  String ofOrder(PhysicalPlan node) {
+    return order(node).distinct().collect(Collectors.joining(", and "));
+  }
+
+  private Stream<String> distribution(PhysicalPlan node) {
+    return switch (node.operator()) {
+      case TableScan table -> Stream.of(stored(table));
+      case MaterializedScan scan -> distribution(plan.materialized(scan.outputId()));
+      case Exchange(ExchangeKind.Align _) -> distribution(node.input());
+      case Exchange _ ->
+          Stream.of("an exchange below delivers " + notation.distribution(node.distribution()));
+      case Values _, GenerateSeries _ -> Stream.of("the query makes the rows itself");
+      case HashJoin _, MergeJoin _, UnionAll _ ->
+          node.inputs().stream()
+              .filter(input -> isReplicated(input) == isReplicated(node))
+              .flatMap(this::distribution);
+      case Filter _,
+          Project _,
+          Expand _,
+          HashAggregate _,
+          StreamAggregate _,
+          PartialAggregate _,
+          Window _,
+          TopNPerGroup _,
+          Limit _,
+          TopN _,
+          PartialLimit _,
+          Sort _,
+          ResultSink _,
+          TableWrite _ ->
+          distribution(node.input());
+    };
+  }
+
+  private Stream<String> order(PhysicalPlan node) {
+    return switch (node.operator()) {
+      case TableScan table -> Stream.of(stored(table));
+      case MaterializedScan scan -> order(plan.materialized(scan.outputId()));
+      case Sort _, TopN _ ->
+          Stream.of(
+              "a sort below delivers (%s)".formatted(notation.order(node.delivered().order())));
+      case Values _, GenerateSeries _ -> Stream.of("the query makes the rows in that order");
+      case HashJoin _,
+          MergeJoin _,
+          UnionAll _,
+          Exchange _,
+          Filter _,
+          Project _,
+          Expand _,
+          HashAggregate _,
+          StreamAggregate _,
+          PartialAggregate _,
+          Window _,
+          TopNPerGroup _,
+          Limit _,
+          PartialLimit _,
+          ResultSink _,
+          TableWrite _ ->
+          node.inputs().stream()
+              .filter(input -> !input.delivered().order().isEmpty())
+              .flatMap(this::order);
+    };
+  }
+
+  private String stored(TableScan scan) {
+    Table table = tables.get(scan.scan().table());
+    return "%s@%d is stored %s"
+        .formatted(
+            table.name(),
+            table.layoutVersion(),
+            PlanPrinter.layout(table.layout(), table.fields()));
+  }
+
+  static boolean isReplicated(PhysicalPlan node) {
+    return node.distribution() instanceof Distribution.Replicated;
+  }
+}

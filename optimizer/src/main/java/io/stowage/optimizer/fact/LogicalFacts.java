@@ -1,0 +1,252 @@
+package io.stowage.optimizer.fact;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.ColumnOrLiteral;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * What holds for all rows of a result under any plan: equalities, constants, functional
+ * dependencies, a key and non-null columns. NULL counts as equal to NULL.
+ *
+ * <p>Facts remain after their columns are projected away. After {@code WHERE a = 5}, rows that are
+ * hashed by (a, b) are clustered by b, even once a is dropped.
+ */
+public final class LogicalFacts {
+  /** Every column that still has one value for each row, whether or not it is returned. */
+  private final ColumnSet scope;
+
+  private final List<ColumnEquivalenceClass> equivalences;
+  private final List<Dependency> dependencies;
+
+  /** One key is enough: any other determines this one. */
+  private final Optional<ColumnSet> key;
+
+  private final ColumnSet notNull;
+  private final Map<ColumnSet, ColumnSet> closures = new HashMap<>();
+
+  /** Rows that agree in {@code from} agree in {@code to}. */
+  private record Dependency(ColumnSet from, ColumnSet to) {}
+
+  private LogicalFacts(
+      ColumnSet scope,
+      List<ColumnEquivalenceClass> equivalences,
+      List<Dependency> dependencies,
+      Optional<ColumnSet> key,
+      ColumnSet notNull) {
+    this.scope = scope;
+    this.equivalences = equivalences;
+    this.dependencies = dependencies;
+    this.key = key;
+    this.notNull = notNull;
+  }
+
+  /** Nothing is known about these columns. */
+  public static LogicalFacts none(List<Column> columns) {
+    return new LogicalFacts(
+        ColumnSet.of(columns), List.of(), List.of(), Optional.empty(), ColumnSet.EMPTY);
+  }
+
+  public ColumnSet scope() {
+    return scope;
+  }
+
+  /** All columns in which two rows agree if they agree in these. */
+  public ColumnSet closure(ColumnSet columns) {
+    return closures.computeIfAbsent(columns, this::close);
+  }
+
+  private ColumnSet close(ColumnSet columns) {
+    ColumnSet known = columns;
+    ColumnSet before;
+    do {
+      before = known;
+      for (ColumnEquivalenceClass equivalence : equivalences) {
+        if (equivalence.constant().isPresent() || known.intersects(equivalence.set())) {
+          known = known.with(equivalence.set());
+        }
+      }
+      for (Dependency dependency : dependencies) {
+        if (known.containsAll(dependency.from())) {
+          known = known.with(dependency.to());
+        }
+      }
+    } while (!known.equals(before));
+    return key.isPresent() && known.containsAll(key.get()) ? known.with(scope) : known;
+  }
+
+  public boolean determines(
+      Collection<? extends ColumnOrLiteral> from, Collection<? extends ColumnOrLiteral> to) {
+    return closure(ColumnSet.of(from)).containsAll(ColumnSet.of(to));
+  }
+
+  public boolean isUnique(Collection<Column> columns) {
+    return key.isPresent() && closure(ColumnSet.of(columns)).containsAll(key.get());
+  }
+
+  /** These columns without those that the rest determine, preferring to keep the first. */
+  public List<Column> essential(List<Column> columns) {
+    List<Column> kept = new ArrayList<>(new LinkedHashSet<>(columns));
+    for (int i = kept.size() - 1; i >= 0; i--) {
+      Column tried = kept.remove(i);
+      if (!determines(kept, List.of(tried))) {
+        kept.add(i, tried);
+      }
+    }
+    return List.copyOf(kept);
+  }
+
+  public boolean same(ColumnOrLiteral a, ColumnOrLiteral b) {
+    return a.equals(b) || equivalenceOf(a).contains(b);
+  }
+
+  public boolean same(List<ColumnOrLiteral> a, List<ColumnOrLiteral> b) {
+    return a.size() == b.size()
+        && IntStream.range(0, a.size()).allMatch(i -> same(a.get(i), b.get(i)));
+  }
+
+  /** The first column among {@code candidates} that always has the operand's value. */
+  public Optional<Column> equivalent(ColumnOrLiteral operand, ColumnSet candidates) {
+    for (Column member : equivalenceOf(operand).members()) {
+      if (candidates.contains(member)) {
+        return Optional.of(member);
+      }
+    }
+    return Optional.empty();
+  }
+
+  public Optional<Literal> constant(ColumnOrLiteral operand) {
+    return equivalenceOf(operand).constant();
+  }
+
+  public boolean isNotNull(ColumnOrLiteral operand) {
+    ColumnEquivalenceClass equivalence = equivalenceOf(operand);
+    return equivalence.constant().isPresent() || notNull.intersects(equivalence.set());
+  }
+
+  private ColumnEquivalenceClass equivalenceOf(ColumnOrLiteral operand) {
+    for (ColumnEquivalenceClass equivalence : equivalences) {
+      if (equivalence.contains(operand)) {
+        return equivalence;
+      }
+    }
+    return ColumnEquivalenceClass.of(operand);
+  }
+
+  /** The operands must be of one key type. NULL is never taken as a constant. */
+  LogicalFacts withEqual(ColumnOrLiteral a, ColumnOrLiteral b) {
+    if (isNullLiteral(a) || isNullLiteral(b)) {
+      return this;
+    }
+    ColumnEquivalenceClass joined = ColumnEquivalenceClass.of(a).with(ColumnEquivalenceClass.of(b));
+    return new LogicalFacts(scope, merge(equivalences, joined), dependencies, key, notNull);
+  }
+
+  LogicalFacts withNotNull(Collection<Column> columns) {
+    return new LogicalFacts(
+        scope, equivalences, dependencies, key, notNull.with(ColumnSet.of(columns)));
+  }
+
+  LogicalFacts withColumns(Collection<Column> columns) {
+    return new LogicalFacts(
+        scope.with(ColumnSet.of(columns)), equivalences, dependencies, key, notNull);
+  }
+
+  LogicalFacts withDependency(ColumnSet from, ColumnSet to) {
+    return new LogicalFacts(
+        scope, equivalences, concat(dependencies, List.of(new Dependency(from, to))), key, notNull);
+  }
+
+  LogicalFacts withKey(Collection<Column> columns) {
+    ColumnSet unique = ColumnSet.of(columns);
+    return new LogicalFacts(
+            scope, equivalences, dependenciesWithKey(), Optional.of(unique), notNull)
+        .withDependency(key.orElse(unique), unique);
+  }
+
+  /** The facts about one row for each group of these rows. */
+  LogicalFacts groupedBy(List<Column> keys) {
+    ColumnSet grouping = ColumnSet.of(keys);
+    return new LogicalFacts(
+        closure(grouping), equivalences, dependenciesWithKey(), Optional.of(grouping), notNull);
+  }
+
+  /** The facts about pairs of one of these rows and one of the other's. */
+  LogicalFacts pairedWith(LogicalFacts other) {
+    List<ColumnEquivalenceClass> all = equivalences;
+    for (ColumnEquivalenceClass equivalence : other.equivalences) {
+      all = merge(all, equivalence);
+    }
+    return new LogicalFacts(
+        scope.with(other.scope),
+        all,
+        concat(dependenciesWithKey(), other.dependenciesWithKey()),
+        key.flatMap(mine -> other.key.map(mine::with)),
+        notNull.with(other.notNull));
+  }
+
+  /**
+   * The facts about each of these rows paired with its matches among the other's, or with NULLs.
+   *
+   * @param atMostOneMatch whether no row has more than one match
+   */
+  LogicalFacts extendedBy(LogicalFacts other, boolean atMostOneMatch) {
+    LogicalFacts pairs = pairedWith(other.padded());
+    Optional<ColumnSet> pairKey =
+        atMostOneMatch ? key : key.flatMap(mine -> other.key.map(mine::with));
+    return new LogicalFacts(
+        pairs.scope, pairs.equivalences, pairs.dependencies, pairKey, pairs.notNull);
+  }
+
+  /**
+   * What survives the addition of rows that are NULL throughout. A dependency does only if no real
+   * row can look like those: the real row (NULL, 1) and the padding (NULL, NULL) break a -> b.
+   */
+  LogicalFacts padded() {
+    List<ColumnEquivalenceClass> equalities =
+        equivalences.stream().map(ColumnEquivalenceClass::withoutConstant).toList();
+    List<Dependency> surviving =
+        dependenciesWithKey().stream().filter(d -> d.from().intersects(notNull)).toList();
+    return new LogicalFacts(scope, equalities, surviving, Optional.empty(), ColumnSet.EMPTY);
+  }
+
+  private List<Dependency> dependenciesWithKey() {
+    return key.isEmpty()
+        ? dependencies
+        : concat(dependencies, List.of(new Dependency(key.get(), scope)));
+  }
+
+  private static List<ColumnEquivalenceClass> merge(
+      List<ColumnEquivalenceClass> equivalences, ColumnEquivalenceClass added) {
+    List<ColumnEquivalenceClass> merged = new ArrayList<>(equivalences.size() + 1);
+    ColumnEquivalenceClass grown = added;
+    for (ColumnEquivalenceClass equivalence : equivalences) {
+      if (equivalence.meets(added)) {
+        grown = equivalence.with(grown);
+      } else {
+        merged.add(equivalence);
+      }
+    }
+    merged.add(grown);
+    return merged;
+  }
+
+  private static boolean isNullLiteral(ColumnOrLiteral operand) {
+    return operand instanceof Literal(Value.Null _, DataType _);
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    List<T> all = new ArrayList<>(first);
+    all.addAll(second);
+    return all;
+  }
+}

@@ -1,0 +1,73 @@
+package io.stowage.optimizer.rule;
+
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.optimizer.memo.Memo;
+import io.stowage.optimizer.memo.MemoExpression;
+import io.stowage.optimizer.property.RequiredDistribution;
+import io.stowage.optimizer.search.AlternativeGenerator;
+import io.stowage.optimizer.search.OptimizationGoal;
+import io.stowage.optimizer.search.PlanAlternative;
+import java.util.List;
+
+/** Dispatches each logical operator to the rule that implements it. */
+public final class ImplementationRules implements AlternativeGenerator {
+  private final SortAndExchangeEnforcers enforcers;
+  private final ScanRules scans;
+  private final JoinRule joins;
+  private final AggregateRule aggregates;
+  private final WindowRule windows;
+  private final LimitRule limits;
+  private final ResultAndWriteRules sinks;
+
+  public ImplementationRules(Memo memo, RulePolicy policy) {
+    enforcers = new SortAndExchangeEnforcers(memo, policy);
+    scans = new ScanRules(memo);
+    joins = new JoinRule(memo.costs(), policy);
+    aggregates = new AggregateRule(memo, enforcers, policy);
+    windows = new WindowRule(memo.costs(), enforcers, policy);
+    limits = new LimitRule(memo.costs(), enforcers);
+    sinks = new ResultAndWriteRules(memo.costs(), policy);
+  }
+
+  @Override
+  public List<PlanAlternative> enforcers(OptimizationGoal goal) {
+    return goal.mayMove() ? enforcers.movements(goal) : enforcers.sorts(goal);
+  }
+
+  @Override
+  public List<PlanAlternative> implementations(OptimizationGoal goal, MemoExpression expression) {
+    if (goal.distribution() instanceof RequiredDistribution.Replicated
+        && !goal.group().offers().replicated()) {
+      return List.of();
+    }
+    return switch (expression.operator()) {
+      case Scan scan -> scans.table(goal, scan);
+      case MaterializedScan scan -> scans.materialized(goal, scan);
+      case Values values -> ScanRules.values(goal, values);
+      case GenerateSeries series -> ScanRules.series(goal, series);
+      case Filter filter -> FilterAndProjectRules.passing(goal, filter, expression.input());
+      case Project project -> FilterAndProjectRules.passing(goal, project, expression.input());
+      case Expand expand -> FilterAndProjectRules.expand(goal, expand, expression.input());
+      case UnionAll union -> UnionRule.inPlace(goal, union, expression.inputs());
+      case Join join -> joins.alternatives(goal, join, expression.inputs());
+      case Aggregate aggregate -> aggregates.alternatives(goal, aggregate, expression.input());
+      case Window window -> windows.alternatives(goal, window, expression.input());
+      case Limit limit -> limits.alternatives(goal, limit, expression.input());
+      case ResultSink result -> sinks.result(result, expression.input());
+      case LogicalWrite write -> sinks.write(write, expression.input());
+    };
+  }
+}

@@ -1,0 +1,175 @@
+package io.stowage.optimizer.search;
+
+import io.stowage.optimizer.memo.MemoExpression;
+import io.stowage.optimizer.memo.MemoGroup;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the cheapest plan for a goal, top-down, with memoization and branch-and-bound pruning. The
+ * first pass considers one join order for each group and always finishes, so there is a complete
+ * plan from the start. Each later pass considers more orders, and keeps the previous plan unless it
+ * finds a cheaper one within the budget.
+ *
+ * <p>Even one join order can have very many goals, when many windows and joins each pass on the
+ * orders and partitionings of all the others. A first pass that has overdrawn the budget therefore
+ * turns greedy: for each remaining goal it takes the first alternative that works, trying those
+ * with the lowest cost bounds first.
+ */
+public final class TopDownSearch {
+  private static final List<Integer> BREADTHS = List.of(1, 2, 4, 16, Integer.MAX_VALUE);
+
+  private final AlternativeGenerator rules;
+  private final SearchBudget budget;
+  private final long spentAtStart;
+
+  /** The winners of this pass. Every other candidate for a goal is dominated by its winner. */
+  private Map<OptimizationGoal, Optional<CostedPlan>> winners = new HashMap<>();
+
+  private Map<OptimizationGoal, Optional<CostedPlan>> earlierWinners = Map.of();
+  private int breadth = 1;
+  private boolean passedOverExpressions;
+
+  private TopDownSearch(AlternativeGenerator rules, SearchBudget budget) {
+    this.rules = rules;
+    this.budget = budget;
+    this.spentAtStart = budget.spent();
+  }
+
+  /** The best plan found, or nothing if the goal cannot be met. */
+  public static Optional<CostedPlan> best(
+      OptimizationGoal goal, AlternativeGenerator rules, SearchBudget budget) {
+    TopDownSearch search = new TopDownSearch(rules, budget);
+    Optional<CostedPlan> best = Optional.empty();
+    for (int breadth : BREADTHS) {
+      best = search.pass(goal, breadth);
+      if (breadth == 1) {
+        best.ifPresent(first -> budget.recordFirstPlanCost(first.cost()));
+      }
+      if (!search.passedOverExpressions || budget.isExhausted()) {
+        break;
+      }
+    }
+    return best;
+  }
+
+  private Optional<CostedPlan> pass(OptimizationGoal goal, int expressionsPerGroup) {
+    earlierWinners = winners;
+    winners = new HashMap<>();
+    breadth = expressionsPerGroup;
+    passedOverExpressions = false;
+    return winner(goal);
+  }
+
+  private Optional<CostedPlan> winner(OptimizationGoal goal) {
+    Optional<CostedPlan> winner = winners.get(goal);
+    if (winner == null) {
+      winner = Optional.ofNullable(explore(goal));
+      winners.put(goal, winner);
+    }
+    return winner;
+  }
+
+  private @Nullable CostedPlan explore(OptimizationGoal goal) {
+    CostedPlan best = earlierWinners.getOrDefault(goal, Optional.empty()).orElse(null);
+    if (!goal.mayMove()) {
+      passedOverExpressions |= goal.group().hasMoreThan(breadth);
+      for (MemoExpression expression : goal.group().expressions(breadth)) {
+        if (!mustStop() && lowerBound(expression) < costOf(best)) {
+          best = cheapest(rules.implementations(goal, expression), best);
+        }
+      }
+    }
+    return mustStop() ? best : cheapest(rules.enforcers(goal), best);
+  }
+
+  private @Nullable CostedPlan cheapest(
+      List<PlanAlternative> alternatives, @Nullable CostedPlan incumbent) {
+    CostedPlan best = incumbent;
+    for (PlanAlternative alternative :
+        isGreedy() ? mostPromisingFirst(alternatives) : alternatives) {
+      if (best != null && isGreedy()) {
+        break;
+      }
+      budget.spend();
+      CostedPlan candidate = costAlternative(alternative, costOf(best));
+      if (candidate != null) {
+        best = candidate;
+      }
+    }
+    return best;
+  }
+
+  /** The cheapest plan for an alternative, or null if it does not cost less than the bound. */
+  private @Nullable CostedPlan costAlternative(PlanAlternative alternative, double bound) {
+    double lowerBound = lowerBound(alternative);
+    if (lowerBound >= bound) {
+      return null;
+    }
+    return switch (alternative) {
+      case OptimizationGoal goal ->
+          winner(goal).filter(winner -> winner.cost() < bound).orElse(null);
+      case OperatorAlternative step -> costAlternative(step, bound);
+    };
+  }
+
+  private @Nullable CostedPlan costAlternative(OperatorAlternative step, double bound) {
+    List<PlanAlternative> alternatives = step.inputs();
+    double[] boundsAfter = new double[alternatives.size()];
+    for (int i = alternatives.size() - 2; i >= 0; i--) {
+      boundsAfter[i] = boundsAfter[i + 1] + lowerBound(alternatives.get(i + 1));
+    }
+    List<CostedPlan> inputs = new ArrayList<>(alternatives.size());
+    double cost = step.cost();
+    for (int i = 0; i < alternatives.size(); i++) {
+      CostedPlan input = costAlternative(alternatives.get(i), bound - cost - boundsAfter[i]);
+      if (input == null) {
+        return null;
+      }
+      inputs.add(input);
+      cost += input.cost();
+    }
+    return cost < bound ? new CostedPlan(step, inputs, cost) : null;
+  }
+
+  private double lowerBound(PlanAlternative alternative) {
+    return switch (alternative) {
+      case OptimizationGoal goal -> {
+        Optional<CostedPlan> winner = winners.get(goal);
+        yield winner == null ? goal.group().lowerBound() : costOf(winner.orElse(null));
+      }
+      case OperatorAlternative step -> {
+        double lowerBound = step.cost();
+        for (PlanAlternative input : step.inputs()) {
+          lowerBound += lowerBound(input);
+        }
+        yield lowerBound;
+      }
+    };
+  }
+
+  private static double lowerBound(MemoExpression expression) {
+    return expression.inputs().stream().mapToDouble(MemoGroup::lowerBound).sum();
+  }
+
+  private static double costOf(@Nullable CostedPlan candidate) {
+    return candidate == null ? Double.POSITIVE_INFINITY : candidate.cost();
+  }
+
+  private List<PlanAlternative> mostPromisingFirst(List<PlanAlternative> alternatives) {
+    return alternatives.stream().sorted(Comparator.comparingDouble(this::lowerBound)).toList();
+  }
+
+  private boolean isGreedy() {
+    return breadth == 1 && budget.isOverdrawn(spentAtStart);
+  }
+
+  private boolean mustStop() {
+    return breadth > 1 && budget.isExhausted();
+  }
+}

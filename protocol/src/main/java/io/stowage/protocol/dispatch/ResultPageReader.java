@@ -1,0 +1,89 @@
+package io.stowage.protocol.dispatch;
+
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.link.ResultPage;
+import io.stowage.protocol.link.TaskFaultClassifier;
+import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.protocol.link.WorkerApi;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+
+/**
+ * Reads a task output for a client, page by page. While one page goes to the client, the worker
+ * encodes the next few.
+ */
+final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedResultRows> {
+  private static final int PAGES_AHEAD = 4;
+
+  /** Fewer pages are asked for ahead if they are large, and none if one holds a very wide row. */
+  private static final int BYTES_AHEAD = 2 << 20;
+
+  private final WorkerApi holder;
+  private final long attempt;
+  private final TaskOutput piece;
+  private final ResultRowFormat form;
+  private final Deque<CompletableFuture<ResultPage>> ahead = new ArrayDeque<>();
+  private int asked;
+  private int pages = 1;
+  private long rows;
+
+  private ResultPageReader(WorkerApi holder, long attempt, TaskOutput piece, ResultRowFormat form) {
+    super(Long.MAX_VALUE, Spliterator.ORDERED);
+    this.holder = holder;
+    this.attempt = attempt;
+    this.piece = piece;
+    this.form = form;
+    ask();
+  }
+
+  static Stream<EncodedResultRows> stream(
+      WorkerApi holder, long attempt, TaskOutput piece, ResultRowFormat form) {
+    return piece.measure().rows() == 0
+        ? Stream.empty()
+        : StreamSupport.stream(new ResultPageReader(holder, attempt, piece, form), false);
+  }
+
+  @Override
+  public boolean tryAdvance(Consumer<? super EncodedResultRows> action) {
+    if (ahead.isEmpty()) {
+      if (asked >= pages) {
+        return false;
+      }
+      ask();
+    }
+    ResultPage page = await(ahead.remove());
+    rows += page.rows().rows();
+    pages = page.pages();
+    int wanted = Math.min(PAGES_AHEAD, BYTES_AHEAD / Math.max(1, page.rows().values().size()));
+    while (asked < pages && ahead.size() < wanted) {
+      ask();
+    }
+    if (ahead.isEmpty() && asked >= pages && rows != piece.measure().rows()) {
+      throw TaskFaultException.lost(
+          piece.worker(), "sent %d of %d rows".formatted(rows, piece.measure().rows()), null);
+    }
+    action.accept(page.rows());
+    return true;
+  }
+
+  private void ask() {
+    ahead.add(holder.read(attempt, piece.task(), asked++, form));
+  }
+
+  private ResultPage await(CompletableFuture<ResultPage> page) {
+    try {
+      return page.join();
+    } catch (CompletionException e) {
+      throw TaskFaultClassifier.ofHolder(e, piece.worker());
+    }
+  }
+}

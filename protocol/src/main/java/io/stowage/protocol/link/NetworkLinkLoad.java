@@ -1,0 +1,24 @@
+package io.stowage.protocol.link;
+
+/**
+ * How busy a worker's network link is.
+ *
+ * @param pressure the share of the last ten seconds or so in which exchanges or urgent copies were
+ *     waiting for the link
+ */
+public record NetworkLinkLoad(double pressure) {
+  public static final NetworkLinkLoad IDLE = new NetworkLinkLoad(0);
+
+  private static final double BUSY = 0.1;
+  private static final double SATURATED = 0.35;
+
+  /** Whether delays may well be the link's fault, so that sending anything twice would not help. */
+  public boolean isBusy() {
+    return pressure > BUSY;
+  }
+
+  /** Whether copies that can wait should not start. */
+  public boolean isSaturated() {
+    return pressure > SATURATED;
+  }
+}

@@ -1,0 +1,10 @@
+package io.stowage.protocol.link;
+
+import io.stowage.model.table.WorkerId;
+
+/** Provides the {@link WorkerApi} of any worker. */
+@FunctionalInterface
+public interface WorkerApiProvider {
+  /** Never fails. If the worker is unknown, the calls to it fail. */
+  WorkerApi link(WorkerId worker);
+}

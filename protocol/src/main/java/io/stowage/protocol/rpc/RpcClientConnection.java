@@ -1,0 +1,160 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The client end of an RPC connection, with its unanswered calls. Only the channel's own thread may
+ * use it.
+ */
+final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
+  /**
+   * After this long without a frame, a peer that owes responses is pinged. After twice as long the
+   * connection is closed.
+   */
+  private static final long SILENCE_SECONDS = 10;
+
+  /** A connection that is not used for so many silences is closed. */
+  private static final int IDLE_SILENCES = 12;
+
+  private final Channel channel;
+  private final RpcFrameWriter writer;
+  private final Map<Long, CompletableFuture<byte[]>> unanswered = new HashMap<>();
+  private long calls;
+  private int silences;
+  private boolean pinged;
+  private boolean retired;
+
+  RpcClientConnection(Channel channel, VersionHandshake handshake) {
+    this.channel = channel;
+    writer = new RpcFrameWriter(channel);
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
+            new RpcFrameReader(),
+            writer,
+            handshake.gate(this::giveUp),
+            this);
+    writer.send(handshake.hello());
+    var _ = channel.closeFuture().addListener(_ -> giveUp("the connection has closed"));
+  }
+
+  Channel channel() {
+    return channel;
+  }
+
+  /**
+   * Sends a request. If {@code answer} is completed by anything but the peer's response, such as a
+   * deadline or a cancellation, the peer is told to cancel the call.
+   */
+  void ask(
+      String subject,
+      byte[] request,
+      Optional<Duration> deadline,
+      CompletableFuture<byte[]> answer) {
+    long call = ++calls;
+    silences = 0;
+    unanswered.put(call, answer);
+    EventLoop loop = channel.eventLoop();
+    Optional<Future<?>> timer =
+        deadline.map(
+            time ->
+                loop.schedule(
+                    () -> answer.completeExceptionally(new RpcDeadlineException(time)),
+                    time.toNanos(),
+                    TimeUnit.NANOSECONDS));
+    writer.send(new RpcFrame(RpcFrame.Kind.REQUEST, call, subject, request));
+    var _ =
+        answer.whenComplete(
+            (_, failure) -> {
+              timer.ifPresent(it -> it.cancel(false));
+              if (failure != null) {
+                loop.execute(() -> withdraw(call));
+              }
+            });
+  }
+
+  /** Closes the connection once the calls on it have ended. It must be given no new ones. */
+  void retire() {
+    retired = true;
+    closeIfFinished();
+  }
+
+  private void closeIfFinished() {
+    if (retired && unanswered.isEmpty()) {
+      var _ = channel.close();
+    }
+  }
+
+  private void withdraw(long call) {
+    if (unanswered.remove(call) != null) {
+      writer.send(RpcFrame.of(RpcFrame.Kind.CANCEL, call));
+      closeIfFinished();
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, RpcFrame frame) {
+    switch (frame.kind()) {
+      case RESPONSE -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
+      case FAILURE -> {
+        StowageException failure = frame.asFailure();
+        take(frame).ifPresent(answer -> answer.completeExceptionally(failure));
+      }
+      case PING -> {}
+      case HELLO, REQUEST, CANCEL -> giveUp("it does not keep to the protocol");
+    }
+    closeIfFinished();
+  }
+
+  private Optional<CompletableFuture<byte[]>> take(RpcFrame frame) {
+    return Optional.ofNullable(unanswered.remove(frame.call()));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (!(event instanceof IdleStateEvent silence)) {
+      return;
+    }
+    pinged &= !silence.isFirst();
+    if (pinged || ++silences > IDLE_SILENCES) {
+      close(new StalledConnectionException(true));
+    } else if (!unanswered.isEmpty()) {
+      pinged = true;
+      silences = 0;
+      writer.send(RpcFrame.of(RpcFrame.Kind.PING, 0));
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    giveUp(String.valueOf(cause.getMessage()));
+  }
+
+  /** Fails every call, and closes the connection. */
+  void giveUp(String reason) {
+    close(new StowageException(SqlState.CONNECTION_FAILURE, reason));
+  }
+
+  void close(StowageException failure) {
+    List<CompletableFuture<byte[]>> waiting = List.copyOf(unanswered.values());
+    unanswered.clear();
+    var _ = channel.close();
+    waiting.forEach(answer -> answer.completeExceptionally(failure));
+  }
+}

@@ -1,0 +1,46 @@
+package io.stowage.protocol.rpc;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/**
+ * One message on an RPC connection.
+ *
+ * @param call the caller's number for the call that this is about
+ * @param subject the method of a request, or the SQL state of a failure
+ */
+@SuppressWarnings("ArrayRecordComponent") // Frames are never compared.
+record RpcFrame(Kind kind, long call, String subject, byte[] body) {
+  private static final byte[] EMPTY = {};
+
+  /** A kind travels as its position in {@link #ALL}, which may only grow at its end. */
+  enum Kind {
+    /** The first frame in each direction. The body is the sender's release. */
+    HELLO,
+    REQUEST,
+    RESPONSE,
+    /** Instead of an answer. The body is the message. */
+    FAILURE,
+    /** The caller has given up. */
+    CANCEL,
+    /** Sent by a client that is waiting and has heard nothing. The server sends it back. */
+    PING;
+
+    static final List<Kind> ALL = List.of(HELLO, REQUEST, RESPONSE, FAILURE, CANCEL, PING);
+  }
+
+  static RpcFrame of(Kind kind, long call) {
+    return new RpcFrame(kind, call, "", EMPTY);
+  }
+
+  static RpcFrame failure(long call, StowageException failure) {
+    byte[] message = String.valueOf(failure.getMessage()).getBytes(StandardCharsets.UTF_8);
+    return new RpcFrame(Kind.FAILURE, call, failure.state().code(), message);
+  }
+
+  StowageException asFailure() {
+    return new StowageException(SqlState.ofCode(subject), new String(body, StandardCharsets.UTF_8));
+  }
+}

@@ -1,0 +1,66 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.CorruptedFrameException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reassembles the frames that a {@link RpcFrameWriter} has split into pieces. Any other input
+ * closes the connection.
+ */
+final class RpcFrameReader extends LengthFieldBasedFrameDecoder {
+  private @Nullable RpcFrame unfinished;
+  private int filled;
+
+  RpcFrameReader() {
+    super(2 * RpcFrameWriter.PIECE_BYTES, 0, Integer.BYTES, 0, Integer.BYTES);
+  }
+
+  @Override
+  protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+    if (!(super.decode(context, in) instanceof ByteBuf piece)) {
+      return null;
+    }
+    try {
+      byte kind = piece.readByte();
+      return kind == RpcFrameWriter.CONTINUED
+          ? fill(piece)
+          : start(RpcFrame.Kind.ALL.get(kind), piece);
+    } finally {
+      piece.release();
+    }
+  }
+
+  private @Nullable RpcFrame start(RpcFrame.Kind kind, ByteBuf piece) {
+    long call = piece.readLong();
+    int length = piece.readInt();
+    String subject = piece.readString(piece.readUnsignedShort(), StandardCharsets.UTF_8);
+    if (length == piece.readableBytes()) {
+      RpcFrame frame = new RpcFrame(kind, call, subject, new byte[length]);
+      piece.readBytes(frame.body());
+      return frame;
+    }
+    if (unfinished != null || length > RpcTransport.MAX_MESSAGE_BYTES) {
+      throw new CorruptedFrameException("a frame of " + length + " bytes is out of place");
+    }
+    unfinished = new RpcFrame(kind, call, subject, new byte[length]);
+    filled = 0;
+    return fill(piece);
+  }
+
+  private @Nullable RpcFrame fill(ByteBuf piece) {
+    RpcFrame frame = Objects.requireNonNull(unfinished, "a piece continues no frame");
+    int bytes = piece.readableBytes();
+    piece.readBytes(frame.body(), filled, bytes);
+    filled += bytes;
+    if (filled < frame.body().length) {
+      return null;
+    }
+    unfinished = null;
+    return frame;
+  }
+}

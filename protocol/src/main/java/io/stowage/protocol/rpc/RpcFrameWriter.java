@@ -1,0 +1,109 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Sends frames in pieces, as fast as the socket takes them. Short frames go between the pieces of
+ * long ones, so that a ping or a stage does not wait behind megabytes of rows, and the memory
+ * outside the heap stays at a piece or two for each connection. For the channel's own thread.
+ */
+final class RpcFrameWriter extends ChannelInboundHandlerAdapter {
+  static final int PIECE_BYTES = 64 << 10;
+
+  /** Stands in place of a kind, in every piece of a frame but its first. */
+  static final byte CONTINUED = -1;
+
+  private static final int HEADER_BYTES = 19;
+  private static final long MAX_BACKLOG_BYTES = 4L * RpcTransport.MAX_MESSAGE_BYTES;
+
+  private final Channel channel;
+  private final Deque<RpcFrame> shortFrames = new ArrayDeque<>();
+  private final Deque<RpcFrame> longFrames = new ArrayDeque<>();
+  private int sentOfLong;
+  private long backlog;
+  private boolean draining;
+
+  RpcFrameWriter(Channel channel) {
+    this.channel = channel;
+  }
+
+  /**
+   * Queues a frame. If the peer reads so slowly that the queue exceeds its limit, the connection is
+   * closed.
+   */
+  void send(RpcFrame frame) {
+    // A cancellation must not overtake its request.
+    boolean waits = frame.body().length > PIECE_BYTES || frame.kind() == RpcFrame.Kind.CANCEL;
+    (waits ? longFrames : shortFrames).addLast(frame);
+    backlog += HEADER_BYTES + frame.body().length;
+    if (backlog > MAX_BACKLOG_BYTES) {
+      var _ = channel.close();
+    }
+    drain();
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    drain();
+    context.fireChannelActive();
+  }
+
+  @Override
+  public void channelWritabilityChanged(ChannelHandlerContext context) {
+    drain();
+  }
+
+  /** Writing and flushing change the writability, and so call this again from within. */
+  private void drain() {
+    if (draining) {
+      return;
+    }
+    draining = true;
+    try {
+      while (channel.isActive() && channel.isWritable() && backlog > 0) {
+        var _ = channel.writeAndFlush(nextPiece(), channel.voidPromise());
+      }
+    } finally {
+      draining = false;
+    }
+  }
+
+  private ByteBuf nextPiece() {
+    if (!shortFrames.isEmpty()) {
+      return piece(shortFrames.removeFirst(), 0);
+    }
+    ByteBuf piece = piece(longFrames.getFirst(), sentOfLong);
+    sentOfLong += PIECE_BYTES;
+    if (sentOfLong >= longFrames.getFirst().body().length) {
+      longFrames.removeFirst();
+      sentOfLong = 0;
+    }
+    return piece;
+  }
+
+  private ByteBuf piece(RpcFrame frame, int from) {
+    int bytes = Math.min(PIECE_BYTES, frame.body().length - from);
+    ByteBuf piece = channel.alloc().ioBuffer(HEADER_BYTES + frame.subject().length() + bytes);
+    piece.writeInt(0);
+    if (from == 0) {
+      byte[] subject = frame.subject().getBytes(StandardCharsets.UTF_8);
+      piece
+          .writeByte(RpcFrame.Kind.ALL.indexOf(frame.kind()))
+          .writeLong(frame.call())
+          .writeInt(frame.body().length);
+      piece.writeShort(subject.length).writeBytes(subject);
+      backlog -= HEADER_BYTES;
+    } else {
+      piece.writeByte(CONTINUED);
+    }
+    piece.writeBytes(frame.body(), from, bytes);
+    backlog -= bytes;
+    return piece.setInt(0, piece.readableBytes() - Integer.BYTES);
+  }
+}

@@ -1,0 +1,113 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.timeout.IdleStateEvent;
+import io.netty.handler.timeout.IdleStateHandler;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.NodeAuthenticator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The server end of an RPC connection, with the calls that it is serving. Only the channel's own
+ * thread may use it.
+ */
+final class RpcServerConnection extends SimpleChannelInboundHandler<RpcFrame> {
+  private static final int MAX_OPEN_CALLS = 16_384;
+
+  /** Longer than a caller keeps an idle connection, so that only one that is gone is cut off. */
+  private static final long SILENCE_SECONDS = 300;
+
+  private final Channel channel;
+  private final NodeAuthenticator authenticator;
+  private final RpcDispatcher services;
+  private final RpcFrameWriter writer;
+  private final Map<Long, CompletableFuture<byte[]>> open = new HashMap<>();
+
+  RpcServerConnection(Channel channel, NodeAuthenticator authenticator, RpcDispatcher services) {
+    this.channel = channel;
+    this.authenticator = authenticator;
+    this.services = services;
+    writer = new RpcFrameWriter(channel);
+  }
+
+  void install(VersionHandshake handshake) {
+    channel
+        .pipeline()
+        .addLast(
+            new IdleStateHandler(SILENCE_SECONDS, 0, 0, TimeUnit.SECONDS),
+            new RpcFrameReader(),
+            writer,
+            // The caller hangs up. Closing here could reset the connection, and lose the greeting.
+            handshake.gate(_ -> {}),
+            this);
+    authenticator.guardIncoming(channel);
+    writer.send(handshake.hello());
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, RpcFrame frame) {
+    switch (frame.kind()) {
+      case REQUEST -> start(frame);
+      case CANCEL ->
+          Optional.ofNullable(open.remove(frame.call())).ifPresent(it -> it.cancel(false));
+      case PING -> writer.send(frame);
+      case HELLO, RESPONSE, FAILURE -> {
+        var _ = channel.close();
+      }
+    }
+  }
+
+  private void start(RpcFrame request) {
+    if (!authenticator.isStillTrusted(channel)) {
+      var _ = channel.close();
+      return;
+    }
+    long call = request.call();
+    CompletableFuture<byte[]> answer =
+        open.size() < MAX_OPEN_CALLS
+            ? services.answer(request.subject(), request.body(), Thread::startVirtualThread)
+            : CompletableFuture.failedFuture(
+                new StowageException(SqlState.CONNECTION_FAILURE, "it has too many calls open"));
+    open.put(call, answer);
+    var _ =
+        answer.whenCompleteAsync(
+            (body, failure) -> finish(call, body, failure), channel.eventLoop());
+  }
+
+  private void finish(long call, byte[] body, @Nullable Throwable failure) {
+    if (open.remove(call) != null) {
+      writer.send(
+          failure instanceof StowageException known
+              ? RpcFrame.failure(call, known)
+              : new RpcFrame(RpcFrame.Kind.RESPONSE, call, "", body));
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    List<CompletableFuture<byte[]>> abandoned = List.copyOf(open.values());
+    open.clear();
+    abandoned.forEach(answer -> answer.cancel(false));
+  }
+
+  @Override
+  public void userEventTriggered(ChannelHandlerContext context, Object event) {
+    if (event instanceof IdleStateEvent) {
+      var _ = channel.close();
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    var _ = channel.close();
+  }
+}

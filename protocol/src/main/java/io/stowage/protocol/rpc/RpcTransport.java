@@ -1,0 +1,216 @@
+package io.stowage.protocol.rpc;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.ChannelPromise;
+import io.netty.channel.ConnectTimeoutException;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.ResourceLeakDetector;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.security.NodeAuthenticator;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * A node's RPC transport. It owns the node's listening ports, and one connection to each peer for
+ * each {@link TrafficClass}, which is opened on first use and closed when idle. All of them share a
+ * few I/O threads. Make calls through a {@link RpcStub}.
+ *
+ * <p>No frame is sent before a {@link NodeAuthenticator} has verified that the other end is a node
+ * of this cluster.
+ */
+public final class RpcTransport implements AutoCloseable {
+  public static final int MAX_MESSAGE_BYTES = 64 << 20;
+
+  private static final int CONNECT_MILLIS = 3000;
+
+  /** The type of service that Linux's default queue, and many routers, send first. */
+  private static final int LOW_DELAY = 0x10;
+
+  private final NodeAuthenticator authenticator;
+  private final VersionHandshake handshake;
+  private final RpcService keyringService;
+  private final EventLoopGroup ioThreads;
+  private final List<EventLoop> loops = new ArrayList<>();
+
+  /** Each entry is used only on the loop of its route. */
+  private final Map<Route, RpcClientConnection> callers = new ConcurrentHashMap<>();
+
+  private record Route(NodeAddress peer, TrafficClass traffic) {}
+
+  /** With one I/O thread for every four cores, and at most four. */
+  public RpcTransport(ClusterSecrets secrets) {
+    this(secrets, SoftwareRelease.CURRENT);
+  }
+
+  RpcTransport(ClusterSecrets secrets, SoftwareRelease release) {
+    handshake = new VersionHandshake(release);
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    int threads = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 1, 4);
+    authenticator = new NodeAuthenticator(secrets.keyring());
+    keyringService = KeyringRpcMethods.service(secrets.keyring());
+    ioThreads =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory("rpc-io", true), NioIoHandler.newFactory());
+    ioThreads.forEach(loop -> loops.add((EventLoop) loop));
+  }
+
+  /**
+   * Serves the cluster's nodes until this transport is closed. Returns the address bound, which
+   * tells the port chosen for port 0.
+   */
+  public NodeAddress serve(NodeAddress listen, RpcService... services) {
+    RpcDispatcher dispatcher =
+        new RpcDispatcher(
+            Stream.concat(Stream.of(services), Stream.of(keyringService))
+                .toArray(RpcService[]::new));
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(ioThreads)
+            .channelFactory(NioServerSocketChannel::new)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    new RpcServerConnection(channel, authenticator, dispatcher).install(handshake);
+                  }
+                })
+            .bind(listen.resolve())
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw listen.cannotListen(new IOException(bound.cause()));
+    }
+    return new NodeAddress(
+        listen.host(), ((NioServerSocketChannel) bound.channel()).localAddress().getPort());
+  }
+
+  /**
+   * Sends a request. The result is completed on an I/O thread, and cancelling it cancels the call.
+   */
+  public CompletableFuture<byte[]> send(
+      NodeAddress peer,
+      TrafficClass traffic,
+      String subject,
+      byte[] request,
+      Optional<Duration> deadline) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    EventLoop loop = loops.get(Math.floorMod(peer.hashCode(), loops.size()));
+    try {
+      loop.execute(
+          () -> {
+            try {
+              RpcClientConnection connection = caller(new Route(peer, traffic), loop);
+              connection.ask(subject, request, deadline, answer);
+              if (traffic == TrafficClass.SINGLE_CALL) {
+                var _ =
+                    answer.whenCompleteAsync(
+                        (_, _) -> connection.giveUp("its call has ended"), loop);
+              }
+            } catch (RuntimeException e) {
+              answer.completeExceptionally(unable(e));
+            }
+          });
+    } catch (RejectedExecutionException e) {
+      answer.completeExceptionally(unable(e));
+    }
+    return answer;
+  }
+
+  /**
+   * Whether the peer's machine accepts a TCP connection, which is closed again at once. The kernel
+   * does that by itself, so this tests the link and not the process.
+   */
+  public CompletableFuture<Boolean> probe(NodeAddress peer) {
+    CompletableFuture<Boolean> accepted = new CompletableFuture<>();
+    Channel channel = new NioSocketChannel();
+    channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    var _ = ioThreads.register(channel);
+    // Looking up a name may block.
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            accepted.complete(channel.connect(peer.resolve()).awaitUninterruptibly().isSuccess());
+          } finally {
+            accepted.complete(false);
+            var _ = channel.close();
+          }
+        });
+    return accepted;
+  }
+
+  private RpcClientConnection caller(Route route, EventLoop loop) {
+    if (loop.isShuttingDown()) {
+      throw new RejectedExecutionException("this node is stopping");
+    }
+    RpcClientConnection known =
+        route.traffic() == TrafficClass.SINGLE_CALL ? null : callers.get(route);
+    if (known != null && known.channel().isOpen()) {
+      if (authenticator.isCurrent(known.channel())) {
+        return known;
+      }
+      known.retire();
+    }
+    return connect(route, loop);
+  }
+
+  private RpcClientConnection connect(Route route, EventLoop loop) {
+    Channel channel = new NioSocketChannel();
+    channel.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    if (route.traffic() != TrafficClass.BULK) {
+      channel.config().setOption(ChannelOption.IP_TOS, LOW_DELAY);
+    }
+    var _ = loop.register(channel);
+    RpcClientConnection connection = new RpcClientConnection(channel, handshake);
+    authenticator.guardOutgoing(channel);
+    callers.put(route, connection);
+    var _ = channel.closeFuture().addListener(_ -> callers.remove(route, connection));
+    ChannelPromise connected = channel.newPromise();
+    var _ =
+        connected.addListener(
+            _ -> {
+              if (connected.cause() instanceof ConnectTimeoutException) {
+                connection.close(new StalledConnectionException(false));
+              } else if (!connected.isSuccess()) {
+                connection.giveUp(String.valueOf(connected.cause()));
+              }
+            });
+    // Looking up a name may block.
+    Thread.startVirtualThread(
+        () -> {
+          var _ = channel.connect(route.peer().resolve(), connected);
+        });
+    return connection;
+  }
+
+  private static StowageException unable(RuntimeException cause) {
+    return new StowageException(
+        SqlState.CONNECTION_FAILURE, "cannot call: " + cause.getMessage(), cause);
+  }
+
+  /** Fails the calls in flight, and frees the ports. */
+  @Override
+  public void close() {
+    ioThreads.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly(2, TimeUnit.SECONDS);
+  }
+}

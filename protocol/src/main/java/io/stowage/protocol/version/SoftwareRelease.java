@@ -1,0 +1,63 @@
+package io.stowage.protocol.version;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+
+/**
+ * The program that a node runs, and the cluster versions at which it can work.
+ *
+ * <p>A cluster version names a set of formats and messages. Say that one release works at versions
+ * 1 to 2, and the next at 2 to 3. While the cluster is at 2, nodes of both run side by side, and
+ * the newer ones write nothing that the older ones cannot read. Once an operator has raised the
+ * version to 3, the new formats are used, and the older release is refused.
+ *
+ * @param build names the program for people; nothing is decided by it
+ */
+public record SoftwareRelease(String build, int oldestVersion, int newestVersion) {
+  private static final int OLDEST_VERSION = 1;
+  private static final int NEWEST_VERSION = 2;
+
+  /**
+   * This process's. Tests of upgrades lower {@code stowage.version.newest}, which makes a node
+   * treat everything that later versions added as unknown.
+   */
+  public static final SoftwareRelease CURRENT =
+      new SoftwareRelease(
+          System.getProperty("stowage.release", "development"),
+          OLDEST_VERSION,
+          Math.min(NEWEST_VERSION, Integer.getInteger("stowage.version.newest", NEWEST_VERSION)));
+
+  /** Whether this process is pretending to be an older release, for a test of upgrades. */
+  public static boolean isHeldBack() {
+    return CURRENT.newestVersion < NEWEST_VERSION;
+  }
+
+  public boolean supports(int clusterVersion) {
+    return oldestVersion <= clusterVersion && clusterVersion <= newestVersion;
+  }
+
+  public boolean sharesAVersionWith(SoftwareRelease other) {
+    return oldestVersion <= other.newestVersion && other.oldestVersion <= newestVersion;
+  }
+
+  /** Throws, with advice for the operator of this node, unless it supports the version. */
+  public void requireSupportFor(int clusterVersion, String node) {
+    if (!supports(clusterVersion)) {
+      throw new StowageException(
+          SqlState.PROTOCOL_VIOLATION,
+          "the cluster is at version %d, and %s runs %s; %s"
+              .formatted(
+                  clusterVersion,
+                  node,
+                  this,
+                  clusterVersion > newestVersion
+                      ? "start it with a newer release"
+                      : "upgrade to the releases in between first, and finalize each"));
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "build %s (versions %d to %d)".formatted(build, oldestVersion, newestVersion);
+  }
+}

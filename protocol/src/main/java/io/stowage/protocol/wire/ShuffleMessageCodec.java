@@ -1,0 +1,140 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ExpressionDecoder.given;
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
+
+import com.google.protobuf.ByteString;
+import com.google.protobuf.UnsafeByteOperations;
+import io.stowage.protocol.link.OpenShuffleRequest;
+import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.protocol.link.ShufflePartitionId;
+import io.stowage.protocol.link.ShuffleReadSpec;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Converts the requests and responses of a shuffle to protobuf messages and back. */
+public final class ShuffleMessageCodec {
+  private ShuffleMessageCodec() {}
+
+  public static WorkerProto.OpenShuffleRequest encode(OpenShuffleRequest request) {
+    return WorkerProto.OpenShuffleRequest.newBuilder()
+        .setAttempt(request.attempt())
+        .setReadSpec(encode(request.readSpec()))
+        .addAllPartitions(each(request.partitions(), ShuffleMessageCodec::encode))
+        .setByteLimit(request.byteLimit())
+        .build();
+  }
+
+  public static OpenShuffleRequest decode(WorkerProto.OpenShuffleRequest message) {
+    return new OpenShuffleRequest(
+        message.getAttempt(),
+        decode(message.getReadSpec()),
+        each(message.getPartitionsList(), ShuffleMessageCodec::decode),
+        message.getByteLimit());
+  }
+
+  public static WorkerProto.ShufflePartitions encodePartitions(
+      List<ShufflePartitionData> partitions) {
+    var message = WorkerProto.ShufflePartitions.newBuilder();
+    for (ShufflePartitionData partitionData : partitions) {
+      message.addPartitions(
+          WorkerProto.ShufflePartitions.ShufflePartitionData.newBuilder()
+              .setMeasure(ValueMessageCodec.encode(partitionData.measure()))
+              .addAllSizes(partitionData.sizes())
+              .addAllBlocks(each(partitionData.blocks(), ShuffleMessageCodec::encode)));
+    }
+    return message.build();
+  }
+
+  public static List<ShufflePartitionData> decode(WorkerProto.ShufflePartitions message) {
+    return each(
+        message.getPartitionsList(),
+        portion ->
+            new ShufflePartitionData(
+                ValueMessageCodec.decode(portion.getMeasure()),
+                portion.getSizesList(),
+                each(portion.getBlocksList(), ShuffleMessageCodec::decode)));
+  }
+
+  public static WorkerProto.ShuffleBlockRange encode(ShuffleBlockRange range) {
+    return WorkerProto.ShuffleBlockRange.newBuilder()
+        .setAttempt(range.attempt())
+        .setReadSpec(encode(range.readSpec()))
+        .setPartition(encode(range.partition()))
+        .setFrom(range.from())
+        .setTo(range.to())
+        .setCompress(range.compress())
+        .build();
+  }
+
+  public static ShuffleBlockRange decode(WorkerProto.ShuffleBlockRange message) {
+    return new ShuffleBlockRange(
+        message.getAttempt(),
+        decode(message.getReadSpec()),
+        decode(message.getPartition()),
+        message.getFrom(),
+        message.getTo(),
+        message.getCompress());
+  }
+
+  public static WorkerProto.Blocks encodeBlocks(List<ByteBuffer> blocks) {
+    return WorkerProto.Blocks.newBuilder()
+        .addAllBlocks(each(blocks, ShuffleMessageCodec::encode))
+        .build();
+  }
+
+  public static List<ByteBuffer> decode(WorkerProto.Blocks message) {
+    return each(message.getBlocksList(), ShuffleMessageCodec::decode);
+  }
+
+  /** Wraps the block without copying it, which is safe because blocks are never modified. */
+  private static ByteString encode(ByteBuffer block) {
+    return UnsafeByteOperations.unsafeWrap(block);
+  }
+
+  private static ByteBuffer decode(ByteString block) {
+    return ByteBuffer.wrap(block.toByteArray());
+  }
+
+  private static WorkerProto.ShuffleReadSpec encode(ShuffleReadSpec readSpec) {
+    ExpressionEncoder terms = new ExpressionEncoder();
+    var message =
+        WorkerProto.ShuffleReadSpec.newBuilder().setScan(terms.materializedScan(readSpec.scan()));
+    readSpec
+        .route()
+        .ifPresent(
+            route -> {
+              message.setRoute(terms.routed(route.cuts(), route.keys()));
+              route.nullKeyPartition().ifPresent(message::setNullKeyPartition);
+            });
+    return message.setGlossary(terms.glossary()).build();
+  }
+
+  private static ShuffleReadSpec decode(WorkerProto.ShuffleReadSpec message) {
+    ExpressionDecoder terms = new ExpressionDecoder(message.getGlossary());
+    OptionalInt nullKeyPartition =
+        message.hasNullKeyPartition()
+            ? OptionalInt.of(message.getNullKeyPartition())
+            : OptionalInt.empty();
+    return new ShuffleReadSpec(
+        terms.materializedScan(message.getScan()),
+        given(message.hasRoute(), message.getRoute())
+            .map(
+                it ->
+                    new ShuffleReadSpec.Route(
+                        terms.scheme(it.getScheme()), terms.keys(it), nullKeyPartition)));
+  }
+
+  private static WorkerProto.ShufflePartitionId encode(ShufflePartitionId shufflePartition) {
+    return WorkerProto.ShufflePartitionId.newBuilder()
+        .setTask(shufflePartition.task())
+        .setPartition(shufflePartition.partition())
+        .build();
+  }
+
+  private static ShufflePartitionId decode(WorkerProto.ShufflePartitionId message) {
+    return new ShufflePartitionId(message.getTask(), message.getPartition());
+  }
+}

@@ -1,0 +1,245 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ExpressionDecoder.given;
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
+import static io.stowage.protocol.wire.ValueMessageCodec.missing;
+
+import io.stowage.model.limit.TempQuota;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.WorkerDirectory;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Stages and tasks, to and from messages. Each worker that they name is listed once, with its
+ * address, which is how workers learn of each other.
+ */
+public final class StageMessageCodec {
+  private StageMessageCodec() {}
+
+  public static StageProto.Stage encode(Stage stage, WorkerDirectory directory) {
+    ExpressionEncoder terms = new ExpressionEncoder();
+    ValueDictionary<WorkerId> workers = new ValueDictionary<>();
+    var message =
+        StageProto.Stage.newBuilder()
+            .setAttempt(stage.attempt())
+            .setId(stage.id())
+            .setPlan(new PlanEncoder(terms).plan(stage.plan()));
+    stage.cuts().map(terms::scheme).ifPresent(message::setCuts);
+    stage.tables().forEach((name, shape) -> message.putTables(name, encode(shape, terms)));
+    stage.senders().forEach((node, outputs) -> message.putSenders(node, encode(outputs, workers)));
+    stage
+        .sampling()
+        .ifPresent(
+            sampling ->
+                message
+                    .getSamplingBuilder()
+                    .addAllKeys(terms.columns(sampling.keys()))
+                    .setRows(sampling.rows()));
+    if (!stage.tempQuota().equals(TempQuota.UNLIMITED)) {
+      message
+          .getTempQuotaBuilder()
+          .setUser(stage.tempQuota().user())
+          .setBytes(stage.tempQuota().bytes());
+    }
+    return message
+        .setGlossary(terms.glossary())
+        .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
+        .build();
+  }
+
+  public static Stage decode(StageProto.Stage message) {
+    ExpressionDecoder terms = new ExpressionDecoder(message.getGlossary());
+    List<WorkerId> workers = each(message.getPeersList(), StageMessageCodec::decode);
+    return new Stage(
+        message.getAttempt(),
+        message.getId(),
+        new PlanDecoder(terms).plan(message.getPlan()),
+        given(message.hasCuts(), message.getCuts()).map(terms::scheme),
+        eachValue(message.getTablesMap(), shape -> decode(shape, terms)),
+        eachValue(message.getSendersMap(), outputs -> decode(outputs, workers)),
+        given(message.hasSampling(), message.getSampling())
+            .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())),
+        given(message.hasTempQuota(), message.getTempQuota())
+            .map(it -> new TempQuota(it.getUser(), it.getBytes()))
+            .orElse(TempQuota.UNLIMITED));
+  }
+
+  /**
+   * Encodes tasks. Their files are sent without holders, because a replicated table's file has one
+   * for every worker.
+   */
+  public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
+    ValueDictionary<WorkerId> workers = new ValueDictionary<>();
+    var message = StageProto.Tasks.newBuilder();
+    for (Task task : tasks) {
+      message.addTasks(
+          StageProto.Task.newBuilder()
+              .setId(task.id())
+              .setWorker(workers.of(task.worker()))
+              .setPartition(task.partition())
+              .putAllSources(eachValue(task.sources(), source -> encode(source, workers)))
+              .addAllDestinations(each(task.destinations(), to -> encode(to, workers))));
+    }
+    return message.addAllPeers(each(workers.values(), worker -> encode(worker, directory))).build();
+  }
+
+  public static List<Task> decode(StageProto.Tasks message) {
+    List<WorkerId> workers = each(message.getPeersList(), StageMessageCodec::decode);
+    return each(
+        message.getTasksList(),
+        task ->
+            new Task(
+                task.getId(),
+                workers.get(task.getWorker()),
+                task.getPartition(),
+                eachValue(task.getSourcesMap(), source -> decode(source, workers)),
+                each(task.getDestinationsList(), to -> decode(to, workers))));
+  }
+
+  public static StageProto.WorkerAddress encode(WorkerId worker, WorkerDirectory directory) {
+    return StageProto.WorkerAddress.newBuilder()
+        .setName(worker.name())
+        .setAddress(directory.addressOf(worker).map(NodeAddress::toString).orElse(""))
+        .build();
+  }
+
+  public static WorkerId decode(StageProto.WorkerAddress message) {
+    return new WorkerId(message.getName());
+  }
+
+  private static StageProto.Stage.FieldsAndLayout encode(
+      Stage.FieldsAndLayout shape, ExpressionEncoder terms) {
+    return StageProto.Stage.FieldsAndLayout.newBuilder()
+        .addAllFields(each(shape.fields(), TableMessageCodec::encode))
+        .setLayout(terms.layout(shape.layout()))
+        .build();
+  }
+
+  private static Stage.FieldsAndLayout decode(
+      StageProto.Stage.FieldsAndLayout message, ExpressionDecoder terms) {
+    return new Stage.FieldsAndLayout(
+        each(message.getFieldsList(), TableMessageCodec::decode),
+        terms.layout(message.getLayout()));
+  }
+
+  private static StageProto.TaskOutputs encode(
+      List<TaskOutput> outputs, ValueDictionary<WorkerId> workers) {
+    var message = StageProto.TaskOutputs.newBuilder();
+    for (TaskOutput piece : outputs) {
+      message.addOutputs(
+          StageProto.TaskOutput.newBuilder()
+              .setTask(piece.task())
+              .setWorker(workers.of(piece.worker()))
+              .setInterval(LayoutMessageCodec.encode(piece.interval()))
+              .setMeasure(ValueMessageCodec.encode(piece.measure())));
+    }
+    return message.build();
+  }
+
+  private static List<TaskOutput> decode(StageProto.TaskOutputs message, List<WorkerId> workers) {
+    return each(
+        message.getOutputsList(),
+        piece ->
+            new TaskOutput(
+                piece.getTask(),
+                workers.get(piece.getWorker()),
+                LayoutMessageCodec.decode(piece.getInterval()),
+                ValueMessageCodec.decode(piece.getMeasure())));
+  }
+
+  private static StageProto.TaskInput encode(TaskInput source, ValueDictionary<WorkerId> workers) {
+    var message = StageProto.TaskInput.newBuilder();
+    switch (source) {
+      case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion) -> {
+        var read =
+            message
+                .getFilesBuilder()
+                .addAllFiles(each(files, file -> TableMessageCodec.encode(file.heldBy(List.of()))));
+        if (!portion.equals(TaskInput.Portion.WHOLE)) {
+          read.setPortion(encode(portion));
+        }
+      }
+      case TaskInput.TaskOutputs(List<TaskOutput> outputs) ->
+          message.setOutputs(encode(outputs, workers));
+      case TaskInput.Portion portion -> message.setPortion(encode(portion));
+      case TaskInput.Senders(Optional<List<TaskOutput>> own, boolean inTransit) -> {
+        var senders = message.getSendersBuilder().setInTransit(inTransit);
+        own.ifPresent(outputs -> senders.setOwn(encode(outputs, workers)));
+      }
+    }
+    return message.build();
+  }
+
+  private static StageProto.TaskInput.Portion encode(TaskInput.Portion portion) {
+    return StageProto.TaskInput.Portion.newBuilder()
+        .setIndex(portion.index())
+        .setCount(portion.count())
+        .build();
+  }
+
+  private static TaskInput.Portion decode(StageProto.TaskInput.Portion message) {
+    return new TaskInput.Portion(message.getIndex(), message.getCount());
+  }
+
+  private static TaskInput decode(StageProto.TaskInput message, List<WorkerId> workers) {
+    return switch (message.getKindCase()) {
+      case FILES ->
+          new TaskInput.Files(
+              each(message.getFiles().getFilesList(), TableMessageCodec::decode),
+              message.getFiles().hasPortion()
+                  ? decode(message.getFiles().getPortion())
+                  : TaskInput.Portion.WHOLE);
+      case OUTPUTS -> new TaskInput.TaskOutputs(decode(message.getOutputs(), workers));
+      case PORTION -> decode(message.getPortion());
+      case SENDERS ->
+          new TaskInput.Senders(
+              given(message.getSenders().hasOwn(), message.getSenders().getOwn())
+                  .map(own -> decode(own, workers)),
+              message.getSenders().getInTransit());
+
+      case KIND_NOT_SET -> throw missing("source");
+    };
+  }
+
+  private static StageProto.WriteDestination encode(
+      WriteDestination to, ValueDictionary<WorkerId> workers) {
+    return StageProto.WriteDestination.newBuilder()
+        .setInterval(LayoutMessageCodec.encode(to.interval()))
+        .setPartition(to.partition())
+        .setFurtherPartitions(to.partitions() - 1)
+        .addAllCopies(workers.of(to.copies()))
+        .addAllSpares(workers.of(to.spares()))
+        .setThirdMayWait(to.policy().thirdMayWait())
+        .addAllWritersRack(workers.of(to.policy().writersRack()))
+        .build();
+  }
+
+  private static WriteDestination decode(
+      StageProto.WriteDestination message, List<WorkerId> workers) {
+    return new WriteDestination(
+        LayoutMessageCodec.decode(message.getInterval()),
+        message.getPartition(),
+        1 + message.getFurtherPartitions(),
+        each(message.getCopiesList(), workers::get),
+        each(message.getSparesList(), workers::get),
+        new WriteDestination.CopyPolicy(
+            message.getThirdMayWait(), each(message.getWritersRackList(), workers::get)));
+  }
+
+  private static <K, A, B> Map<K, B> eachValue(Map<K, A> map, Function<A, B> mapping) {
+    Map<K, B> mapped = new HashMap<>();
+    map.forEach((key, value) -> mapped.put(key, mapping.apply(value)));
+    return mapped;
+  }
+}

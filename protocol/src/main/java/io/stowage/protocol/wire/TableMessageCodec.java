@@ -1,0 +1,162 @@
+package io.stowage.protocol.wire;
+
+import static io.stowage.protocol.wire.ValueMessageCodec.each;
+
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.OptionalInt;
+
+/** Tables, their statistics and their files, to and from messages. */
+public final class TableMessageCodec {
+  private TableMessageCodec() {}
+
+  public static ModelProto.Field encode(Field field) {
+    var message =
+        ModelProto.Field.newBuilder()
+            .setName(field.name())
+            .setType(ValueMessageCodec.encode(field.type()))
+            .setRequired(field.rules().required())
+            .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
+    field.rules().length().ifPresent(message::setLength);
+    return message.build();
+  }
+
+  public static Field decode(ModelProto.Field message) {
+    var rules =
+        new FieldConstraints(
+            message.getRequired(),
+            message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
+            message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL);
+    return new Field(message.getName(), ValueMessageCodec.decode(message.getType()), rules);
+  }
+
+  public static ModelProto.FieldStatistics encode(FieldStatistics statistics) {
+    var message =
+        ModelProto.FieldStatistics.newBuilder()
+            .setNulls(statistics.nulls())
+            .setBytes(statistics.bytes())
+            .setDistinct(statistics.distinct())
+            .setMin(ValueMessageCodec.encode(statistics.min()))
+            .setMax(ValueMessageCodec.encode(statistics.max()));
+    for (FieldStatistics.HeavyValue heavy : statistics.heavy()) {
+      message
+          .addHeavyBuilder()
+          .setValue(ValueMessageCodec.encode(heavy.value()))
+          .setRows(heavy.rows());
+    }
+    return message.build();
+  }
+
+  public static FieldStatistics decode(ModelProto.FieldStatistics message) {
+    return new FieldStatistics(
+        message.getNulls(),
+        message.getBytes(),
+        message.getDistinct(),
+        ValueMessageCodec.decode(message.getMin()),
+        ValueMessageCodec.decode(message.getMax()),
+        each(
+            message.getHeavyList(),
+            heavy ->
+                new FieldStatistics.HeavyValue(
+                    ValueMessageCodec.decode(heavy.getValue()), heavy.getRows())));
+  }
+
+  public static ModelProto.TableStatistics encode(TableStatistics statistics) {
+    return ModelProto.TableStatistics.newBuilder()
+        .setRows(statistics.rows())
+        .setLargestSliceRows(statistics.largestSliceRows())
+        .setFiles(statistics.files())
+        .addAllFields(each(statistics.fields(), TableMessageCodec::encode))
+        .build();
+  }
+
+  public static TableStatistics decode(ModelProto.TableStatistics message) {
+    return new TableStatistics(
+        message.getRows(),
+        message.getLargestSliceRows(),
+        message.getFiles(),
+        each(message.getFieldsList(), TableMessageCodec::decode));
+  }
+
+  public static ModelProto.Table encode(Table table) {
+    return ModelProto.Table.newBuilder()
+        .setName(table.name())
+        .addAllFields(each(table.fields(), TableMessageCodec::encode))
+        .setLayout(LayoutMessageCodec.encode(table.layout()))
+        .setLayoutVersion(table.layoutVersion())
+        .setDataVersion(table.dataVersion())
+        .addAllUniqueKeys(
+            each(
+                table.uniqueKeys(),
+                key -> ModelProto.UniqueKey.newBuilder().addAllFields(key).build()))
+        .setStatistics(encode(table.statistics()))
+        .build();
+  }
+
+  public static Table decode(ModelProto.Table message) {
+    return new Table(
+        message.getName(),
+        each(message.getFieldsList(), TableMessageCodec::decode),
+        LayoutMessageCodec.decode(message.getLayout()),
+        message.getLayoutVersion(),
+        message.getDataVersion(),
+        each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())),
+        decode(message.getStatistics()));
+  }
+
+  public static ModelProto.FileId encode(FileId id) {
+    return ModelProto.FileId.newBuilder()
+        .setAttempt(id.attempt())
+        .setTask(id.task())
+        .setSequence(id.sequence())
+        .build();
+  }
+
+  public static FileId decode(ModelProto.FileId message) {
+    return new FileId(message.getAttempt(), message.getTask(), message.getSequence());
+  }
+
+  public static ModelProto.DataFile encode(DataFile file) {
+    return ModelProto.DataFile.newBuilder()
+        .setId(encode(file.id()))
+        .setInterval(LayoutMessageCodec.encode(file.interval()))
+        .setPartition(file.partition())
+        .setRows(file.rows())
+        .setSize(file.size())
+        .setChecksum(file.checksum())
+        .addAllHolders(each(file.holders(), WorkerId::name))
+        .build();
+  }
+
+  public static DataFile decode(ModelProto.DataFile message) {
+    return new DataFile(
+        decode(message.getId()),
+        LayoutMessageCodec.decode(message.getInterval()),
+        message.getPartition(),
+        message.getRows(),
+        message.getSize(),
+        message.getChecksum(),
+        each(message.getHoldersList(), WorkerId::new));
+  }
+
+  public static ModelProto.TableManifest encode(TableManifest manifest) {
+    return ModelProto.TableManifest.newBuilder()
+        .setTable(encode(manifest.table()))
+        .addAllFiles(each(manifest.files(), TableMessageCodec::encode))
+        .build();
+  }
+
+  public static TableManifest decode(ModelProto.TableManifest message) {
+    return new TableManifest(
+        decode(message.getTable()), each(message.getFilesList(), TableMessageCodec::decode));
+  }
+}

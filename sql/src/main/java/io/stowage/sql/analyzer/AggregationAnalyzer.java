@@ -1,0 +1,201 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.GroupByPlanner;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
+import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
+import io.stowage.sql.subquery.SubqueryPlaceholders;
+import io.stowage.sql.syntax.GroupByClause;
+import io.stowage.sql.typing.AggregateFunctionResolver;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.IntervalArithmetic;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The grouping of one SELECT. With {@code GROUP BY a + b}, the output {@code (a + b) * sum(c)} is
+ * first bound to the columns of FROM and the result of the sum. Then {@link #afterGrouping} puts
+ * the key in place of {@code a + b}, and any column of FROM that is left is an error.
+ */
+final class AggregationAnalyzer {
+  private final SubqueryPlaceholders subqueries;
+  private final LogicalPlanBuilder input;
+  private final FromClauseNamespace from;
+  private final SqlToken select;
+  private final Map<Column, ColumnReference> references = new HashMap<>();
+  private final Map<List<?>, BoundExpression> results = new HashMap<>();
+  private final Map<Expr, Integer> firstKeyWithValue = new HashMap<>();
+  private Map<Expr, Integer> keys = Map.of();
+
+  private @Nullable GroupByPlanner grouping;
+  private Set<Column> ungrouped = Set.of();
+
+  private record ColumnReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {}
+
+  AggregationAnalyzer(
+      SubqueryPlaceholders subqueries,
+      LogicalPlanBuilder input,
+      FromClauseNamespace from,
+      SqlToken select) {
+    this.subqueries = subqueries;
+    this.input = input;
+    this.from = from;
+    this.select = select;
+  }
+
+  /**
+   * Declares the keys of GROUP BY. Equal expressions in {@code written} count as one key. {@code
+   * values} is the same list, except that a key which was copied to keep two equal outputs apart
+   * appears there as the original expression.
+   */
+  void groupBy(List<Expr> written, List<Expr> values, GroupByClause clause) {
+    Map<Expr, Integer> positions = new LinkedHashMap<>();
+    written.forEach(key -> positions.putIfAbsent(key, positions.size()));
+    List<Integer> positionOf = written.stream().map(positions::get).toList();
+    for (int i = 0; i < values.size(); i++) {
+      firstKeyWithValue.putIfAbsent(values.get(i), positionOf.get(i));
+    }
+    List<BitSet> sets = new ArrayList<>();
+    for (List<Integer> members : clause.sets()) {
+      BitSet set = new BitSet();
+      members.forEach(member -> set.set(positionOf.get(member)));
+      sets.add(set);
+    }
+    keys = positions;
+
+    grouping =
+        new GroupByPlanner(
+            input,
+            List.copyOf(positions.keySet()),
+            clause.distinct() ? sets.stream().distinct().toList() : sets);
+  }
+
+  boolean isUsed() {
+    return grouping != null;
+  }
+
+  void noteReference(FromClauseNamespace.VisibleColumn column, SqlToken token) {
+    column
+        .value()
+        .columns()
+        .forEach(c -> references.putIfAbsent(c, new ColumnReference(column, token)));
+  }
+
+  BoundExpression aggregate(
+      String name, List<BoundExpression> arguments, boolean distinct, Optional<Expr> filter) {
+    return results.computeIfAbsent(
+        List.of(name, arguments, distinct, filter),
+        _ -> {
+          Optional<Expr> passes = filter.map(input::column);
+          if (AggregateFunctionResolver.isOrdered(name)) {
+            return OrderedSetAggregatePlanner.apply(name, arguments, passes, grouping());
+          }
+          List<BoundExpression> guarded =
+              arguments.stream().map(a -> a.map(value -> guarded(value, passes))).toList();
+          return AggregateFunctionResolver.apply(
+              name, guarded, grouping().accumulator(distinct, passes));
+        });
+  }
+
+  /** Binds a call of the function GROUPING. */
+  BoundExpression groupingFunction(List<BoundExpression> arguments) {
+    List<Integer> positions = new ArrayList<>();
+    for (BoundExpression argument : arguments) {
+      Integer position = firstKeyWithValue.get(IntervalArithmetic.groupable(argument));
+      if (position == null) {
+        throw new StowageException(
+            SqlState.GROUPING_ERROR, "the arguments of GROUPING must be in GROUP BY");
+      }
+      positions.add(position);
+    }
+    return results.computeIfAbsent(
+        positions, _ -> BoundExpression.of(grouping().groupingBits(positions)));
+  }
+
+  void finish() {
+    grouping().finish();
+    ungrouped = from.planColumns().collect(Collectors.toSet());
+  }
+
+  /**
+   * Restates an expression in terms of the grouping's output columns. A constant stays a constant,
+   * even if a key happens to equal it.
+   */
+  BoundExpression afterGrouping(BoundExpression term) {
+    return term.map(this::afterGrouping);
+  }
+
+  /** The column in which a key comes out, NULL where a grouping set lacks it. */
+  Optional<Expr> key(Expr expr) {
+    return Optional.ofNullable(keys.get(expr)).map(grouping().keys()::get);
+  }
+
+  private Expr afterGrouping(Expr expr) {
+    return switch (expr) {
+      case Literal literal -> literal;
+      case Column column -> key(column).orElseGet(() -> otherColumn(column));
+      case FunctionCall call -> key(call).orElseGet(() -> withRegroupedArguments(call));
+    };
+  }
+
+  /** {@code a || b || c} is one call, of which {@code a || b} may be a key. */
+  private Expr withRegroupedArguments(FunctionCall call) {
+    List<Expr> arguments = call.arguments();
+    for (Expr key : call.function() == ScalarFunction.CONCAT ? keys.keySet() : Set.<Expr>of()) {
+      if (key instanceof FunctionCall start
+          && start.function() == ScalarFunction.CONCAT
+          && Collections.indexOfSubList(arguments, start.arguments()) == 0) {
+        arguments =
+            Stream.concat(Stream.of(key), arguments.stream().skip(start.arguments().size()))
+                .toList();
+        break;
+      }
+    }
+    return new FunctionCall(
+        call.function(), arguments.stream().map(this::afterGrouping).toList(), call.type());
+  }
+
+  private Expr otherColumn(Column column) {
+    if (!ungrouped.contains(column)) {
+      return subqueries.mapArguments(column, this::afterGrouping);
+    }
+    ColumnReference reference = references.get(column);
+    throw (reference == null ? select : reference.token())
+        .error(
+            SqlState.GROUPING_ERROR,
+            "column \"%s\" must be in GROUP BY or in an aggregate"
+                .formatted(reference == null ? column.name() : reference.column()));
+  }
+
+  /** An argument is not computed for the rows that a FILTER leaves out. */
+  private Expr guarded(Expr value, Optional<Expr> filter) {
+    boolean mayFail = filter.isPresent() && subqueries.risk(value) != RuntimeErrorRisk.NONE;
+    return mayFail ? ConditionalFunctions.when(filter.get(), value) : value;
+  }
+
+  private GroupByPlanner grouping() {
+    if (grouping == null) {
+      grouping = new GroupByPlanner(input, List.of());
+    }
+    return grouping;
+  }
+}

@@ -1,0 +1,50 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeCoercion;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * What a query is bound against: the tables, the parameters' values, the time and the user.
+ *
+ * @param parameters the values of the parameters, starting with {@code $1}
+ */
+public record BindingEnvironment(
+    TableLookup tables, List<BoundExpression> parameters, Instant now, String user) {
+  BoundExpression parameter(SqlToken token) {
+    int number = Integer.parseInt(token.value());
+    if (number < 1 || number > parameters.size()) {
+      throw token.error(SqlState.UNDEFINED_PARAMETER, "there is no parameter " + token);
+    }
+    return parameters.get(number - 1);
+  }
+
+  /**
+   * The value of a function that describes the session, such as {@code now} or {@code
+   * current_user}. The time is the same throughout a statement.
+   */
+  Optional<BoundExpression> sessionValue(String function) {
+    return switch (function) {
+      case "now", "current_timestamp", "localtimestamp" ->
+          Optional.of(BoundExpression.of(timestamp()));
+      case "current_date" ->
+          Optional.of(BoundExpression.of(TypeCoercion.to(timestamp(), DataType.DATE)));
+      case "current_user", "session_user" -> Optional.of(BoundExpression.text(user));
+      default -> Optional.empty();
+    };
+  }
+
+  private Literal timestamp() {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, now);
+    return new Literal(new Value.Whole(micros), DataType.TIMESTAMP);
+  }
+}

@@ -1,0 +1,39 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.typing.BoundExpression;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * The clause in which an expression stands, and what is allowed there.
+ *
+ * @param name what error messages call the clause
+ * @param aggregation collects the aggregates, if they are allowed
+ * @param windows collects the window functions, if they are allowed
+ * @param series collects a call of generate_series, if that is allowed
+ * @param outputs looks up a name in the select list, which is tried if no FROM clause has it
+ */
+record ClauseContext(
+    String name,
+    Optional<AggregationAnalyzer> aggregation,
+    Optional<WindowFunctionAnalyzer> windows,
+    Optional<SelectListGenerateSeries> series,
+    Function<SqlToken, Optional<BoundExpression>> outputs) {
+
+  /** A clause whose expressions are computed from one row. */
+  static ClauseContext plain(String name) {
+    return new ClauseContext(
+        name, Optional.empty(), Optional.empty(), Optional.empty(), _ -> Optional.empty());
+  }
+
+  ClauseContext withSelectList(Function<SqlToken, Optional<BoundExpression>> selectList) {
+    return new ClauseContext(name, aggregation, windows, series, selectList);
+  }
+
+  /** The context of the arguments and the window definition of a window function. */
+  ClauseContext withinWindow() {
+    return new ClauseContext(
+        "a window function", aggregation, Optional.empty(), Optional.empty(), outputs);
+  }
+}

@@ -1,0 +1,256 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.sql.analyzer.FromClauseNamespace.VisibleColumn;
+import io.stowage.sql.lexer.CanonicalTableName;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.planbuilder.LogicalPlanBuilder;
+import io.stowage.sql.planbuilder.RelationPlan;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.FromClauseItem;
+import io.stowage.sql.syntax.FromClauseItem.Alias;
+import io.stowage.sql.syntax.FromClauseItem.JoinCriteria;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * Binds a FROM clause. A lateral join is planned like any other join. Its right side simply reads
+ * columns of its left side, and the decorrelator removes that dependency later.
+ *
+ * @param outer the scope around the query that has this clause
+ */
+record FromClauseBinder(StatementBindingContext context, NameScope outer) {
+  /** A plan, and the names of its columns. */
+  record BoundFrom(LogicalPlan plan, FromClauseNamespace names) {}
+
+  BoundFrom bind(Optional<FromClauseItem> from) {
+    return from.map(item -> bind(item, FromClauseNamespace.empty()))
+        .orElseGet(() -> new BoundFrom(LogicalPlanBuilder.oneRow(), FromClauseNamespace.empty()));
+  }
+
+  /**
+   * Makes a query usable as an item of FROM. Each output gets a column of its own, even a constant
+   * or a repeated one, because an outer join must be able to make it NULL, and a grouping set must
+   * be able to leave out just one of two equal columns.
+   */
+  BoundFrom source(BoundQuery query, Optional<SqlToken> name) {
+    Set<Column> taken = new HashSet<>();
+    List<Assignment> copies = new ArrayList<>();
+    List<BoundExpression> values = new ArrayList<>();
+    for (BoundExpression field : query.fields()) {
+      String fieldName = query.names().get(values.size());
+      UnaryOperator<Expr> ownColumn =
+          value -> {
+            if (value instanceof Column column && taken.add(column)) {
+              return column;
+            }
+            copies.add(new Assignment(context.ids.fresh(fieldName, value.type()), value));
+            context.constants.add(copies.getLast().column(), value);
+            return copies.getLast().column();
+          };
+      values.add(
+          (field instanceof BoundExpression.Untyped ? BoundExpression.of(field.value()) : field)
+              .map(ownColumn));
+    }
+    return new BoundFrom(
+        new LogicalPlanBuilder(context.ids, query.plan()).extend(copies).build(),
+        FromClauseNamespace.of(name, query.names(), values));
+  }
+
+  /** {@code before} has the sources to the left, which only what is lateral can see. */
+  private BoundFrom bind(FromClauseItem item, FromClauseNamespace before) {
+    return switch (item) {
+      case FromClauseItem.NamedTable(List<SqlToken> name, Optional<Alias> alias) ->
+          aliased(named(name), Optional.of(name.getLast()), alias);
+      case FromClauseItem.DerivedTable(
+              QueryExpression query,
+              boolean lateral,
+              Optional<Alias> alias) ->
+          aliased(
+              new QueryBinder(context).bind(query, lateral ? lateralScope(before) : outer),
+              Optional.empty(),
+              alias);
+      case FromClauseItem.TableFunction function ->
+          aliased(series(function, before), Optional.of(function.name()), function.alias());
+      case FromClauseItem.JoinedTable join -> join(join, before);
+      case FromClauseItem.AliasedJoin(FromClauseItem join, Alias alias) -> {
+        BoundFrom joined = bind(join, before);
+        List<VisibleColumn> columns = joined.names().columns();
+        RelationPlan relation =
+            new RelationPlan(joined.plan(), columns.stream().map(VisibleColumn::value).toList());
+        yield aliased(
+            BoundQuery.of(relation, columns.stream().map(VisibleColumn::name).toList()),
+            Optional.empty(),
+            Optional.of(alias));
+      }
+    };
+  }
+
+  private BoundFrom aliased(BoundQuery query, Optional<SqlToken> ownName, Optional<Alias> alias) {
+    return source(
+        query.renamed(alias.map(Alias::columns).orElse(List.of())),
+        alias.map(Alias::name).or(() -> ownName));
+  }
+
+  private BoundQuery named(List<SqlToken> name) {
+    BoundQuery withQuery =
+        name.size() == 1 ? outer.withQueries().get(name.getFirst().value()) : null;
+    if (withQuery != null) {
+      return new QueryBinder(context).read(withQuery);
+    }
+    String table = CanonicalTableName.of(name.stream().map(SqlToken::value).toList());
+    return BoundQuery.scan(
+        name.getFirst().locateErrors(() -> context.environment.tables().get(table)), context.ids);
+  }
+
+  private BoundQuery series(FromClauseItem.TableFunction function, FromClauseNamespace before) {
+    SqlToken name = function.name();
+    if (!name.value().equals(SelectListGenerateSeries.FUNCTION)) {
+      throw name.error(SqlState.UNDEFINED_FUNCTION, "FROM takes no function but generate_series");
+    }
+    List<BoundExpression> arguments =
+        context.constants.inlinedFor(
+            name.value(),
+            new ExpressionBinder(context, lateralScope(before)).bind(function.arguments()));
+    String column =
+        function
+            .alias()
+            .map(a -> a.columns().isEmpty() ? a.name() : a.columns().getFirst())
+            .orElse(name)
+            .value();
+    return BoundQuery.of(
+        SelectListGenerateSeries.rows(name, column, arguments, context.ids), List.of(column));
+  }
+
+  private NameScope lateralScope(FromClauseNamespace before) {
+    return outer.nested(before, ClauseContext.plain("FROM"));
+  }
+
+  private BoundFrom join(FromClauseItem.JoinedTable join, FromClauseNamespace before) {
+    BoundFrom left = bind(join.left(), before);
+    BoundFrom right = bind(join.right(), before.followedBy(left.names()));
+    if (join.kind().pads(JoinSide.LEFT)
+        && !Collections.disjoint(
+            context.subqueries.freeColumns(right.plan()), left.plan().columns())) {
+      throw join.token()
+          .error(
+              SqlState.INVALID_COLUMN_REFERENCE,
+              "only an inner or a left join can have a LATERAL right side");
+    }
+    for (JoinSide side : JoinSide.values()) {
+      if (join.kind().pads(side)) {
+        context.constants.remove(side.of(List.of(left, right)).plan().columns());
+      }
+    }
+    FromClauseNamespace names = left.names().joinedWith(right.names());
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(context.ids, left.plan());
+    return switch (join.criteria()) {
+      case JoinCriteria.On(ExpressionSyntax on) -> {
+        Expr condition =
+            new ExpressionBinder(context, outer.nested(names, ClauseContext.plain("ON")))
+                .condition(on);
+        yield new BoundFrom(
+            plan.join(join.kind(), right.plan(), condition.conjuncts()).build(), names);
+      }
+      case JoinCriteria.Using(List<SqlToken> columns) ->
+          using(join.kind(), columns, left, right, names);
+      case JoinCriteria.Natural() ->
+          using(
+              join.kind(),
+              commonNames(join.token(), left.names(), right.names()),
+              left,
+              right,
+              names);
+    };
+  }
+
+  private BoundFrom using(
+      JoinKind kind,
+      List<SqlToken> common,
+      BoundFrom left,
+      BoundFrom right,
+      FromClauseNamespace names) {
+    List<List<VisibleColumn>> pairs =
+        common.stream().map(name -> List.of(required(name, left), required(name, right))).toList();
+    List<Expr> equalities = new ArrayList<>();
+    for (List<VisibleColumn> pair : pairs) {
+      equalities.add(common.get(equalities.size()).locateErrors(() -> ofBoth("=", pair).value()));
+    }
+    LogicalPlanBuilder plan =
+        new LogicalPlanBuilder(context.ids, left.plan()).join(kind, right.plan(), equalities);
+    List<VisibleColumn> columns = new ArrayList<>();
+    for (List<VisibleColumn> pair : pairs) {
+      columns.add(merged(kind, pair, plan));
+    }
+    names.columns().stream()
+        .filter(c -> pairs.stream().noneMatch(p -> p.contains(c)))
+        .forEach(columns::add);
+    return new BoundFrom(plan.build(), names.withVisibleColumns(columns));
+  }
+
+  /**
+   * The column that USING merges from both sides. Where possible it is one side's own column, so
+   * that the optimizer sees that side's layout. Where PostgreSQL would widen its type it is a copy,
+   * which still has the layout but which GROUP BY can tell from the original.
+   */
+  private VisibleColumn merged(JoinKind kind, List<VisibleColumn> pair, LogicalPlanBuilder plan) {
+    String name = pair.getFirst().name();
+    BoundExpression either = ofBoth("coalesce", pair);
+    if (kind == JoinKind.FULL) {
+      return new VisibleColumn(
+          Optional.empty(), name, either.map(value -> plan.column(value, name)));
+    }
+    Predicate<JoinSide> isWidest =
+        side ->
+            !(either instanceof BoundExpression.Typed(Expr value))
+                || side.of(pair).value().is(value.type().kind());
+    JoinSide side =
+        kind == JoinKind.RIGHT || (kind == JoinKind.INNER && !isWidest.test(JoinSide.LEFT))
+            ? JoinSide.RIGHT
+            : JoinSide.LEFT;
+    if (isWidest.test(side)) {
+      return side.of(pair);
+    }
+    Expr value = side.of(pair).value().value();
+    Column copy = context.ids.fresh(name, value.type());
+    plan.extend(List.of(new Assignment(copy, value)));
+    return new VisibleColumn(Optional.empty(), name, BoundExpression.of(copy));
+  }
+
+  private static BoundExpression ofBoth(String function, List<VisibleColumn> pair) {
+    return ScalarFunctionResolver.call(function, pair.getFirst().value(), pair.getLast().value());
+  }
+
+  private static List<SqlToken> commonNames(
+      SqlToken at, FromClauseNamespace left, FromClauseNamespace right) {
+    return left.columns().stream()
+        .map(column -> at.synthetic(SqlToken.Kind.QUOTED_NAME, column.name()))
+        .filter(name -> right.column(name).isPresent())
+        .toList();
+  }
+
+  private static VisibleColumn required(SqlToken name, BoundFrom side) {
+    return side.names()
+        .column(name)
+        .orElseThrow(
+            () ->
+                name.error(
+                    SqlState.UNDEFINED_COLUMN,
+                    "column \"%s\" must be on both sides of the join".formatted(name.value())));
+  }
+}

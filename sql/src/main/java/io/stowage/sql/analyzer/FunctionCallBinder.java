@@ -1,0 +1,177 @@
+package io.stowage.sql.analyzer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.sql.lexer.SqlTextException;
+import io.stowage.sql.planbuilder.OrderedSetAggregatePlanner;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.WindowSpecification;
+import io.stowage.sql.typing.AggregateFunctionResolver;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Binds one call of a scalar function, an aggregate or a window function. */
+record FunctionCallBinder(ExpressionBinder expressions, ExpressionSyntax.FunctionCall call) {
+  private static final String GROUPING = "grouping";
+  private static final int MAX_GROUPING_ARGUMENTS = 31;
+
+  BoundExpression bind() {
+    String name = call.name();
+    if (WindowFunctionAnalyzer.needsWindow(name)
+        && (call.over().isEmpty() || call.filter().isPresent())) {
+      throw error(SqlState.SYNTAX_ERROR, name + " needs OVER, and takes no FILTER");
+    }
+    if (!AggregateFunctionResolver.exists(name) && !WindowFunctionAnalyzer.needsWindow(name)) {
+      return scalar(name);
+    }
+    if (name.equals("count") ? call.arguments().isEmpty() && !call.star() : call.star()) {
+      throw error(
+          SqlState.UNDEFINED_FUNCTION, "count takes one argument or *, and nothing else takes *");
+    }
+    if (call.withinGroup().isPresent() && !AggregateFunctionResolver.isOrdered(name)) {
+      throw error(SqlState.UNDEFINED_FUNCTION, name + " takes no WITHIN GROUP");
+    }
+    return call.over().map(this::windowed).orElseGet(this::aggregate);
+  }
+
+  private BoundExpression scalar(String name) {
+    Optional<BoundExpression> sessionValue = expressions.context().environment.sessionValue(name);
+    boolean isSeries = name.equals(SelectListGenerateSeries.FUNCTION);
+    if (!ScalarFunctionResolver.exists(name)
+        && sessionValue.isEmpty()
+        && !isSeries
+        && !name.equals(GROUPING)) {
+      throw ScalarFunctionResolver.missing(call.token());
+    }
+    if (call.distinct()) {
+      throw error(SqlState.SYNTAX_ERROR, name + " is not an aggregate, and takes no DISTINCT");
+    }
+    if (call.star()
+        || call.over().isPresent()
+        || call.filter().isPresent()
+        || call.withinGroup().isPresent()) {
+      throw error(SqlState.UNDEFINED_FUNCTION, "there is no aggregate " + name);
+    }
+    if (name.equals(GROUPING)) {
+      return grouping();
+    }
+    List<BoundExpression> arguments = arguments(expressions);
+    if (isSeries) {
+      return clause()
+          .series()
+          .orElseThrow(() -> call.token().unsupported("generate_series here", "put it in FROM"))
+          .call(call.token(), arguments);
+    }
+    return sessionValue
+        .filter(_ -> arguments.isEmpty())
+        .orElseGet(() -> ScalarFunctionResolver.apply(name, arguments));
+  }
+
+  private BoundExpression grouping() {
+    List<BoundExpression> arguments = arguments(ofOneRow());
+    if (arguments.isEmpty() || arguments.size() > MAX_GROUPING_ARGUMENTS) {
+      throw error(
+          SqlState.SYNTAX_ERROR,
+          "GROUPING takes from 1 to %d arguments".formatted(MAX_GROUPING_ARGUMENTS));
+    }
+    return aggregation(arguments.stream().flatMap(BoundExpression::columns))
+        .groupingFunction(arguments);
+  }
+
+  private BoundExpression aggregate() {
+    if (call.distinct() && AggregateFunctionResolver.isOrdered(call.name())) {
+      throw call.token().unsupported("DISTINCT in " + call.name());
+    }
+    List<BoundExpression> arguments = new ArrayList<>(arguments(ofOneRow()));
+    call.withinGroup()
+        .ifPresent(
+            item ->
+                arguments.addAll(
+                    OrderedSetAggregatePlanner.sortedBy(
+                        ofOneRow().bind(item.key()), item.direction())));
+    Optional<Expr> filter = call.filter().map(ofOneRow()::condition);
+    Stream<Column> read =
+        Stream.concat(
+            arguments.stream().flatMap(BoundExpression::columns),
+            filter.stream().flatMap(Expr::columns));
+    return aggregation(read).aggregate(call.name(), arguments, call.distinct(), filter);
+  }
+
+  /**
+   * Finds the query that an aggregate belongs to: the innermost one whose columns it reads, or the
+   * query in which it stands if it reads none. So {@code SELECT (SELECT max(a.v)) FROM a}
+   * aggregates the outer query, and returns one row.
+   */
+  private AggregationAnalyzer aggregation(Stream<Column> read) {
+    Set<Column> columns =
+        read.flatMap(expressions.context().subqueries::reads).collect(Collectors.toSet());
+    ClauseContext owner =
+        expressions
+            .scope()
+            .outwards()
+            .filter(scope -> scope.names().hasAnyOf(columns))
+            .findFirst()
+            .orElse(expressions.scope())
+            .clause();
+    return owner
+        .aggregation()
+        .orElseThrow(
+            () -> error(SqlState.GROUPING_ERROR, "an aggregate is not allowed in " + owner.name()));
+  }
+
+  /** Aggregates ignore NULLs, so a FILTER is a CASE around the argument. */
+  private BoundExpression windowed(WindowSpecification window) {
+    WindowFunctionAnalyzer windows =
+        clause()
+            .windows()
+            .orElseThrow(
+                () ->
+                    error(
+                        SqlState.WINDOWING_ERROR,
+                        "a window function is not allowed in " + clause().name()));
+    if (AggregateFunctionResolver.isOrdered(call.name())) {
+      throw call.token().unsupported(call.name() + " over a window");
+    }
+    if (call.distinct()) {
+      throw call.token().unsupported("DISTINCT in a window function");
+    }
+    ExpressionBinder within = expressions.in(clause().withinWindow());
+    List<BoundExpression> arguments = arguments(within);
+    if (call.filter().isPresent()) {
+      BoundExpression filter = BoundExpression.of(within.condition(call.filter().get()));
+      arguments =
+          (call.star() ? List.of(BoundExpression.of(Literal.TRUE)) : arguments)
+              .stream()
+                  .map(
+                      value ->
+                          ScalarFunctionResolver.call(
+                              "case", filter, value, BoundExpression.Untyped.NULL))
+                  .toList();
+    }
+    return windows.call(call.name(), arguments, window, within);
+  }
+
+  private List<BoundExpression> arguments(ExpressionBinder binder) {
+    return binder.context().constants.inlinedFor(call.name(), binder.bind(call.arguments()));
+  }
+
+  private ExpressionBinder ofOneRow() {
+    return expressions.in(ClauseContext.plain("another aggregate"));
+  }
+
+  private ClauseContext clause() {
+    return expressions.scope().clause();
+  }
+
+  private SqlTextException error(SqlState state, String message) {
+    return call.token().error(state, message);
+  }
+}

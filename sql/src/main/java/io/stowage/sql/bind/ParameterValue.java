@@ -1,0 +1,16 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.expr.Literal;
+import java.util.Optional;
+
+/** The value that a client gave for a parameter such as {@code $1}. */
+public sealed interface ParameterValue {
+  /**
+   * A value without a declared type. Like a quoted string, it takes the type that its context
+   * requires. NULL has no text.
+   */
+  record Untyped(Optional<String> text) implements ParameterValue {}
+
+  /** A value of the type that the client declared. */
+  record Typed(Literal literal) implements ParameterValue {}
+}

@@ -1,0 +1,187 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.access.BuiltInUsers;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.plan.LogicalOperator;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.analyzer.BindingEnvironment;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.rewrite.PlanComplexityLimit;
+import io.stowage.sql.rewrite.PlanNormalizer;
+import io.stowage.sql.statement.LayoutClauses;
+import io.stowage.sql.statement.LazilyParsedQuery;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.statement.StatementParser;
+import io.stowage.sql.typing.BoundExpression;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/**
+ * Binds statements to the tables of one catalog state. It is immutable, and safe to share.
+ *
+ * @param now what CURRENT_DATE and now() give
+ * @param user what CURRENT_USER gives
+ */
+public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant now, String user) {
+  private static final String WARM_UP =
+      """
+      WITH t AS (SELECT i % 7 AS k, avg(i * 1.5) AS v FROM generate_series(1, 9) g(i) GROUP BY 1)
+      SELECT a.k::text || 'x', rank() OVER (ORDER BY a.v DESC), DATE '2024-01-01' + INTERVAL '1 day'
+      FROM t a LEFT JOIN t b USING (k)
+      WHERE a.k NOT IN (SELECT 1 UNION SELECT 2) AND a.v > (SELECT sum(v) FROM t WHERE k < a.k)
+      ORDER BY 1 LIMIT 5
+      """;
+
+  public StatementBinder(TableLookup tables, ClusterShape cluster, Instant now) {
+    this(tables, cluster, now, BuiltInUsers.ADMIN);
+  }
+
+  /** Loads and initializes the parser and the binder, which would otherwise delay the first job. */
+  public static void warmUp() {
+    StatementBinder binder =
+        new StatementBinder(TableLookup.of(List.of()), ClusterShape.even(1, 1, 1), Instant.EPOCH);
+    binder.bind((SqlStatement.Planned) StatementParser.parseOne(WARM_UP));
+  }
+
+  public LogicalQuery bind(SqlStatement.Planned statement) {
+    return bind(statement, List.of());
+  }
+
+  /** The normalized plan, rooted in a Result or a Write. */
+  public LogicalQuery bind(SqlStatement.Planned statement, List<ParameterValue> parameters) {
+    LogicalQuery plan = plan(statement, parameters.stream().map(StatementBinder::term).toList());
+    try {
+      LogicalQuery normal = PlanNormalizer.normalize(plan);
+      PlanComplexityLimit.check(normal);
+      return normal;
+    } catch (StackOverflowError e) {
+      throw new StowageException(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP, e);
+    }
+  }
+
+  /**
+   * Infers the types of a statement's parameters, given those that the client declared, and the
+   * columns of its result.
+   */
+  public StatementDescription describe(SqlStatement statement, List<Optional<DataType>> declared) {
+    SqlStatement explained =
+        statement instanceof SqlStatement.Explain explain ? explain.statement() : statement;
+    if (!(explained instanceof SqlStatement.Planned planned)) {
+      return new StatementDescription(List.of(), Optional.empty());
+    }
+    int count = Math.max(declared.size(), planned.parameters());
+    Map<Integer, DataType> types = new HashMap<>();
+    List<BoundExpression> parameters = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int index = i;
+      Optional<DataType> type = i < declared.size() ? declared.get(i) : Optional.empty();
+      type.ifPresent(known -> types.put(index, known));
+      parameters.add(
+          type.map(known -> BoundExpression.of(Literal.nullOf(known)))
+              .orElse(
+                  new BoundExpression.Untyped(
+                      Optional.empty(), Optional.of(found -> types.putIfAbsent(index, found)))));
+    }
+    LogicalOperator root = plan(planned, parameters).root().operator();
+    return new StatementDescription(
+        IntStream.range(0, count).mapToObj(i -> types.getOrDefault(i, DataType.TEXT)).toList(),
+        root instanceof ResultSink result && statement instanceof SqlStatement.Select
+            ? Optional.of(result.fields())
+            : Optional.empty());
+  }
+
+  /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
+  public Layout layout(LayoutClauses clauses, List<Field> fields) {
+    LayoutBinder binder = new LayoutBinder(fields, cluster);
+    return new Layout(
+        binder.spread(
+            clauses.partitioning().orElse(new LayoutClauses.Unpartitioned(OptionalInt.empty()))),
+        binder.order(clauses.sortedBy()));
+  }
+
+  /** For each value in a line of a COPY, the position of its field in the table. */
+  public List<Integer> positions(SqlStatement.CopyIn copy) {
+    return positions(tables.get(copy.table()), copy.columns());
+  }
+
+  /** The plan as it is before normalization. */
+  LogicalQuery plan(SqlStatement.Planned statement, List<BoundExpression> parameters) {
+    BindingEnvironment environment = new BindingEnvironment(tables, parameters, now, user);
+    PlanRootBuilder roots = new PlanRootBuilder(cluster);
+    return switch (statement) {
+      case SqlStatement.Select select ->
+          analyze(select.query(), environment, List.of(), roots::result);
+      case SqlStatement.CopyOut copy ->
+          analyze(copy.query(), environment, List.of(), roots::result);
+      case SqlStatement.CreateTableAs create ->
+          analyze(create.query(), environment, List.of(), query -> roots.create(create, query));
+      case SqlStatement.Insert insert -> {
+        Table table = tables.get(insert.table());
+        List<Integer> positions = positions(table, insert.columns());
+        List<Field> targets = positions.stream().map(table.fields()::get).toList();
+        yield analyze(
+            insert.query(),
+            environment,
+            targets,
+            query -> roots.insert(insert, table, positions, query));
+      }
+      case SqlStatement.SetLayout alter -> {
+        Table table = tables.get(alter.table());
+        yield roots.rewrite(table, alter.layout(), AnalyzedQuery.of(table, environment));
+      }
+    };
+  }
+
+  /** Analyzes a query, and turns any failure into an error that a client can be sent. */
+  private static LogicalQuery analyze(
+      LazilyParsedQuery text,
+      BindingEnvironment environment,
+      List<Field> targets,
+      Function<AnalyzedQuery, LogicalQuery> root) {
+    SqlToken start = text.tokens().getFirst();
+    try {
+      return start.locateErrors(
+          () -> root.apply(AnalyzedQuery.of(text.syntax(), environment, targets)));
+    } catch (StowageException e) {
+      throw e;
+    } catch (StackOverflowError e) {
+      throw start.error(SqlState.STATEMENT_TOO_COMPLEX, ParsedQuery.TOO_DEEP);
+    } catch (RuntimeException e) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "planning failed on this query; please report it, and try writing it another way",
+          e);
+    }
+  }
+
+  private List<Integer> positions(Table table, List<SqlToken> columns) {
+    return columns.isEmpty()
+        ? IntStream.range(0, table.fields().size()).boxed().toList()
+        : new LayoutBinder(table.fields(), cluster).positions(columns);
+  }
+
+  private static BoundExpression term(ParameterValue parameter) {
+    return switch (parameter) {
+      case ParameterValue.Untyped(Optional<String> text) -> BoundExpression.Untyped.of(text);
+      case ParameterValue.Typed(Literal literal) -> BoundExpression.of(literal);
+    };
+  }
+}

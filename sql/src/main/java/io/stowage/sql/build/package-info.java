@@ -1,8 +1,0 @@
-/**
- * Builds grouping sets, DISTINCT aggregates, percentiles, set operations and windows from the few
- * logical operators.
- */
-@NullMarked
-package io.stowage.sql.build;
-
-import org.jspecify.annotations.NullMarked;

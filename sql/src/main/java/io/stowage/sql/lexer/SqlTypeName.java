@@ -1,0 +1,110 @@
+package io.stowage.sql.lexer;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.type.DataType;
+import java.util.OptionalInt;
+import java.util.Set;
+
+/**
+ * A type as it was written.
+ *
+ * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
+ * @param length the most characters that a VARCHAR(n) holds
+ */
+public record SqlTypeName(DataType type, boolean bare, OptionalInt length) {
+  /** What a DECIMAL without precision is where no value says otherwise. */
+  public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 10);
+
+  private static final String KNOWN =
+      "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL, TEXT, DATE and TIMESTAMP";
+
+  public static SqlTypeName of(DataType type) {
+    return new SqlTypeName(type, false, OptionalInt.empty());
+  }
+
+  public static SqlTypeName parse(TokenCursor tokens) {
+    tokens.accept("pg_catalog", ".");
+    SqlToken name = tokens.name();
+    return switch (name.value()) {
+      case "boolean", "bool" -> of(DataType.BOOLEAN);
+      case "smallint", "int2" -> of(DataType.SMALLINT);
+      case "integer", "int", "int4" -> of(DataType.INTEGER);
+      case "bigint", "int8" -> of(DataType.BIGINT);
+      case "double", "float", "float8" -> real(tokens);
+      case "decimal", "numeric", "dec" -> decimal(tokens);
+      case "text", "varchar", "bpchar" -> text(tokens, OptionalInt.empty());
+      case "char", "character" ->
+          text(tokens, tokens.accept("varying") ? OptionalInt.empty() : OptionalInt.of(1));
+      case "date" -> of(DataType.DATE);
+      case "timestamp" -> timestamp(tokens);
+      case "real",
+          "float4",
+          "time",
+          "timestamptz",
+          "interval",
+          "bytea",
+          "bit",
+          "json",
+          "jsonb",
+          "uuid",
+          "serial",
+          "bigserial" ->
+          throw name.unsupported("the type " + name.value(), KNOWN);
+      default ->
+          throw name.error(
+              SqlState.UNDEFINED_OBJECT,
+              "type \"%s\" does not exist; %s".formatted(name.value(), KNOWN));
+    };
+  }
+
+  /** Reads the name after COLLATE. Text has one order, that of its bytes. */
+  public static void skipCollation(TokenCursor tokens) {
+    tokens.accept("pg_catalog", ".");
+    if (!Set.of("C", "POSIX", "default", "ucs_basic").contains(tokens.name().value())) {
+      throw tokens.peek(-1).unsupported("a collation other than \"C\"");
+    }
+  }
+
+  private static SqlTypeName real(TokenCursor tokens) {
+    if (!tokens.accept("precision") && tokens.accept("(")) {
+      tokens.integer("a FLOAT's precision", 25, 53);
+      tokens.expect(")");
+    }
+    return of(DataType.DOUBLE);
+  }
+
+  private static SqlTypeName decimal(TokenCursor tokens) {
+    if (!tokens.accept("(")) {
+      return new SqlTypeName(BARE_DECIMAL, true, OptionalInt.empty());
+    }
+    int precision = tokens.integer("a DECIMAL's precision", 1, DataType.MAX_PRECISION);
+    int scale = tokens.accept(",") ? tokens.integer("this DECIMAL's scale", 0, precision) : 0;
+    tokens.expect(")");
+    return of(DataType.decimal(precision, scale));
+  }
+
+  private static SqlTypeName text(TokenCursor tokens, OptionalInt usualLength) {
+    if (!tokens.accept("(")) {
+      return new SqlTypeName(DataType.TEXT, false, usualLength);
+    }
+    int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
+    tokens.expect(")");
+    return new SqlTypeName(DataType.TEXT, false, OptionalInt.of(length));
+  }
+
+  private static SqlTypeName timestamp(TokenCursor tokens) {
+    if (tokens.accept("(")) {
+      if (tokens.integer("a TIMESTAMP's precision", 0, 6) < 6) {
+        throw tokens
+            .peek(-1)
+            .unsupported("a TIMESTAMP coarser than microseconds", "use date_trunc");
+      }
+      tokens.expect(")");
+    }
+    if (tokens.accept("with", "time", "zone")) {
+      throw tokens.peek(-1).unsupported("TIMESTAMP WITH TIME ZONE");
+    }
+    tokens.accept("without", "time", "zone");
+    return of(DataType.TIMESTAMP);
+  }
+}

@@ -1,0 +1,144 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.grammar.QueryGrammarParser;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.antlr.v4.runtime.CommonToken;
+import org.antlr.v4.runtime.CommonTokenStream;
+import org.antlr.v4.runtime.ListTokenSource;
+import org.antlr.v4.runtime.ParserRuleContext;
+import org.antlr.v4.runtime.TokenStream;
+
+/** Presents our lexer's tokens to the ANTLR parser, and maps the parser's tokens back to ours. */
+final class AntlrTokenAdapter {
+  private static final int MAX_NESTING = 100;
+  private static final Map<String, Integer> LITERALS = literals();
+  private static final Set<String> OPERATORS =
+      SqlToken.words("|| & | # << >> ~* !~ !~* ~~ ~~* !~~ !~~* ^@");
+  private static final Set<String> OPENERS = SqlToken.words("( [ case");
+  private static final Set<String> CLOSERS = SqlToken.words(") ] end");
+  private static final Set<String> QUERY_STARTS = SqlToken.words("select with table");
+  private static final Set<String> AFTER_QUERY =
+      SqlToken.words(") union intersect except order limit offset fetch");
+
+  private final List<SqlToken> tokens;
+
+  /** The last token only marks the end. */
+  AntlrTokenAdapter(List<SqlToken> tokens) {
+    this.tokens = tokens;
+  }
+
+  TokenStream stream() {
+    BitSet aroundQueries = queryParentheses();
+    List<CommonToken> typed = new ArrayList<>(tokens.size());
+    for (SqlToken token : tokens.subList(0, tokens.size() - 1)) {
+      boolean aroundQuery = aroundQueries.get(typed.size());
+      typed.add(
+          new CommonToken(aroundQuery ? QueryGrammarParser.QUERY_PARENTHESIS : type(token), ""));
+    }
+    typed.add(new CommonToken(QueryGrammarParser.EOF, ""));
+    return new CommonTokenStream(new ListTokenSource(typed));
+  }
+
+  SqlToken at(org.antlr.v4.runtime.Token typed) {
+    return tokens.get(typed.getTokenIndex());
+  }
+
+  SqlToken first(ParserRuleContext rule) {
+    return at(rule.getStart());
+  }
+
+  SqlToken last(ParserRuleContext rule) {
+    return at(rule.getStop());
+  }
+
+  /** The tokens that a rule matched. */
+  List<SqlToken> of(ParserRuleContext rule) {
+    return tokens.subList(rule.getStart().getTokenIndex(), rule.getStop().getTokenIndex() + 1);
+  }
+
+  /** A cursor over the tokens that a rule matched. */
+  TokenCursor cursor(ParserRuleContext rule) {
+    return new TokenCursor(
+        tokens.subList(rule.getStart().getTokenIndex(), rule.getStop().getTokenIndex() + 2));
+  }
+
+  /**
+   * Finds the opening parentheses that enclose a query. The outer one of {@code ((SELECT 1) UNION
+   * ...)} does, and that of {@code ((SELECT 1) + 1)} does not. A parser could tell them apart only
+   * by looking ahead over the whole inner query, once for each level of nesting.
+   */
+  private BitSet queryParentheses() {
+    BitSet found = new BitSet();
+    Deque<Integer> open = new ArrayDeque<>();
+    for (int i = 0; i < tokens.size() - 1; i++) {
+      SqlToken token = tokens.get(i);
+      SqlToken next = tokens.get(i + 1);
+      if (i > 0 && (tokens.get(i - 1).is(".") || (tokens.get(i - 1).is("as") && !token.is("(")))) {
+        continue;
+      }
+      if (token.isOneOf(OPENERS)) {
+        requireRoom(open.size(), token);
+        open.push(i);
+        boolean startsValues =
+            next.is("values") && i + 2 < tokens.size() && tokens.get(i + 2).is("(");
+        found.set(i, token.is("(") && (next.isOneOf(QUERY_STARTS) || startsValues));
+      } else if (token.isOneOf(CLOSERS) && !open.isEmpty()) {
+        int start = open.pop();
+        if (found.get(start)
+            && start > 0
+            && tokens.get(start - 1).is("(")
+            && next.isOneOf(AFTER_QUERY)) {
+          found.set(start - 1);
+        }
+      }
+    }
+    return found;
+  }
+
+  private static void requireRoom(int depth, SqlToken opener) {
+    if (depth == MAX_NESTING) {
+      throw opener.error(
+          SqlState.STATEMENT_TOO_COMPLEX,
+          "the query nests more than %d levels deep; flatten it, or split it into several jobs"
+              .formatted(MAX_NESTING));
+    }
+  }
+
+  private static int type(SqlToken token) {
+    return switch (token.kind()) {
+      case WORD -> LITERALS.getOrDefault(token.value(), QueryGrammarParser.NAME);
+      case QUOTED_NAME -> QueryGrammarParser.NAME;
+      case STRING -> QueryGrammarParser.STRING;
+      case NUMBER -> QueryGrammarParser.NUMBER;
+      case PARAMETER -> QueryGrammarParser.PARAMETER;
+      case SYMBOL, END ->
+          token.isOneOf(OPERATORS)
+              ? QueryGrammarParser.OPERATOR
+              : LITERALS.getOrDefault(token.value(), QueryGrammarParser.UNKNOWN_SYMBOL);
+    };
+  }
+
+  /** The keywords and symbols that the grammar spells out. */
+  private static Map<String, Integer> literals() {
+    Map<String, Integer> types = new HashMap<>();
+    for (int type = 0; type <= QueryGrammarParser.VOCABULARY.getMaxTokenType(); type++) {
+      String quoted = QueryGrammarParser.VOCABULARY.getLiteralName(type);
+      if (quoted != null) {
+        types.put(quoted.substring(1, quoted.length() - 1), type);
+      }
+    }
+    // Reserved in PostgreSQL, and part of nothing here. As a name it would be taken for an alias.
+    types.put("into", QueryGrammarParser.UNKNOWN_SYMBOL);
+    return Map.copyOf(types);
+  }
+}

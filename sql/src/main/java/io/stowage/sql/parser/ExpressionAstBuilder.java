@@ -1,0 +1,458 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.type.SortDirection;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.SqlTypeName;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CallContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CaseContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CastContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.CollatedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ColumnContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ComparisonContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ConnectiveContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ConstantContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.DefaultValueContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.DistinctFromContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExistsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExplicitRowContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExpressionsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ExtractContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameBoundContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FrameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.InContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.InfixContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.IntervalContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.LabelContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.LikeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NegationContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedQueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OperandContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OrderByContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OverlayContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ParenthesizedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PlainOperandContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PlainPrimaryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PositionContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PostfixCastContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PrefixContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.PrimaryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QualifiedNameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QuantifiedContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.RowContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ScalarSubqueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SessionValueContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SimilarContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SortItemContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubqueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubscriptContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SubstringContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TestContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TrimContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TypeContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.TypedStringContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.WindowContext;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.ExpressionSyntax.FunctionCall;
+import io.stowage.sql.syntax.ExpressionSyntax.Operation;
+import io.stowage.sql.syntax.OrderByItem;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.syntax.WindowSpecification;
+import io.stowage.sql.syntax.WindowSpecification.FrameBound;
+import io.stowage.sql.syntax.WindowSpecification.FrameClause;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the syntax trees of expressions. Special spellings of a function become plain calls. */
+record ExpressionAstBuilder(
+    AntlrTokenAdapter tokens,
+    SyntaxDepthLimit depth,
+    Function<QueryContext, QueryExpression> queries) {
+  private static final String NO_ARRAYS = "an array outside ANY and ALL";
+  private static final Map<String, String> OPPOSITES =
+      Map.of("=", "<>", "<>", "=", "<", ">=", ">=", "<", ">", "<=", "<=", ">");
+
+  ExpressionSyntax of(ExpressionContext expression) {
+    return expression instanceof PlainOperandContext plain
+        ? of(plain.operand())
+        : depth.below(1, tokens.first(expression), () -> predicate(expression));
+  }
+
+  Optional<ExpressionSyntax> optional(@Nullable ExpressionContext expression) {
+    return Optional.ofNullable(expression).map(this::of);
+  }
+
+  List<ExpressionSyntax> list(@Nullable ExpressionsContext list) {
+    return list == null ? List.of() : all(list.expression());
+  }
+
+  ExpressionSyntax.Row row(RowContext row) {
+    return new ExpressionSyntax.Row(tokens.first(row), list(row.expressions()));
+  }
+
+  List<OrderByItem> orderBy(@Nullable OrderByContext clause) {
+    return clause == null ? List.of() : clause.sortItem().stream().map(this::sortItem).toList();
+  }
+
+  WindowSpecification window(WindowContext window) {
+    return new WindowSpecification(
+        Optional.ofNullable(window.name()).map(tokens::first),
+        list(window.expressions()),
+        orderBy(window.orderBy()),
+        Optional.ofNullable(window.frame()).map(this::frame));
+  }
+
+  List<SqlToken> parts(QualifiedNameContext name) {
+    return Stream.concat(Stream.of(tokens.first(name)), name.label().stream().map(this::label))
+        .toList();
+  }
+
+  SqlToken label(LabelContext label) {
+    SqlToken token = tokens.first(label);
+    if (!token.isName()) {
+      throw token.syntaxError();
+    }
+    return token;
+  }
+
+  private ExpressionSyntax predicate(ExpressionContext expression) {
+    return switch (expression) {
+      case ConnectiveContext connective -> connective(connective);
+      case NegationContext negation -> not(tokens.first(negation), of(negation.expression()));
+      case ComparisonContext comparison -> {
+        SqlToken operator = tokens.first(comparison.comparator());
+        yield new ExpressionSyntax.Comparison(
+            operator, operator.value(), of(comparison.expression(0)), of(comparison.expression(1)));
+      }
+      case DistinctFromContext test ->
+          negatedIf(
+              test.not == null,
+              new ExpressionSyntax.Comparison(
+                  tokens.at(test.operator),
+                  "is not distinct from",
+                  of(test.expression(0)),
+                  of(test.expression(1))));
+      case BetweenContext between ->
+          negatedIf(
+              between.not != null,
+              new ExpressionSyntax.Between(
+                  tokens.at(between.operator),
+                  of(between.expression()),
+                  of(between.operand(0)),
+                  of(between.operand(1)),
+                  between.symmetric != null));
+      case InContext in ->
+          negatedIf(
+              in.not != null,
+              any(tokens.at(in.operator), "=", in.expression(), in.subquery(), in.expressions()));
+      case QuantifiedContext quantified -> quantified(quantified);
+      case LikeContext like -> {
+        SqlToken operator = tokens.at(like.operator);
+        List<ExpressionSyntax> operands =
+            Stream.concat(Stream.of(of(like.expression())), like.operand().stream().map(this::of))
+                .toList();
+        yield negatedIf(like.not != null, new Operation(operator, operator.value(), operands));
+      }
+      case SimilarContext similar ->
+          throw tokens.at(similar.operator).unsupported("SIMILAR TO", "use LIKE or ~");
+      case TestContext test -> test(test);
+      default -> throw tokens.first(expression).syntaxError();
+    };
+  }
+
+  /** A chain such as {@code a OR b OR c} is parsed as a deep tree, and becomes one node. */
+  private ExpressionSyntax connective(ConnectiveContext last) {
+    Deque<ExpressionContext> operands = new ArrayDeque<>();
+    ExpressionContext left = last;
+    while (left instanceof ConnectiveContext link
+        && link.operator.getType() == last.operator.getType()) {
+      operands.push(link.expression(1));
+      left = link.expression(0);
+    }
+    operands.push(left);
+    SqlToken operator = tokens.at(last.operator);
+    return new Operation(operator, operator.value(), all(List.copyOf(operands)));
+  }
+
+  /** {@code x < ALL (...)} is {@code NOT x >= ANY (...)}, also where there are NULLs. */
+  private ExpressionSyntax quantified(QuantifiedContext test) {
+    SqlToken written = tokens.first(test.comparator());
+    boolean all = tokens.at(test.all).is("all");
+    String operator =
+        all ? Objects.requireNonNull(OPPOSITES.get(written.value())) : written.value();
+    return negatedIf(
+        all, any(written, operator, test.expression(), test.subquery(), test.expressions()));
+  }
+
+  private ExpressionSyntax any(
+      SqlToken at,
+      String operator,
+      ExpressionContext left,
+      @Nullable SubqueryContext query,
+      @Nullable ExpressionsContext candidates) {
+    return query == null
+        ? new ExpressionSyntax.AnyOfList(at, operator, of(left), list(candidates))
+        : new ExpressionSyntax.AnyOfQuery(at, operator, of(left), nested(query));
+  }
+
+  private ExpressionSyntax test(TestContext test) {
+    SqlToken at = tokens.at(test.operator);
+    List<ExpressionSyntax> operand = List.of(of(test.expression()));
+    boolean negated = test.not != null || at.is("notnull");
+    SqlToken what = test.test == null ? at : tokens.at(test.test);
+    return what.is("true") || what.is("false")
+        ? negatedIf(negated, new Operation(at, "is " + what.value(), operand))
+        : new Operation(at, negated ? "is not null" : "is null", operand);
+  }
+
+  private ExpressionSyntax of(OperandContext operand) {
+    return depth.below(
+        1,
+        tokens.first(operand),
+        () ->
+            switch (operand) {
+              case PlainPrimaryContext plain -> primary(plain.primary());
+              case InfixContext infix -> infix(infix);
+              case PrefixContext prefix -> prefix(tokens.at(prefix.operator), of(prefix.operand()));
+              case PostfixCastContext cast ->
+                  new ExpressionSyntax.Cast(
+                      tokens.at(cast.operator), of(cast.operand()), type(cast.type()));
+              case CollatedContext collated -> {
+                SqlTypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
+                yield of(collated.operand());
+              }
+              case SubscriptContext subscript ->
+                  throw tokens.at(subscript.bracket).unsupported(NO_ARRAYS);
+              default -> throw tokens.first(operand).syntaxError();
+            });
+  }
+
+  /** A chain of {@code ||} is one node, however long. */
+  private ExpressionSyntax infix(InfixContext last) {
+    SqlToken operator = tokens.at(last.operator);
+    Deque<OperandContext> operands = new ArrayDeque<>(List.of(last.operand(1)));
+    OperandContext left = last.operand(0);
+    while (operator.is("||")
+        && left instanceof InfixContext link
+        && tokens.at(link.operator).is("||")) {
+      operands.push(link.operand(1));
+      left = link.operand(0);
+    }
+    operands.push(left);
+    String function = operator.is("^") ? "power" : operator.value();
+    return new Operation(operator, function, operands.stream().map(this::of).toList());
+  }
+
+  /**
+   * A minus sign before a number becomes part of it. Otherwise the lowest INTEGER and BIGINT could
+   * not be written.
+   */
+  private static ExpressionSyntax prefix(SqlToken operator, ExpressionSyntax operand) {
+    if (operator.is("-")
+        && operand instanceof ExpressionSyntax.Constant(SqlToken number)
+        && number.kind() == SqlToken.Kind.NUMBER
+        && !number.value().startsWith("-")) {
+      return new ExpressionSyntax.Constant(
+          operator.synthetic(SqlToken.Kind.NUMBER, "-" + number.value()));
+    }
+    return new Operation(operator, operator.value(), List.of(operand));
+  }
+
+  private ExpressionSyntax primary(PrimaryContext primary) {
+    SqlToken first = tokens.first(primary);
+    return switch (primary) {
+      case ConstantContext _ -> new ExpressionSyntax.Constant(first);
+      case ColumnContext column -> new ExpressionSyntax.ColumnName(parts(column.qualifiedName()));
+      case CallContext call -> call(call);
+      case ParenthesizedContext parenthesized -> {
+        List<ExpressionSyntax> fields = list(parenthesized.expressions());
+        yield fields.size() == 1 ? fields.getFirst() : new ExpressionSyntax.Row(first, fields);
+      }
+      case ExplicitRowContext row -> row(row.row());
+      case CaseContext choice ->
+          new ExpressionSyntax.Case(
+              first,
+              optional(choice.subject),
+              all(choice.when),
+              all(choice.then),
+              optional(choice.otherwise));
+      case CastContext cast ->
+          new ExpressionSyntax.Cast(first, of(cast.expression()), type(cast.type()));
+      case TypedStringContext typed -> {
+        SqlToken string = tokens.last(typed);
+        yield new ExpressionSyntax.Cast(
+            string, new ExpressionSyntax.Constant(string), type(typed.type()));
+      }
+      case IntervalContext interval ->
+          new ExpressionSyntax.Cast(first, text(first, intervalText(interval)), Optional.empty());
+      case ExistsContext exists -> new ExpressionSyntax.Exists(first, nested(exists.subquery()));
+      case ScalarSubqueryContext scalar -> nested(scalar.subquery());
+      case DefaultValueContext _ -> new ExpressionSyntax.Default(first);
+      case SessionValueContext _ -> FunctionCall.scalar(first, List.of());
+      case ExtractContext extract ->
+          FunctionCall.scalar(
+              first,
+              List.of(
+                  text(first, tokens.first(extract.label()).value()), of(extract.expression())));
+      case PositionContext position ->
+          FunctionCall.scalar(first, List.of(of(position.operand(1)), of(position.operand(0))));
+      case SubstringContext substring -> substring(substring);
+      case OverlayContext overlay ->
+          FunctionCall.scalar(
+              first, concat(list(overlay.expressions()), all(overlay.expression())));
+      case TrimContext trim -> trim(trim);
+      case ArrayContext _ -> throw first.unsupported(NO_ARRAYS);
+      default -> throw first.syntaxError();
+    };
+  }
+
+  private ExpressionSyntax call(CallContext call) {
+    SqlToken name = tokens.last(call.functionName());
+    if (call.sorted != null) {
+      SqlToken order = tokens.first(call.sorted);
+      throw name.value().endsWith("_agg")
+          ? order.unsupported(name.value(), "no aggregate collects its values")
+          : order.unsupported("ORDER BY in an aggregate");
+    }
+    Optional<WindowSpecification> named =
+        Optional.ofNullable(call.name())
+            .map(tokens::first)
+            .map(
+                w ->
+                    new WindowSpecification(
+                        Optional.of(w), List.of(), List.of(), Optional.empty()));
+    return new FunctionCall(
+        name,
+        list(call.expressions()),
+        call.star != null,
+        call.quantifier() != null && tokens.first(call.quantifier()).is("distinct"),
+        Optional.ofNullable(call.sortItem()).map(this::sortItem),
+        optional(call.filter),
+        Optional.ofNullable(call.window()).map(this::window).or(() -> named));
+  }
+
+  private ExpressionSyntax substring(SubstringContext call) {
+    SqlToken name = tokens.first(call);
+    List<ExpressionSyntax> arguments = new ArrayList<>(list(call.expressions()));
+    if (call.from != null || call.count != null) {
+      ExpressionSyntax one =
+          new ExpressionSyntax.Constant(name.synthetic(SqlToken.Kind.NUMBER, "1"));
+      arguments.add(optional(call.from).orElse(one));
+      optional(call.count).ifPresent(arguments::add);
+    }
+    return FunctionCall.scalar(name, List.copyOf(arguments));
+  }
+
+  /** {@code trim(LEADING 'x' FROM s)} is {@code ltrim(s, 'x')}. */
+  private ExpressionSyntax trim(TrimContext call) {
+    String function =
+        switch (call.side == null ? "both" : tokens.at(call.side).value()) {
+          case "leading" -> "ltrim";
+          case "trailing" -> "rtrim";
+          default -> "btrim";
+        };
+    return FunctionCall.scalar(
+        tokens.first(call).synthetic(SqlToken.Kind.WORD, function),
+        concat(list(call.text), list(call.first)));
+  }
+
+  /**
+   * The text of {@code INTERVAL '1.5' DAY}. As in PostgreSQL, a unit after the string drops the
+   * fraction, unless the unit is SECOND.
+   */
+  private String intervalText(IntervalContext interval) {
+    String amount = tokens.at(interval.amount).value();
+    if (interval.timeUnit().isEmpty()) {
+      return amount;
+    }
+    SqlToken unit = tokens.first(interval.timeUnit(0));
+    if (interval.to != null) {
+      throw unit.unsupported("this form of INTERVAL", "write it as in '1 year 2 months 03:00'");
+    }
+    return (unit.value().contains("second") ? amount : amount.replaceFirst("(\\d)\\.\\d*$", "$1"))
+        + " "
+        + unit.value();
+  }
+
+  private Optional<SqlTypeName> type(TypeContext written) {
+    TokenCursor cursor = tokens.cursor(written);
+    Optional<SqlTypeName> type =
+        cursor.accept("interval") ? Optional.empty() : Optional.of(SqlTypeName.parse(cursor));
+    cursor.expectEnd();
+    return type;
+  }
+
+  private OrderByItem sortItem(SortItemContext item) {
+    boolean descending = item.descending != null;
+    boolean nullsFirst = item.nulls == null ? descending : tokens.at(item.nulls).is("first");
+    return new OrderByItem(of(item.expression()), new SortDirection(descending, nullsFirst));
+  }
+
+  private FrameClause frame(FrameContext frame) {
+    SqlToken unit = tokens.at(frame.unit);
+    if (unit.is("groups") || frame.exclude != null) {
+      SqlToken word = unit.is("groups") ? unit : tokens.at(frame.exclude);
+      throw word.unsupported(word + " in a window frame");
+    }
+    List<FrameBound> bounds = frame.frameBound().stream().map(this::bound).toList();
+    return new FrameClause(
+        unit,
+        unit.is("rows") ? WindowFrame.Unit.ROWS : WindowFrame.Unit.RANGE,
+        bounds.getFirst(),
+        bounds.size() == 2 ? bounds.getLast() : FrameBound.CURRENT_ROW);
+  }
+
+  private FrameBound bound(FrameBoundContext bound) {
+    return bound.side == null
+        ? FrameBound.CURRENT_ROW
+        : new FrameBound(
+            tokens.at(bound.side).is("preceding") ? -1 : 1,
+            Optional.ofNullable(bound.operand()).map(this::of));
+  }
+
+  /**
+   * Extra parentheses are left out of a subquery's text, which is used to recognize repeated
+   * subqueries.
+   */
+  private ExpressionSyntax.NestedQuery nested(SubqueryContext subquery) {
+    if (subquery.query().getChildCount() == 1
+        && subquery.query().queryBody() instanceof NestedQueryContext inner) {
+      return nested(inner.subquery());
+    }
+    return new ExpressionSyntax.NestedQuery(queries.apply(subquery.query()), tokens.of(subquery));
+  }
+
+  private List<ExpressionSyntax> all(List<ExpressionContext> expressions) {
+    return expressions.stream().map(this::of).toList();
+  }
+
+  private static ExpressionSyntax text(SqlToken at, String text) {
+    return new ExpressionSyntax.Constant(at.synthetic(SqlToken.Kind.STRING, text));
+  }
+
+  private static ExpressionSyntax negatedIf(boolean negated, ExpressionSyntax test) {
+    return negated ? not(test.token(), test) : test;
+  }
+
+  private static ExpressionSyntax not(SqlToken at, ExpressionSyntax test) {
+    return new Operation(at, "not", List.of(test));
+  }
+
+  private static List<ExpressionSyntax> concat(
+      List<ExpressionSyntax> first, List<ExpressionSyntax> second) {
+    return Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

@@ -1,0 +1,287 @@
+package io.stowage.sql.parser;
+
+import io.stowage.model.plan.JoinKind;
+import io.stowage.sql.lexer.CanonicalTableName;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.AliasContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.AllColumnsContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.DerivedSourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FromItemContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.FunctionSourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.JoinContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.LimitContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NamedSourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NamesContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedQueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.NestedSourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.OneColumnContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QualifiedNameContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryBodyContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.QueryContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SelectContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SelectItemContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SetOperationContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.SourceContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.ValuesContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.WholeTableContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.WithContext;
+import io.stowage.sql.parser.grammar.QueryGrammarParser.WithQueryContext;
+import io.stowage.sql.syntax.ExpressionSyntax;
+import io.stowage.sql.syntax.FromClauseItem;
+import io.stowage.sql.syntax.FromClauseItem.Alias;
+import io.stowage.sql.syntax.FromClauseItem.JoinCriteria;
+import io.stowage.sql.syntax.QueryBody;
+import io.stowage.sql.syntax.QueryBody.SetOperation;
+import io.stowage.sql.syntax.QueryExpression;
+import io.stowage.sql.syntax.QueryExpression.WithQuery;
+import io.stowage.sql.syntax.SelectItem;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/** Builds the syntax tree of a query from its parse tree, and notes the tables that it names. */
+final class QueryAstBuilder {
+  private static final JoinCriteria ALL_PAIRS = new JoinCriteria.Using(List.of());
+
+  private final AntlrTokenAdapter tokens;
+  private final SyntaxDepthLimit depth = new SyntaxDepthLimit();
+  private final ExpressionAstBuilder expressions;
+  private final Set<String> tables = new TreeSet<>();
+  private final List<String> withNames = new ArrayList<>();
+
+  QueryAstBuilder(AntlrTokenAdapter tokens) {
+    this.tokens = tokens;
+    this.expressions = new ExpressionAstBuilder(tokens, depth, this::query);
+  }
+
+  Set<String> tables() {
+    return Collections.unmodifiableSet(tables);
+  }
+
+  QueryExpression query(QueryContext query) {
+    int namesOutside = withNames.size();
+    List<WithQuery> with = query.with() == null ? List.of() : with(query.with());
+    QueryExpression built =
+        new QueryExpression(
+            with,
+            body(query.queryBody()),
+            expressions.orderBy(query.orderBy()),
+            Optional.ofNullable(query.limit()).flatMap(this::limit),
+            Optional.ofNullable(query.offset()).map(offset -> expressions.of(offset.expression())));
+    withNames.subList(namesOutside, withNames.size()).clear();
+    return built.body() instanceof QueryExpression inner ? merged(built, inner) : built;
+  }
+
+  /** In {@code (SELECT a FROM t) ORDER BY b} the parentheses change nothing, as in PostgreSQL. */
+  private static QueryExpression merged(QueryExpression outer, QueryExpression inner) {
+    if ((!outer.with().isEmpty() && !inner.with().isEmpty())
+        || (!outer.orderBy().isEmpty() && !inner.orderBy().isEmpty())
+        || (outer.limit().isPresent() && inner.limit().isPresent())
+        || (outer.offset().isPresent() && inner.offset().isPresent())) {
+      return outer;
+    }
+    return new QueryExpression(
+        outer.with().isEmpty() ? inner.with() : outer.with(),
+        inner.body(),
+        outer.orderBy().isEmpty() ? inner.orderBy() : outer.orderBy(),
+        outer.limit().or(inner::limit),
+        outer.offset().or(inner::offset));
+  }
+
+  private List<WithQuery> with(WithContext with) {
+    if (with.recursive != null) {
+      throw tokens.at(with.recursive).unsupported("WITH RECURSIVE");
+    }
+    List<WithQuery> queries = new ArrayList<>();
+    for (WithQueryContext item : with.withQuery()) {
+      SqlToken name = tokens.first(item);
+      queries.add(new WithQuery(name, names(item.names()), query(item.subquery().query())));
+      withNames.add(name.value());
+    }
+    return List.copyOf(queries);
+  }
+
+  private Optional<ExpressionSyntax> limit(LimitContext limit) {
+    if (limit.ties != null) {
+      throw tokens.at(limit.ties).unsupported("WITH TIES", "filter on rank() instead");
+    }
+    return limit.fetch != null && limit.expression() == null
+        ? Optional.of(
+            new ExpressionSyntax.Constant(tokens.first(limit).synthetic(SqlToken.Kind.NUMBER, "1")))
+        : expressions.optional(limit.expression());
+  }
+
+  private QueryBody body(QueryBodyContext body) {
+    SqlToken first = tokens.first(body);
+    return depth.below(
+        1,
+        first,
+        () ->
+            switch (body) {
+              case SelectContext select -> select(select);
+              case ValuesContext values ->
+                  new QueryBody.ValuesList(
+                      first, values.row().stream().map(expressions::row).toList());
+              case WholeTableContext table ->
+                  QueryBody.Select.all(first, Optional.of(named(table.qualifiedName(), null)));
+              case NestedQueryContext nested -> {
+                QueryExpression query = query(nested.subquery().query());
+                yield query.isBare() ? query.body() : query;
+              }
+              case SetOperationContext operation -> setOperation(operation);
+              default -> throw first.syntaxError();
+            });
+  }
+
+  private QueryBody setOperation(SetOperationContext last) {
+    SetOperation.Kind kind = kind(last);
+    Deque<QueryBodyContext> inputs = new ArrayDeque<>();
+    SetOperationContext link = last;
+    inputs.push(link.queryBody(1));
+    while (kind == SetOperation.Kind.UNION
+        && link.queryBody(0) instanceof SetOperationContext earlier
+        && kind(earlier) == kind
+        && keepsRepeats(earlier) == keepsRepeats(last)) {
+      link = earlier;
+      inputs.push(link.queryBody(1));
+    }
+    inputs.push(link.queryBody(0));
+    return new SetOperation(kind, keepsRepeats(last), inputs.stream().map(this::body).toList());
+  }
+
+  private SetOperation.Kind kind(SetOperationContext operation) {
+    return SetOperation.Kind.valueOf(
+        tokens.at(operation.operator).value().toUpperCase(Locale.ROOT));
+  }
+
+  private boolean keepsRepeats(SetOperationContext operation) {
+    return operation.quantifier() != null && tokens.first(operation.quantifier()).is("all");
+  }
+
+  private QueryBody select(SelectContext select) {
+    return new QueryBody.Select(
+        tokens.first(select),
+        select.distinct != null && select.on == null,
+        select.on == null ? List.of() : expressions.row(select.on).fields(),
+        select.selectItem().stream().map(this::item).toList(),
+        from(select.fromItem()),
+        expressions.optional(select.where),
+        Optional.ofNullable(select.groupBy())
+            .map(
+                clause ->
+                    new GroupByAstBuilder(tokens, expressions).build(clause, select.selectItem())),
+        expressions.optional(select.having),
+        select.namedWindow().stream()
+            .map(w -> new QueryBody.NamedWindow(tokens.first(w), expressions.window(w.window())))
+            .toList());
+  }
+
+  private SelectItem item(SelectItemContext item) {
+    if (item instanceof OneColumnContext one) {
+      return new SelectItem.OneColumn(
+          expressions.of(one.expression()),
+          Optional.ofNullable(one.label())
+              .map(expressions::label)
+              .or(() -> Optional.ofNullable(one.name()).map(tokens::first)));
+    }
+    QualifiedNameContext qualifier = ((AllColumnsContext) item).qualifiedName();
+    return new SelectItem.AllColumns(
+        tokens.first(item), qualifier == null ? List.of() : expressions.parts(qualifier));
+  }
+
+  private Optional<FromClauseItem> from(List<FromItemContext> items) {
+    Optional<FromClauseItem> product = Optional.empty();
+    for (FromItemContext item : items) {
+      SqlToken at = tokens.first(item);
+      FromClauseItem next = depth.below(items.size(), at, () -> fromItem(item));
+      product =
+          Optional.of(
+              product.isEmpty()
+                  ? next
+                  : new FromClauseItem.JoinedTable(
+                      at, JoinKind.INNER, product.get(), next, ALL_PAIRS));
+    }
+    return product;
+  }
+
+  private FromClauseItem fromItem(FromItemContext item) {
+    List<JoinContext> joins = item.join();
+    return depth.below(
+        joins.size(),
+        tokens.first(item),
+        () -> {
+          FromClauseItem joined = source(item.source());
+          for (JoinContext join : joins) {
+            joined = join(joined, join);
+          }
+          return joined;
+        });
+  }
+
+  private FromClauseItem join(FromClauseItem left, JoinContext join) {
+    JoinKind kind =
+        join.joinKind() == null
+            ? JoinKind.INNER
+            : JoinKind.valueOf(tokens.first(join.joinKind()).value().toUpperCase(Locale.ROOT));
+    FromClauseItem right =
+        join.source() != null ? source(join.source()) : fromItem(join.fromItem());
+    JoinCriteria criteria;
+    if (join.expression() != null) {
+      criteria = new JoinCriteria.On(expressions.of(join.expression()));
+    } else {
+      criteria =
+          join.natural != null
+              ? new JoinCriteria.Natural()
+              : new JoinCriteria.Using(names(join.names()));
+    }
+    return new FromClauseItem.JoinedTable(tokens.first(join), kind, left, right, criteria);
+  }
+
+  private FromClauseItem source(SourceContext source) {
+    return switch (source) {
+      case NamedSourceContext table -> named(table.qualifiedName(), table.alias());
+      case DerivedSourceContext derived ->
+          new FromClauseItem.DerivedTable(
+              query(derived.subquery().query()), derived.lateral != null, alias(derived.alias()));
+      case FunctionSourceContext call ->
+          new FromClauseItem.TableFunction(
+              tokens.last(call.functionName()),
+              expressions.list(call.expressions()),
+              alias(call.alias()));
+      case NestedSourceContext nested -> {
+        FromClauseItem join = fromItem(nested.fromItem());
+        yield alias(nested.alias())
+            .<FromClauseItem>map(a -> new FromClauseItem.AliasedJoin(join, a))
+            .orElse(join);
+      }
+      default -> throw tokens.first(source).syntaxError();
+    };
+  }
+
+  private FromClauseItem named(QualifiedNameContext written, @Nullable AliasContext alias) {
+    List<SqlToken> name = expressions.parts(written);
+    if (name.size() > 1 || !withNames.contains(name.getFirst().value())) {
+      tables.add(CanonicalTableName.of(name.stream().map(SqlToken::value).toList()));
+    }
+    return new FromClauseItem.NamedTable(name, alias(alias));
+  }
+
+  private Optional<Alias> alias(@Nullable AliasContext alias) {
+    if (alias == null) {
+      return Optional.empty();
+    }
+    SqlToken name = alias.label() == null ? tokens.first(alias) : expressions.label(alias.label());
+    return Optional.of(new Alias(name, names(alias.names())));
+  }
+
+  private List<SqlToken> names(@Nullable NamesContext names) {
+    return names == null ? List.of() : names.name().stream().map(tokens::first).toList();
+  }
+}

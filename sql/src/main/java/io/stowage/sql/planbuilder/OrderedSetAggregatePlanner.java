@@ -1,0 +1,165 @@
+package io.stowage.sql.planbuilder;
+
+import static io.stowage.sql.typing.BoundExpression.whole;
+import static io.stowage.sql.typing.ScalarFunctionResolver.call;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.SortDirection;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Plans percentiles and the mode. A window function numbers each group's values in order, and a
+ * filtered aggregate then picks the values with the right numbers. So no group has to fit in
+ * memory.
+ */
+public final class OrderedSetAggregatePlanner {
+  private static final BoundExpression DESCENDING = BoundExpression.Untyped.of(Optional.of("desc"));
+
+  private final GroupByPlanner grouping;
+  private final LogicalPlanBuilder input;
+  private final SortKey order;
+  private final BoundExpression value;
+
+  private OrderedSetAggregatePlanner(GroupByPlanner grouping, Expr value, boolean descending) {
+    this.grouping = grouping;
+    this.input = grouping.input();
+    this.order = new SortKey(input.column(value), new SortDirection(descending, false));
+    this.value = BoundExpression.of(order.column());
+  }
+
+  /** The last arguments of {@link #apply}, for WITHIN GROUP (ORDER BY value). */
+  public static List<BoundExpression> sortedBy(BoundExpression value, SortDirection direction) {
+    return direction.descending() ? List.of(value, DESCENDING) : List.of(value);
+  }
+
+  /**
+   * The arguments are the fraction if there is one, the value, and a direction if one was given.
+   */
+  public static BoundExpression apply(
+      String name,
+      List<BoundExpression> arguments,
+      Optional<Expr> filter,
+      GroupByPlanner grouping) {
+    int position = name.startsWith("percentile") ? 1 : 0;
+    if (arguments.size() <= position
+        || arguments.size() > position + 2
+        || (arguments.size() == position + 2
+            && !(arguments.getLast() instanceof BoundExpression.Untyped))) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FUNCTION, name + " needs WITHIN GROUP (ORDER BY one value)");
+    }
+    boolean descending = arguments.getLast().equals(DESCENDING);
+    BoundExpression fraction =
+        position == 1
+            ? fraction(arguments.getFirst())
+            : BoundExpression.of(LiteralTyping.real(0.5));
+    Function<Expr, OrderedSetAggregatePlanner> over =
+        value ->
+            new OrderedSetAggregatePlanner(
+                grouping,
+                filter.map(f -> ConditionalFunctions.when(f, value)).orElse(value),
+                descending);
+    BoundExpression sorted = arguments.get(position);
+    return switch (name) {
+      case "mode" ->
+          IntervalArithmetic.unified(
+              List.of(sorted), values -> over.apply(values.getFirst()).mode());
+      case "percentile_disc" ->
+          IntervalArithmetic.unified(
+              List.of(sorted), values -> over.apply(values.getFirst()).discrete(fraction));
+      default ->
+          sorted instanceof BoundExpression.Interval
+              ? IntervalArithmetic.unified(
+                  List.of(sorted),
+                  values ->
+                      TypeCoercion.to(
+                          over.apply(values.getFirst()).continuous(fraction), DataType.BIGINT))
+              : BoundExpression.of(over.apply(call("+", sorted).value()).continuous(fraction));
+    };
+  }
+
+  private static BoundExpression fraction(BoundExpression written) {
+    String what = "a percentile's fraction";
+    BoundExpression fraction =
+        BoundExpression.of(
+            LiteralTyping.require(
+                TypeCoercion.assign(written, new Field(what, DataType.DOUBLE)), what));
+    if (ScalarFunctionResolver.holds("<", fraction, whole(0))
+        || ScalarFunctionResolver.holds(">", fraction, whole(1))) {
+      throw new StowageException(
+          SqlState.NUMERIC_VALUE_OUT_OF_RANGE, what + " must be from 0 to 1");
+    }
+    return fraction;
+  }
+
+  private Expr discrete(BoundExpression fraction) {
+    BoundExpression position = call("ceil", call("*", fraction, count(grouping.onlySet())));
+    return at(
+            number(List.of(order)), call("case", call("=", position, whole(0)), whole(1), position))
+        .value();
+  }
+
+  private Expr continuous(BoundExpression fraction) {
+    BoundExpression position = call("*", fraction, call("-", count(grouping.onlySet()), whole(1)));
+    BoundExpression index = call("-", number(List.of(order)), whole(1));
+    BoundExpression lower =
+        BoundExpression.of(TypeCoercion.to(at(index, call("floor", position)), DataType.DOUBLE));
+    BoundExpression upper =
+        BoundExpression.of(TypeCoercion.to(at(index, call("ceil", position)), DataType.DOUBLE));
+    BoundExpression share =
+        BoundExpression.of(
+            grouping.accumulator().min(call("-", position, call("floor", position)).value()));
+    return call(
+            "case",
+            call("=", share, whole(0)),
+            lower,
+            call("+", lower, call("*", share, call("-", upper, lower))))
+        .value();
+  }
+
+  private Expr mode() {
+    BoundExpression repeats =
+        count(Stream.concat(grouping.onlySet().stream(), Stream.of(order.column())).toList());
+    SortKey mostFirst = new SortKey(input.column(repeats.value()), SortDirection.DESC);
+    return at(number(List.of(mostFirst, order)), whole(1)).value();
+  }
+
+  private BoundExpression at(BoundExpression number, BoundExpression wanted) {
+    return BoundExpression.of(
+        grouping
+            .accumulator(false, Optional.of(call("=", number, wanted).value()))
+            .min(order.column()));
+  }
+
+  private BoundExpression number(List<SortKey> by) {
+    return window(grouping.onlySet(), by, "row_number", List.of());
+  }
+
+  private BoundExpression count(List<Column> keys) {
+    return window(keys, List.of(), "count", List.of(value));
+  }
+
+  private BoundExpression window(
+      List<Column> keys, List<SortKey> by, String function, List<BoundExpression> arguments) {
+    WindowPlanner window = new WindowPlanner(input, keys, by);
+    BoundExpression result = window.call(function, arguments, WindowFrame.WHOLE);
+    window.finish();
+    return result;
+  }
+}

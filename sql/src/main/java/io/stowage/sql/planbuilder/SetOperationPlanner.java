@@ -1,0 +1,107 @@
+package io.stowage.sql.planbuilder;
+
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.expr.WindowCall;
+import io.stowage.model.expr.WindowFrame;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Window;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Plans UNION, INTERSECT and EXCEPT as a UNION ALL followed by one aggregation or window, so that
+ * each costs a single exchange.
+ */
+public record SetOperationPlanner(ColumnIdAllocator ids) {
+  public RelationPlan union(List<RelationPlan> inputs, boolean all) {
+    LogicalPlan plan = unionAll(inputs);
+    return RelationPlan.of(
+        all ? plan : LogicalPlan.of(Aggregate.of(plan.columns(), List.of()), plan));
+  }
+
+  /** Plans INTERSECT if {@code wanted} is true, and otherwise EXCEPT. */
+  public RelationPlan intersectOrExcept(
+      RelationPlan left, RelationPlan right, boolean wanted, boolean all) {
+    LogicalPlan tagged =
+        unionAll(List.of(tagged(left, Literal.FALSE), tagged(right, Literal.TRUE)));
+    List<Column> keys = tagged.columns().subList(0, left.fields().size());
+    Column isRight = tagged.columns().getLast();
+    LogicalPlanBuilder plan = new LogicalPlanBuilder(ids, tagged);
+    List<Expr> conditions =
+        all ? matchDuplicates(plan, keys, isRight, wanted) : group(plan, keys, isRight, wanted);
+    return plan.filter(conditions).select(keys.stream().map(BoundExpression::of).toList());
+  }
+
+  private static List<Expr> group(
+      LogicalPlanBuilder plan, List<Column> keys, Column isRight, boolean wanted) {
+    GroupByPlanner grouping = new GroupByPlanner(plan, List.copyOf(keys));
+    Expr onRight = grouping.accumulator().max(isRight);
+    List<Expr> conditions =
+        wanted
+            ? List.of(onRight, ConditionalFunctions.not(grouping.accumulator().min(isRight)))
+            : List.of(ConditionalFunctions.not(onRight));
+    grouping.finish();
+    return conditions;
+  }
+
+  /**
+   * For INTERSECT ALL and EXCEPT ALL. The n-th copy of a left row has a match if the right side has
+   * at least n copies.
+   */
+  private List<Expr> matchDuplicates(
+      LogicalPlanBuilder plan, List<Column> keys, Column isRight, boolean wanted) {
+    Column number = ids.fresh("row_number", DataType.BIGINT);
+    Column partners = ids.fresh("partners", DataType.BIGINT);
+    List<WindowCall> calls =
+        List.of(
+            new WindowCall.Ranking(number, WindowCall.Ranking.Kind.ROW_NUMBER),
+            new WindowCall.FramedAggregate(
+                new AggregateCall(
+                    partners, AggregateFunction.COUNT, Optional.empty(), Optional.of(isRight)),
+                WindowFrame.WHOLE));
+    plan.add(new Window(keys, List.of(SortKey.ascending(isRight)), calls, Optional.empty()));
+    ScalarFunction test = wanted ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER;
+    return List.of(
+        ConditionalFunctions.not(isRight), FunctionCall.predicate(test, number, partners));
+  }
+
+  private static RelationPlan tagged(RelationPlan side, Literal tag) {
+    return new RelationPlan(
+        side.plan(),
+        Stream.concat(side.fields().stream(), Stream.of(BoundExpression.of(tag))).toList());
+  }
+
+  private LogicalPlan unionAll(List<RelationPlan> inputs) {
+    List<LogicalPlanBuilder> plans =
+        inputs.stream().map(input -> new LogicalPlanBuilder(ids, input.plan())).toList();
+    List<List<Column>> sources = inputs.stream().<List<Column>>map(_ -> new ArrayList<>()).toList();
+    for (int field = 0; field < inputs.getFirst().fields().size(); field++) {
+      int position = field;
+      List<Expr> values =
+          TypeCoercion.unify(inputs.stream().map(input -> input.fields().get(position)).toList());
+      for (int i = 0; i < inputs.size(); i++) {
+        sources.get(i).add(plans.get(i).column(values.get(i)));
+      }
+    }
+    UnionAll union =
+        new UnionAll(
+            sources.getFirst().stream().map(ids::like).toList(),
+            sources.stream().map(List::copyOf).toList());
+    return new LogicalPlan(union, plans.stream().map(LogicalPlanBuilder::build).toList());
+  }
+}

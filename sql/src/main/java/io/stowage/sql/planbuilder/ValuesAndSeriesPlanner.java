@@ -1,0 +1,174 @@
+package io.stowage.sql.planbuilder;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Values;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.IntervalArithmetic;
+import io.stowage.sql.typing.LiteralTyping;
+import io.stowage.sql.typing.ScalarFunctionResolver;
+import io.stowage.sql.typing.TypeCoercion;
+import java.math.BigInteger;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+
+/** Plans the relations that are written out in a query's text: VALUES and generate_series. */
+public record ValuesAndSeriesPlanner(ColumnIdAllocator ids) {
+  private static final String BOUND = "a bound of generate_series";
+  private static final int MAX_MONTHS = 1_000_000;
+
+  public RelationPlan values(List<List<BoundExpression>> rows) {
+    List<List<Expr>> columns =
+        IntStream.range(0, rows.getFirst().size())
+            .mapToObj(i -> TypeCoercion.unify(rows.stream().map(row -> row.get(i)).toList()))
+            .toList();
+    if (!columns.stream().flatMap(List::stream).allMatch(Literal.class::isInstance)) {
+      return new SetOperationPlanner(ids)
+          .union(
+              rows.stream().map(row -> new RelationPlan(LogicalPlanBuilder.oneRow(), row)).toList(),
+              true);
+    }
+    List<Column> names =
+        IntStream.range(0, columns.size())
+            .mapToObj(i -> ids.fresh("column" + (i + 1), columns.get(i).getFirst().type()))
+            .toList();
+    List<List<Value>> values =
+        IntStream.range(0, rows.size())
+            .mapToObj(
+                row -> columns.stream().map(column -> ((Literal) column.get(row)).value()).toList())
+            .toList();
+    return RelationPlan.of(LogicalPlan.of(new Values(names, values)));
+  }
+
+  public RelationPlan series(String name, List<BoundExpression> arguments) {
+    if (arguments.size() == 3 && arguments.stream().anyMatch(ValuesAndSeriesPlanner::isTime)) {
+      return times(name, arguments);
+    }
+    if (arguments.size() < 2
+        || arguments.size() > 3
+        || !arguments.stream().allMatch(ValuesAndSeriesPlanner::isExact)) {
+      throw new StowageException(
+          SqlState.UNDEFINED_FUNCTION,
+          "generate_series takes two or three integers or DECIMALs, or two TIMESTAMPs and an INTERVAL");
+    }
+    if (arguments.stream().anyMatch(a -> a.is(DataType.Kind.DECIMAL))) {
+      return decimals(name, arguments);
+    }
+    List<OptionalLong> bounds = arguments.stream().map(a -> LiteralTyping.whole(a, BOUND)).toList();
+    boolean narrow = arguments.stream().allMatch(a -> !a.is(DataType.Kind.BIGINT));
+    Column column = ids.fresh(name, narrow ? DataType.INTEGER : DataType.BIGINT);
+    OptionalLong step = bounds.size() == 3 ? bounds.getLast() : OptionalLong.of(1);
+    long count = count(bounds.getFirst(), bounds.get(1), step);
+    return RelationPlan.of(
+        LogicalPlan.of(
+            new GenerateSeries(column, bounds.getFirst().orElse(0), step.orElse(1), count)));
+  }
+
+  private RelationPlan times(String name, List<BoundExpression> arguments) {
+    Field bound = new Field(BOUND, DataType.TIMESTAMP);
+    BoundExpression first = BoundExpression.of(TypeCoercion.assign(arguments.getFirst(), bound));
+    BoundExpression last = BoundExpression.of(TypeCoercion.assign(arguments.get(1), bound));
+    BoundExpression.Interval step = IntervalArithmetic.require(arguments.getLast());
+    OptionalLong stride =
+        LiteralTyping.whole(
+            BoundExpression.of(IntervalArithmetic.length(step)), "the step of generate_series");
+    BoundExpression distance =
+        BoundExpression.of(
+            IntervalArithmetic.length(ScalarFunctionResolver.call("-", last, first)));
+    long count = count(OptionalLong.of(0), LiteralTyping.whole(distance, bound.name()), stride);
+    if (step.hasMonths() && count > 0) {
+      return calendar(name, first, last, step, stride.orElse(0) > 0 ? "<=" : ">=");
+    }
+    return steps(name, first, step, count);
+  }
+
+  private RelationPlan decimals(String name, List<BoundExpression> arguments) {
+    List<BoundExpression> terms =
+        TypeCoercion.unify(arguments).stream().map(BoundExpression::of).toList();
+    BoundExpression step = terms.size() == 3 ? terms.getLast() : BoundExpression.whole(1);
+    BoundExpression unit =
+        BoundExpression.of(LiteralTyping.number("1e" + terms.getFirst().value().type().scale()));
+    Function<BoundExpression, OptionalLong> inUnits =
+        term -> LiteralTyping.whole(ScalarFunctionResolver.call("*", term, unit), BOUND);
+    long count =
+        count(inUnits.apply(terms.getFirst()), inUnits.apply(terms.get(1)), inUnits.apply(step));
+    return steps(name, terms.getFirst(), step, count);
+  }
+
+  private RelationPlan steps(String name, BoundExpression first, BoundExpression step, long count) {
+    Column index = ids.fresh("index", DataType.BIGINT);
+    LogicalPlanBuilder plan =
+        new LogicalPlanBuilder(ids, LogicalPlan.of(new GenerateSeries(index, 0, 1, count)));
+    BoundExpression value =
+        ScalarFunctionResolver.call(
+            "+", first, ScalarFunctionResolver.call("*", BoundExpression.of(index), step));
+    return plan.select(List.of(BoundExpression.of(plan.column(value.value(), name))));
+  }
+
+  /**
+   * Lists a series whose step has months. Months differ in length and each value is computed from
+   * the one before it, so the Series operator cannot produce these.
+   */
+  private RelationPlan calendar(
+      String name,
+      BoundExpression first,
+      BoundExpression last,
+      BoundExpression.Interval step,
+      String within) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (BoundExpression time = first;
+        ScalarFunctionResolver.holds(within, time, last);
+        time = ScalarFunctionResolver.call("+", time, step)) {
+      if (rows.size() == MAX_MONTHS) {
+        throw new StowageException(
+            SqlState.PROGRAM_LIMIT_EXCEEDED, "a series of months is too long");
+      }
+      rows.add(List.of(LiteralTyping.require(time.value(), name).value()));
+    }
+    return RelationPlan.of(
+        LogicalPlan.of(new Values(List.of(ids.fresh(name, DataType.TIMESTAMP)), rows)));
+  }
+
+  private static boolean isExact(BoundExpression term) {
+    return term instanceof BoundExpression.Untyped
+        || term.is(DataType.Kind.DECIMAL)
+        || (term instanceof BoundExpression.Typed(Expr expr) && expr.type().isInteger());
+  }
+
+  private static boolean isTime(BoundExpression term) {
+    return term instanceof BoundExpression.Interval
+        || term.is(DataType.Kind.DATE)
+        || term.is(DataType.Kind.TIMESTAMP);
+  }
+
+  private static long count(OptionalLong first, OptionalLong last, OptionalLong step) {
+    if (first.isEmpty() || last.isEmpty() || step.isEmpty()) {
+      return 0;
+    }
+    if (step.getAsLong() == 0) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, "the step of generate_series must not be zero");
+    }
+    BigInteger stride = BigInteger.valueOf(step.getAsLong());
+    BigInteger count =
+        BigInteger.valueOf(last.getAsLong())
+            .subtract(BigInteger.valueOf(first.getAsLong()))
+            .add(stride)
+            .divide(stride);
+    if (count.signum() > 0 && count.bitLength() >= Long.SIZE) {
+      throw new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the series has too many rows");
+    }
+    return count.max(BigInteger.ZERO).longValue();
+  }
+}

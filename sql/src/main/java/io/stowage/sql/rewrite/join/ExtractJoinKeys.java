@@ -1,0 +1,163 @@
+package io.stowage.sql.rewrite.join;
+
+import static io.stowage.model.expr.ScalarFunction.CASE;
+import static io.stowage.model.expr.ScalarFunction.CAST;
+import static io.stowage.model.expr.ScalarFunction.EQUAL;
+import static io.stowage.model.expr.ScalarFunction.NOT_DISTINCT;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.JoinKind;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.Project.Assignment;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.rewrite.draft.DraftPlan;
+import io.stowage.sql.rewrite.draft.UnusedColumnIds;
+import io.stowage.sql.rewrite.scalar.ColumnIdSet;
+import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Turns equalities between a join's inputs into join keys. Expressions in them are computed below
+ * the join.
+ *
+ * <p>A key is computed for every row of its input. So an equality that can raise an error, such as
+ * {@code a.id = CAST(b.ref AS BIGINT)}, becomes a key only if the join would otherwise have none,
+ * and only if it is the join's first condition.
+ */
+public final class ExtractJoinKeys {
+  private final UnusedColumnIds fresh;
+
+  public ExtractJoinKeys(UnusedColumnIds fresh) {
+    this.fresh = fresh;
+  }
+
+  public DraftPlan apply(DraftPlan node) {
+    if (node.operator() instanceof Join join) {
+      return fromResidual(join, node);
+    }
+    if (node.operator() instanceof Filter filter) {
+      List<Expr> conjuncts = filter.condition().conjuncts();
+      return intoCrossJoin(conjuncts.getFirst(), node.input())
+          .map(keyed -> apply(keyed.filtered(conjuncts.subList(1, conjuncts.size()))))
+          .orElse(node);
+    }
+    return node;
+  }
+
+  private DraftPlan fromResidual(Join join, DraftPlan node) {
+    List<Expr> conjuncts = join.residual().conjuncts();
+    List<Equality> equalities = new ArrayList<>();
+    List<Expr> residual = new ArrayList<>();
+    for (Expr conjunct : conjuncts) {
+      Equality.between(node, conjunct)
+          .filter(_ -> RuntimeErrorRisk.of(conjunct) != RuntimeErrorRisk.ERROR)
+          .ifPresentOrElse(equalities::add, () -> residual.add(conjunct));
+    }
+    if (equalities.isEmpty() && !conjuncts.isEmpty()) {
+      Equality.between(node, conjuncts.getFirst()).ifPresent(equalities::add);
+      residual.subList(0, equalities.size()).clear();
+    }
+    return equalities.isEmpty() ? node : keyed(join.kind(), equalities, Expr.and(residual), node);
+  }
+
+  private Optional<DraftPlan> intoCrossJoin(Expr conjunct, DraftPlan node) {
+    if (!(node.operator() instanceof Join join) || join.kind() != JoinKind.INNER) {
+      return Optional.empty();
+    }
+    Optional<JoinSide> side = node.sideWith(List.of(conjunct));
+    if (side.isPresent()) {
+      return intoCrossJoin(conjunct, node.input(side.get()))
+          .map(keyed -> node.withInput(side.get(), keyed));
+    }
+    return Equality.between(node, conjunct)
+        .filter(_ -> join.keys().isEmpty() && join.residual().equals(Literal.TRUE))
+        .map(equality -> keyed(JoinKind.INNER, List.of(equality), Literal.TRUE, node));
+  }
+
+  private DraftPlan keyed(JoinKind kind, List<Equality> equalities, Expr residual, DraftPlan node) {
+    List<Assignment> left = new ArrayList<>();
+    List<Assignment> right = new ArrayList<>();
+    List<Join.Key> keys = new ArrayList<>();
+    for (Equality equality : equalities) {
+      int scale = Math.max(equality.left().type().scale(), equality.right().type().scale());
+      keys.add(
+          new Join.Key(
+              columnFor(
+                  rescaled(guarded(equality.left(), residual, node.input(JoinSide.LEFT)), scale),
+                  left),
+              columnFor(
+                  rescaled(guarded(equality.right(), residual, node.input(JoinSide.RIGHT)), scale),
+                  right),
+              equality.nullSafe()));
+    }
+    List<DraftPlan> inputs =
+        List.of(
+            node.input(JoinSide.LEFT).extended(left), node.input(JoinSide.RIGHT).extended(right));
+    return DraftPlan.join(kind, keys, residual, inputs);
+  }
+
+  /**
+   * An outer join cannot drop the rows that fail a condition on their own side. They match nothing,
+   * so a key that can fail is not computed for them.
+   */
+  private static Expr guarded(Expr key, Expr residual, DraftPlan input) {
+    List<Expr> guards =
+        residual.conjuncts().stream()
+            .filter(
+                conjunct ->
+                    input.visible().covers(conjunct)
+                        && RuntimeErrorRisk.of(conjunct) == RuntimeErrorRisk.NONE)
+            .toList();
+    return guards.isEmpty() || RuntimeErrorRisk.of(key) == RuntimeErrorRisk.NONE
+        ? key
+        : FunctionCall.of(CASE, key.type(), Expr.and(guards), key, Literal.nullOf(key.type()));
+  }
+
+  private Column columnFor(Expr value, List<Assignment> computed) {
+    if (value instanceof Column column) {
+      return column;
+    }
+    computed.add(new Assignment(fresh.next("key", value.type()), value));
+    return computed.getLast().column();
+  }
+
+  /**
+   * Equal DECIMALs have equal hashes only if they have the same scale, so both keys get the larger
+   * one.
+   */
+  private static Expr rescaled(Expr value, int scale) {
+    DataType type = value.type();
+    int precision = Math.min(DataType.MAX_PRECISION, type.precision() + scale - type.scale());
+    return type.scale() == scale
+        ? value
+        : FunctionCall.of(CAST, DataType.decimal(precision, scale), value);
+  }
+
+  private record Equality(Expr left, Expr right, boolean nullSafe) {
+    static Optional<Equality> between(DraftPlan join, Expr conjunct) {
+      if (conjunct instanceof FunctionCall call
+          && (call.function() == EQUAL || call.function() == NOT_DISTINCT)) {
+        for (JoinSide first : JoinSide.values()) {
+          List<Expr> sides = first.pair(call.argument(0), call.argument(1));
+          if (isFrom(join, JoinSide.LEFT, sides) && isFrom(join, JoinSide.RIGHT, sides)) {
+            return Optional.of(
+                new Equality(sides.getFirst(), sides.getLast(), call.function() == NOT_DISTINCT));
+          }
+        }
+      }
+      return Optional.empty();
+    }
+
+    private static boolean isFrom(DraftPlan join, JoinSide side, List<Expr> sides) {
+      ColumnIdSet visible = join.input(side).visible();
+      return visible.covers(side.of(sides)) && visible.touches(side.of(sides));
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package io.stowage.sql.rewrite.scalar;
+
+import static io.stowage.model.expr.ScalarFunction.CAST;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.type.DataType;
+
+/** Recognizes the casts that lose no information, and so also keep the order of values. */
+final class LosslessCasts {
+  private LosslessCasts() {}
+
+  static boolean isLossless(DataType from, DataType to) {
+    return switch (to.kind()) {
+      case SMALLINT, INTEGER, BIGINT -> from.isInteger() && from.width() <= to.width();
+      case DECIMAL ->
+          isExact(from) && from.scale() <= to.scale() && wholeDigits(from) <= wholeDigits(to);
+      case DOUBLE -> from.equals(DataType.SMALLINT) || from.equals(DataType.INTEGER);
+      case TIMESTAMP -> from.equals(DataType.DATE);
+      case BOOLEAN, TEXT, DATE, BYTES -> false;
+    };
+  }
+
+  static boolean isExact(DataType type) {
+    return type.isInteger() || type.kind() == DataType.Kind.DECIMAL;
+  }
+
+  /** What is left of an expression without the lossless casts around it. */
+  static Expr unwrap(Expr expr) {
+    return expr instanceof FunctionCall call
+            && call.function() == CAST
+            && isLossless(call.argument(0).type(), call.type())
+        ? unwrap(call.argument(0))
+        : expr;
+  }
+
+  private static int wholeDigits(DataType type) {
+    if (!type.isInteger()) {
+      return type.precision() - type.scale();
+    }
+    return Long.toString(Long.MAX_VALUE >> (Long.SIZE - type.width() * Byte.SIZE)).length();
+  }
+}

@@ -1,0 +1,242 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.Privilege;
+import io.stowage.model.access.ScramVerifier;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.error.SqlState;
+import io.stowage.sql.lexer.MaskedPassword;
+import io.stowage.sql.lexer.PasswordHashing;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Parses the access commands: CREATE, ALTER and DROP USER, GRANT, REVOKE and CANCEL JOB. */
+final class AccessCommandParser {
+  private static final int MAX_NAME_CHARS = 63;
+  private static final int MAX_PASSWORD_CHARS = 1024;
+
+  private static final List<String> UNITS = List.of("", "kb", "mb", "gb", "tb");
+  private static final Pattern AMOUNT = Pattern.compile("(\\d{1,18}) *(|[kmgt]b)");
+
+  private final TokenCursor tokens;
+  private final SqlToken verb;
+  private String text;
+  private Optional<MaskedPassword> masked = Optional.empty();
+
+  /**
+   * The first word of the statement, {@code verb}, has been consumed already. {@code text} starts
+   * with it.
+   */
+  AccessCommandParser(TokenCursor tokens, SqlToken verb, String text) {
+    this.tokens = tokens;
+    this.verb = verb;
+    this.text = text;
+  }
+
+  /** The rest of the statement, if it is one of these. */
+  Optional<SqlStatement> statement() {
+    AccessCommand command =
+        switch (verb.value()) {
+          case "create" -> acceptUser() ? createUser() : null;
+          case "alter" -> acceptUser() ? alterUser(user()) : null;
+          case "drop" -> acceptUser() ? dropUser() : null;
+          case "grant" -> new AccessCommand.GrantPrivileges(privileges("to"));
+          case "revoke" -> new AccessCommand.RevokePrivileges(privileges("from"));
+          case "cancel" -> cancelJob();
+          default -> null;
+        };
+    return Optional.ofNullable(command)
+        .map(known -> new SqlStatement.Administer(text, known, masked));
+  }
+
+  private boolean acceptUser() {
+    return tokens.accept("user") || tokens.accept("role");
+  }
+
+  private AccessCommand createUser() {
+    AccessCommand.AlterUser given = options(user());
+    return new AccessCommand.CreateUser(
+        given.name(), given.password(), given.superuser().orElse(false), given.limits());
+  }
+
+  private AccessCommand dropUser() {
+    boolean ifExists = tokens.accept("if", "exists");
+    return new AccessCommand.DropUser(user(), ifExists);
+  }
+
+  private AccessCommand.AlterUser options(String name) {
+    boolean setsPassword = false;
+    Optional<ScramVerifier> password = Optional.empty();
+    Optional<Boolean> superuser = Optional.empty();
+    List<UserLimit.Setting> limits = new ArrayList<>();
+    tokens.accept("with");
+    while (!tokens.atEnd()) {
+      if (!setsPassword && (tokens.accept("password") || tokens.accept("encrypted", "password"))) {
+        setsPassword = true;
+        password = tokens.accept("null") ? Optional.empty() : password();
+      } else if (superuser.isEmpty() && tokens.peek().isOneOf(Set.of("superuser", "nosuperuser"))) {
+        superuser = Optional.of(tokens.take().is("superuser"));
+      } else if (limits.isEmpty() && tokens.accept("connection", "limit")) {
+        limits.add(new UserLimit.Setting(UserLimit.MAX_SESSIONS, OptionalLong.of(amount())));
+      } else if (!tokens.accept("login")) {
+        throw tokens
+            .peek()
+            .syntaxError("PASSWORD, CONNECTION LIMIT, SUPERUSER or NOSUPERUSER, once each");
+      }
+    }
+    return new AccessCommand.AlterUser(name, setsPassword, password, superuser, limits);
+  }
+
+  private AccessCommand alterUser(String name) {
+    List<UserLimit.Setting> limits;
+    if (tokens.accept("set")) {
+      UserLimit limit = limit();
+      if (!tokens.accept("to")) {
+        tokens.expect("=");
+      }
+      limits =
+          List.of(
+              new UserLimit.Setting(
+                  limit,
+                  tokens.accept("default") ? OptionalLong.empty() : OptionalLong.of(amount())));
+    } else if (tokens.accept("reset")) {
+      limits =
+          (tokens.accept("all") ? Stream.of(UserLimit.values()) : Stream.of(limit()))
+              .map(limit -> new UserLimit.Setting(limit, OptionalLong.empty()))
+              .toList();
+    } else {
+      return options(name);
+    }
+    return new AccessCommand.AlterUser(name, false, Optional.empty(), Optional.empty(), limits);
+  }
+
+  private UserLimit limit() {
+    SqlToken word = tokens.name();
+    return Stream.of(UserLimit.values())
+        .filter(limit -> word.is(limit.sqlName()))
+        .findAny()
+        .orElseThrow(
+            () ->
+                word.unsupported(
+                    "this setting for a user",
+                    "there are max_sessions, max_job_keys, max_temp_bytes and max_stored_bytes"));
+  }
+
+  /** As in PostgreSQL, -1 is no limit, and units go by 1,024. */
+  private long amount() {
+    String sign = tokens.accept("-") ? "-" : "";
+    SqlToken token = tokens.take();
+    String written = sign + token.value().toLowerCase(Locale.ROOT);
+    if (written.equals("-1")) {
+      return UserLimit.UNLIMITED;
+    }
+    Matcher amount = AMOUNT.matcher(written);
+    if (!amount.matches()) {
+      throw token.error(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "a limit is a whole number, a size such as '10GB', or -1 for none");
+    }
+    long unit = 1L << (10 * UNITS.indexOf(amount.group(2)));
+    long count = Long.parseLong(amount.group(1));
+    return count > UserLimit.UNLIMITED / unit ? UserLimit.UNLIMITED : count * unit;
+  }
+
+  /** An empty password is none, as in PostgreSQL. */
+  private Optional<ScramVerifier> password() {
+    SqlToken secret = tokens.take(SqlToken.Kind.STRING, "a string");
+    if (secret.value().length() > MAX_PASSWORD_CHARS) {
+      throw secret.error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a password may have %d characters".formatted(MAX_PASSWORD_CHARS));
+    }
+    text =
+        text.substring(0, secret.start() - verb.start())
+            + PasswordHashing.MASK
+            + text.substring(secret.end() - verb.start());
+    masked = Optional.of(new MaskedPassword(secret.value()));
+    return Optional.of(secret.value())
+        .filter(value -> !value.isEmpty())
+        .map(value -> secret.locateErrors(() -> PasswordHashing.verifier(value)));
+  }
+
+  private AccessCommand.Privileges privileges(String preposition) {
+    SqlToken first = tokens.peek();
+    boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
+    List<Privilege> named = all ? List.of() : commaSeparated(this::privilege);
+    tokens.expect("on");
+    List<String> tables = tables();
+    List<Privilege> possible = Privilege.on(tables.stream().findFirst());
+    if (!possible.containsAll(named) || (tables.size() > 1 && tables.contains(Privilege.JOBS))) {
+      throw first.error(
+          SqlState.INVALID_GRANT_OPERATION,
+          "tables have SELECT and INSERT; system.jobs, named alone, has SELECT and CANCEL");
+    }
+    tokens.expect(preposition);
+    List<String> grantees = commaSeparated(this::user);
+    if (tokens.peek().is("with")) {
+      throw tokens.peek().unsupported("WITH GRANT OPTION", "only owners and superusers grant");
+    }
+    return new AccessCommand.Privileges(all ? possible : named, tables, grantees);
+  }
+
+  private Privilege privilege() {
+    SqlToken word = tokens.name();
+    return Stream.of(Privilege.values())
+        .filter(privilege -> word.is(privilege.name().toLowerCase(Locale.ROOT)))
+        .findAny()
+        .orElseThrow(
+            () ->
+                word.unsupported("this privilege or role", "there are SELECT, INSERT and CANCEL"));
+  }
+
+  private List<String> tables() {
+    if (tokens.accept("all", "tables")) {
+      tokens.accept("in", "schema", "public");
+      return List.of();
+    }
+    tokens.accept("table");
+    return commaSeparated(
+        () ->
+            tokens.accept("system", ".", "jobs") ? Privilege.JOBS : StatementParser.target(tokens));
+  }
+
+  private AccessCommand cancelJob() {
+    tokens.expect("job");
+    SqlToken id = tokens.take(SqlToken.Kind.NUMBER, "the job's id");
+    if (!id.value().matches("\\d{1,18}")) {
+      throw id.syntaxError("the job's id");
+    }
+    return new AccessCommand.CancelJob(Long.parseLong(id.value()));
+  }
+
+  private String user() {
+    SqlToken name = tokens.name();
+    if (name.isOneOf(Set.of("current_user", "session_user"))) {
+      throw name.unsupported(name.value() + " in place of a name");
+    }
+    if (name.value().length() > MAX_NAME_CHARS) {
+      throw name.error(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a user's name may have %d characters".formatted(MAX_NAME_CHARS));
+    }
+    return name.value();
+  }
+
+  private <T> List<T> commaSeparated(Supplier<T> element) {
+    List<T> elements = new ArrayList<>();
+    do {
+      elements.add(element.get());
+    } while (tokens.accept(","));
+    return elements.stream().distinct().toList();
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.type.SortDirection;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import io.stowage.sql.statement.LayoutClauses.OrderedColumn;
+import io.stowage.sql.statement.LayoutClauses.Partitioning;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+
+/** Reads the layout clauses at a cursor, if there are any. */
+final class LayoutClauseParser {
+  /** Every bound of a scheme is kept in memory, and in the catalog. */
+  private static final int MAX_PARTITIONS = 1 << 20;
+
+  private final TokenCursor tokens;
+
+  LayoutClauseParser(TokenCursor tokens) {
+    this.tokens = tokens;
+  }
+
+  LayoutClauses clauses() {
+    Optional<Partitioning> spreading = partitioning();
+    return new LayoutClauses(
+        spreading, tokens.accept("sorted", "by") ? tokens.list(this::ordered) : List.of());
+  }
+
+  private Optional<Partitioning> partitioning() {
+    if (tokens.accept("replicated")) {
+      return Optional.of(new LayoutClauses.Replicated());
+    }
+    if (tokens.accept("unpartitioned")) {
+      return Optional.of(new LayoutClauses.Unpartitioned(partitions()));
+    }
+    if (!tokens.accept("partitioned", "by")) {
+      return Optional.empty();
+    }
+    if (tokens.accept("hash")) {
+      return Optional.of(new LayoutClauses.Hash(tokens.list(tokens::name), partitions()));
+    }
+    if (!tokens.accept("range")) {
+      throw tokens.peek().syntaxError("HASH or RANGE");
+    }
+    List<OrderedColumn> keys = tokens.list(this::ordered);
+    return Optional.of(
+        tokens.accept("bounds")
+            ? new LayoutClauses.Range(keys, OptionalInt.empty(), tokens.list(this::bound))
+            : new LayoutClauses.Range(keys, partitions(), List.of()));
+  }
+
+  private OptionalInt partitions() {
+    return tokens.accept("partitions")
+        ? OptionalInt.of(tokens.integer("the number of partitions", 1, MAX_PARTITIONS))
+        : OptionalInt.empty();
+  }
+
+  private OrderedColumn ordered() {
+    SqlToken column = tokens.name();
+    boolean descending = !tokens.accept("asc") && tokens.accept("desc");
+    boolean nullsFirst =
+        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+    return new OrderedColumn(column, new SortDirection(descending, nullsFirst));
+  }
+
+  private List<UntypedConstant> bound() {
+    return tokens.peek().is("(")
+        ? tokens.list(() -> UntypedConstant.parse(tokens))
+        : List.of(UntypedConstant.parse(tokens));
+  }
+}

@@ -1,0 +1,51 @@
+package io.stowage.sql.statement;
+
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.parser.ParsedQuery;
+import io.stowage.sql.syntax.QueryExpression;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** A query, kept as tokens until it is first used, and then parsed once. */
+public final class LazilyParsedQuery {
+  private final List<SqlToken> tokens;
+  private volatile @Nullable ParsedQuery parsed;
+
+  LazilyParsedQuery(List<SqlToken> tokens) {
+    this.tokens = List.copyOf(tokens);
+  }
+
+  /** The query's tokens. The last one only marks the end. */
+  public List<SqlToken> tokens() {
+    return tokens;
+  }
+
+  /** The tables that the query names, not counting WITH queries. Throws on a syntax error. */
+  public Set<String> tables() {
+    return parsed().tables();
+  }
+
+  /** The syntax tree. Throws on a syntax error. */
+  public QueryExpression syntax() {
+    return parsed().tree();
+  }
+
+  /** The highest {@code $n}. */
+  public int parameters() {
+    return tokens.stream()
+        .filter(token -> token.kind() == SqlToken.Kind.PARAMETER)
+        .mapToInt(token -> Integer.parseInt(token.value()))
+        .max()
+        .orElse(0);
+  }
+
+  private ParsedQuery parsed() {
+    ParsedQuery query = parsed;
+    if (query == null) {
+      query = ParsedQuery.parse(tokens);
+      parsed = query;
+    }
+    return query;
+  }
+}

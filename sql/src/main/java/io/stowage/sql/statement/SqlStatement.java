@@ -1,0 +1,142 @@
+package io.stowage.sql.statement;
+
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.table.Field;
+import io.stowage.sql.lexer.MaskedPassword;
+import io.stowage.sql.lexer.SqlToken;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** One parsed statement. Column names are kept as tokens, so that errors can point at them. */
+public sealed interface SqlStatement {
+  /** The statement's own text, without the semicolon and the comments around it. */
+  String text();
+
+  /** A statement that binds to a logical plan. */
+  sealed interface Planned extends SqlStatement {
+    /** The highest {@code $n} in it. */
+    default int parameters() {
+      return switch (this) {
+        case Select select -> select.query().parameters();
+        case CreateTableAs create -> create.query().parameters();
+        case Insert insert -> insert.query().parameters();
+        case CopyOut copy -> copy.query().parameters();
+        case SetLayout _ -> 0;
+      };
+    }
+  }
+
+  /** What CREATE TABLE does if the name is taken. */
+  enum IfExists {
+    FAIL,
+    REPLACE,
+    SKIP
+  }
+
+  /** A query whose rows go to the client. */
+  record Select(String text, LazilyParsedQuery query) implements Planned {}
+
+  /** CREATE TABLE with columns. */
+  record CreateTable(
+      String text, String table, IfExists ifExists, List<Field> fields, LayoutClauses layout)
+      implements SqlStatement {}
+
+  /** CREATE TABLE ... FROM STDIN, which creates a table and fills it as COPY would, in one step. */
+  record CreateTableFrom(String text, CreateTable definition, CopyOptions options)
+      implements SqlStatement {}
+
+  /** CREATE TABLE ... AS, in which {@code columns} rename the query's first columns. */
+  record CreateTableAs(
+      String text,
+      String table,
+      IfExists ifExists,
+      List<SqlToken> columns,
+      LayoutClauses layout,
+      LazilyParsedQuery query)
+      implements Planned {}
+
+  /** INSERT; without {@code columns}, into the table's first ones. */
+  record Insert(String text, String table, List<SqlToken> columns, LazilyParsedQuery query)
+      implements Planned {}
+
+  /** COPY FROM STDIN; without {@code columns}, into all of them. */
+  record CopyIn(String text, String table, List<SqlToken> columns, CopyOptions options)
+      implements SqlStatement {}
+
+  /** COPY TO STDOUT, of a query or of a table. */
+  record CopyOut(String text, LazilyParsedQuery query, CopyOptions options) implements Planned {}
+
+  /** DROP TABLE. */
+  record DropTable(String text, String table, boolean ifExists) implements SqlStatement {}
+
+  /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
+  record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
+
+  /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
+  record SplitPartition(String text, String table, int partition) implements SqlStatement {}
+
+  /** EXPLAIN [ANALYZE]. */
+  record Explain(String text, boolean analyze, Planned statement) implements SqlStatement {}
+
+  /**
+   * An access command, which concerns users, privileges or another job. Any password in its text is
+   * masked.
+   */
+  record Administer(String text, AccessCommand decree, Optional<MaskedPassword> password)
+      implements SqlStatement {}
+
+  /** SET, with the name in lower case. Several values are joined by ", ". */
+  record SetSetting(String text, String name, String value) implements SqlStatement {}
+
+  /** RESET or SET ... TO DEFAULT; without a name, RESET ALL or DISCARD ALL. */
+  record ResetSetting(String text, Optional<String> name) implements SqlStatement {}
+
+  /** SHOW; without a name, SHOW ALL. */
+  record ShowSetting(String text, Optional<String> name) implements SqlStatement {}
+
+  /** BEGIN or START TRANSACTION. */
+  record Begin(String text) implements SqlStatement {}
+
+  /** COMMIT or END. */
+  record Commit(String text) implements SqlStatement {}
+
+  /** ROLLBACK or ABORT. */
+  record Rollback(String text) implements SqlStatement {}
+
+  /** A text with nothing but space, comments and semicolons. */
+  record Empty(String text) implements SqlStatement {}
+
+  /** The table that running this statement creates, changes or drops. */
+  default Optional<String> writes() {
+    return switch (this) {
+      case CreateTable create -> Optional.of(create.table());
+      case CreateTableAs create -> Optional.of(create.table());
+      case CreateTableFrom create -> create.definition().writes();
+      case Insert insert -> Optional.of(insert.table());
+      case CopyIn copy -> Optional.of(copy.table());
+      case DropTable drop -> Optional.of(drop.table());
+      case SetLayout alter -> Optional.of(alter.table());
+      case SplitPartition alter -> Optional.of(alter.table());
+      case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
+      case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
+      case Administer _, Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
+    };
+  }
+
+  /** The tables whose rows it reads. */
+  default Set<String> reads() {
+    return switch (this) {
+      case Select select -> select.query().tables();
+      case CreateTableAs create -> create.query().tables();
+      case Insert insert -> insert.query().tables();
+      case CopyOut copy -> copy.query().tables();
+      case SetLayout alter -> Set.of(alter.table());
+      case SplitPartition alter -> Set.of(alter.table());
+      case Explain explain -> explain.statement().reads();
+      case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
+      case Administer _, SetSetting _, ResetSetting _ -> Set.of();
+      case ShowSetting _, Begin _, Commit _, Rollback _, Empty _ -> Set.of();
+    };
+  }
+}

@@ -1,0 +1,72 @@
+package io.stowage.sql.subquery;
+
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.Join;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import java.util.SortedMap;
+import java.util.TreeMap;
+
+/** The subplans of one statement that are computed once and read several times. */
+public final class SharedSubplanRegistry {
+  private final SubqueryPlaceholders calls;
+  private final SortedMap<Integer, LogicalPlan> plans = new TreeMap<>();
+
+  public SharedSubplanRegistry(SubqueryPlaceholders calls) {
+    this.calls = calls;
+  }
+
+  public LogicalQuery query(LogicalPlan root) {
+    return new LogicalQuery(plans, root);
+  }
+
+  /**
+   * Returns an equivalent plan that can be copied cheaply, and whose copies all return the same
+   * rows, even if a LIMIT was free to choose them. Unless the plan is a simple scan, it is
+   * registered as a shared subplan. It must have no subqueries and read no outer columns.
+   */
+  public LogicalPlan rereadable(LogicalPlan plan) {
+    if (isRereadable(plan)) {
+      return plan;
+    }
+    int id = plans.size();
+    plans.put(id, LogicalPlanCopier.copy(calls, plan).plan());
+    return LogicalPlan.of(MaterializedScan.whole(id, plan.columns()));
+  }
+
+  /**
+   * Whether a plan is only a scan with filters and projections. Running that again costs no more
+   * than reading a materialized copy, and keeps the table's layout.
+   */
+  static boolean isRereadable(LogicalPlan plan) {
+    return switch (plan.operator()) {
+      case Scan _, MaterializedScan _, Values _, GenerateSeries _ -> true;
+      case Filter _, Project _ -> isRereadable(plan.input());
+      case Expand _,
+          Join _,
+          Aggregate _,
+          Window _,
+          Limit _,
+          UnionAll _,
+          ResultSink _,
+          LogicalWrite _ ->
+          false;
+    };
+  }
+
+  LogicalPlanCopier.Copy copy(LogicalPlan rereadable) {
+    return LogicalPlanCopier.copy(calls, rereadable);
+  }
+}

@@ -1,0 +1,107 @@
+package io.stowage.sql.syntax;
+
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.SqlTypeName;
+import java.util.List;
+import java.util.Optional;
+
+/** An expression as it was written. */
+public sealed interface ExpressionSyntax {
+  /** What an error in this expression points at: its operator, or else its first token. */
+  SqlToken token();
+
+  /** A number, a string, a parameter, NULL, TRUE or FALSE. */
+  record Constant(SqlToken token) implements ExpressionSyntax {}
+
+  /** The word DEFAULT, which only the VALUES of an INSERT may hold. */
+  record Default(SqlToken token) implements ExpressionSyntax {}
+
+  /** A column's name, after those of its table and schema if they were given. */
+  record ColumnName(List<SqlToken> parts) implements ExpressionSyntax {
+    @Override
+    public SqlToken token() {
+      return parts.getFirst();
+    }
+  }
+
+  /** An operator, by its name in the table of functions. A chain of AND, OR or || is one node. */
+  record Operation(SqlToken token, String function, List<ExpressionSyntax> operands)
+      implements ExpressionSyntax {}
+
+  /**
+   * A call of a scalar function, an aggregate or a window function.
+   *
+   * @param star whether the argument is {@code *}
+   */
+  record FunctionCall(
+      SqlToken token,
+      List<ExpressionSyntax> arguments,
+      boolean star,
+      boolean distinct,
+      Optional<OrderByItem> withinGroup,
+      Optional<ExpressionSyntax> filter,
+      Optional<WindowSpecification> over)
+      implements ExpressionSyntax {
+    public static FunctionCall scalar(SqlToken name, List<ExpressionSyntax> arguments) {
+      return new FunctionCall(
+          name, arguments, false, false, Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    public String name() {
+      return token.value();
+    }
+  }
+
+  /** A cast. Without a type it is one to INTERVAL, which no column can have. */
+  record Cast(SqlToken token, ExpressionSyntax operand, Optional<SqlTypeName> type)
+      implements ExpressionSyntax {}
+
+  /** CASE. With a subject, each {@code when} is a value to compare it with. */
+  record Case(
+      SqlToken token,
+      Optional<ExpressionSyntax> subject,
+      List<ExpressionSyntax> when,
+      List<ExpressionSyntax> then,
+      Optional<ExpressionSyntax> otherwise)
+      implements ExpressionSyntax {}
+
+  /** {@code (a, b)} or {@code ROW(a, b)}. */
+  record Row(SqlToken token, List<ExpressionSyntax> fields) implements ExpressionSyntax {}
+
+  /** A comparison of two values or of two rows. */
+  record Comparison(SqlToken token, String operator, ExpressionSyntax left, ExpressionSyntax right)
+      implements ExpressionSyntax {}
+
+  /** BETWEEN. */
+  record Between(
+      SqlToken token,
+      ExpressionSyntax value,
+      ExpressionSyntax low,
+      ExpressionSyntax high,
+      boolean symmetric)
+      implements ExpressionSyntax {}
+
+  /** Whether a comparison holds for any member of a list. IN and ALL are expressed through it. */
+  record AnyOfList(
+      SqlToken token, String operator, ExpressionSyntax left, List<ExpressionSyntax> candidates)
+      implements ExpressionSyntax {}
+
+  /** Whether a comparison holds for any row of a subquery. IN and ALL are expressed through it. */
+  record AnyOfQuery(SqlToken token, String operator, ExpressionSyntax left, NestedQuery query)
+      implements ExpressionSyntax {}
+
+  /** EXISTS. */
+  record Exists(SqlToken token, NestedQuery query) implements ExpressionSyntax {}
+
+  /**
+   * A query in parentheses. As an expression, it is the value in its only row.
+   *
+   * @param tokens from one parenthesis to the other
+   */
+  record NestedQuery(QueryExpression query, List<SqlToken> tokens) implements ExpressionSyntax {
+    @Override
+    public SqlToken token() {
+      return tokens.getFirst();
+    }
+  }
+}

@@ -1,0 +1,47 @@
+package io.stowage.sql.syntax;
+
+import io.stowage.model.plan.JoinKind;
+import io.stowage.sql.lexer.SqlToken;
+import java.util.List;
+import java.util.Optional;
+
+/** A source of rows in FROM. A comma is a join without a condition. */
+public sealed interface FromClauseItem {
+  /** A new name for a source, and for its first columns. */
+  record Alias(SqlToken name, List<SqlToken> columns) {}
+
+  /** A table or a WITH query. */
+  record NamedTable(List<SqlToken> name, Optional<Alias> alias) implements FromClauseItem {}
+
+  /** A subquery. */
+  record DerivedTable(QueryExpression query, boolean lateral, Optional<Alias> alias)
+      implements FromClauseItem {}
+
+  /** A function that returns rows. */
+  record TableFunction(SqlToken name, List<ExpressionSyntax> arguments, Optional<Alias> alias)
+      implements FromClauseItem {}
+
+  /** A join. */
+  record JoinedTable(
+      SqlToken token,
+      JoinKind kind,
+      FromClauseItem left,
+      FromClauseItem right,
+      JoinCriteria criteria)
+      implements FromClauseItem {}
+
+  /** A join in parentheses whose alias hides the names inside. */
+  record AliasedJoin(FromClauseItem join, Alias alias) implements FromClauseItem {}
+
+  /** Which pairs of rows a join matches. */
+  sealed interface JoinCriteria {
+    /** ON. */
+    record On(ExpressionSyntax condition) implements JoinCriteria {}
+
+    /** USING. A cross join has no columns to compare. */
+    record Using(List<SqlToken> columns) implements JoinCriteria {}
+
+    /** NATURAL. */
+    record Natural() implements JoinCriteria {}
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Splits SQL text into tokens as PostgreSQL does, and reports errors with their position in the
- * text.
- */
-@NullMarked
-package io.stowage.sql.text;
-
-import org.jspecify.annotations.NullMarked;

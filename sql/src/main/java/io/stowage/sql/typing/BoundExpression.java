@@ -1,0 +1,131 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.model.type.ValueTextFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+
+/**
+ * A SQL expression whose names are resolved. Besides an ordinary typed expression, it may be an
+ * untyped constant or an interval. Those two exist only during binding, and never reach a plan.
+ */
+public sealed interface BoundExpression {
+
+  /** A value of one of our types. */
+  record Typed(Expr expr) implements BoundExpression {}
+
+  /**
+   * A quoted string, a parameter, or NULL if there is no text. Its context decides its type.
+   *
+   * @param onTyped is told that type, which is how the parameters of a prepared statement are
+   *     described
+   */
+  record Untyped(Optional<String> text, Optional<Consumer<DataType>> onTyped)
+      implements BoundExpression {
+    public static final Untyped NULL = of(Optional.empty());
+
+    public static Untyped of(Optional<String> text) {
+      return new Untyped(text, Optional.empty());
+    }
+
+    Literal as(DataType type) {
+      onTyped.ifPresent(listener -> listener.accept(type));
+      return new Literal(text.map(t -> ValueTextFormat.parse(type, t)).orElse(Value.NULL), type);
+    }
+  }
+
+  /** An INTERVAL, as two BIGINTs. Without time zones, a day is always 24 hours. */
+  record Interval(Expr months, Expr micros) implements BoundExpression {
+    static final Literal ZERO = Literal.bigint(0);
+
+    static Interval ofMicros(Expr micros) {
+      return new Interval(ZERO, micros);
+    }
+
+    public boolean hasMonths() {
+      return !months.equals(ZERO);
+    }
+  }
+
+  static BoundExpression of(Expr expr) {
+    return new Typed(expr);
+  }
+
+  static BoundExpression defaultOf(Field field) {
+    return of(new Literal(field.rules().fallback(), field.type()));
+  }
+
+  static BoundExpression text(String text) {
+    return of(Literal.text(text));
+  }
+
+  static BoundExpression whole(long number) {
+    return of(Literal.bigint(number));
+  }
+
+  /** This term as a value that a column can hold: TEXT if nothing said otherwise. */
+  default Expr value() {
+    return switch (this) {
+      case Typed typed -> typed.expr();
+      case Untyped untyped -> untyped.as(DataType.TEXT);
+      case Interval _ ->
+          throw new StowageException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "an INTERVAL cannot be stored, or used here; take EXTRACT(EPOCH FROM ...) of it, or cast it to TEXT");
+    };
+  }
+
+  /** This term with the expressions that it is made of replaced. */
+  default BoundExpression map(UnaryOperator<Expr> change) {
+    return switch (this) {
+      case Typed(Expr expr) -> of(change.apply(expr));
+      case Untyped untyped -> untyped;
+      case Interval interval ->
+          new Interval(
+              interval.hasMonths() ? change.apply(interval.months()) : interval.months(),
+              change.apply(interval.micros()));
+    };
+  }
+
+  /** The expressions that {@link #map} replaces. */
+  default List<Expr> parts() {
+    return switch (this) {
+      case Typed typed -> List.of(typed.expr());
+      case Untyped _ -> List.of();
+      case Interval interval ->
+          interval.hasMonths()
+              ? List.of(interval.months(), interval.micros())
+              : List.of(interval.micros());
+    };
+  }
+
+  default Stream<Column> columns() {
+    return parts().stream().flatMap(Expr::columns);
+  }
+
+  default boolean isConstant() {
+    return columns().findAny().isEmpty();
+  }
+
+  default boolean is(DataType.Kind kind) {
+    return this instanceof Typed(Expr expr) && expr.type().kind() == kind;
+  }
+
+  default String typeName() {
+    return switch (this) {
+      case Typed typed -> typed.expr().type().toString();
+      case Untyped _ -> "unknown";
+      case Interval _ -> "INTERVAL";
+    };
+  }
+}

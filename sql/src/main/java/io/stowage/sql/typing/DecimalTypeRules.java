@@ -1,0 +1,65 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.type.DataType;
+import java.math.BigDecimal;
+
+/** The precision and scale of DECIMAL results. */
+final class DecimalTypeRules {
+  private static final int MAX = DataType.MAX_PRECISION;
+
+  /** A quotient keeps at least this many places, and overflows rather than drop them. */
+  private static final int FEWEST_PLACES = 10;
+
+  /** As many as PostgreSQL usually keeps; a quotient gets them if its whole part leaves room. */
+  private static final int USUAL_PLACES = 16;
+
+  /** Products are exact up to this scale, even where that could leave too few whole digits. */
+  private static final int EXACT_PLACES = 24;
+
+  private DecimalTypeRules() {}
+
+  /** The narrowest DECIMAL that holds all the values of an integer or DECIMAL expression. */
+  static DataType typeOf(Expr number) {
+    if (!number.type().isInteger()) {
+      return number.type();
+    }
+    int digits = Math.min(number.type().width() * 5 / 2, 19);
+    return DataType.decimal(
+        LiteralTyping.exact(number).map(BigDecimal::precision).orElse(digits), 0);
+  }
+
+  static DataType common(DataType a, DataType b) {
+    return of(Math.max(whole(a), whole(b)), Math.max(a.scale(), b.scale()));
+  }
+
+  static DataType sum(DataType a, DataType b) {
+    return of(Math.max(whole(a), whole(b)) + 1, Math.max(a.scale(), b.scale()));
+  }
+
+  static DataType product(DataType a, DataType b) {
+    int whole = whole(a) + whole(b);
+    int exact = a.scale() + b.scale();
+    // What has to be rounded anyway leaves room for whole digits, as in avg(x) * avg(y).
+    int fewest = exact <= EXACT_PLACES ? exact : Math.max(a.scale(), b.scale());
+    return of(whole, Math.clamp(MAX - whole, fewest, exact));
+  }
+
+  static DataType quotient(DataType a, DataType b) {
+    int whole = whole(a) + b.scale();
+    return of(whole, Math.max(a.scale(), Math.clamp(MAX - whole, FEWEST_PLACES, USUAL_PLACES)));
+  }
+
+  /** With one more whole digit, for 9.9 rounds to 10. */
+  static DataType rounded(DataType type, long places) {
+    return of(whole(type) + 1, Math.clamp(places, 0, Math.max(type.scale(), MAX - whole(type))));
+  }
+
+  private static int whole(DataType type) {
+    return type.precision() - type.scale();
+  }
+
+  private static DataType of(int whole, int scale) {
+    return DataType.decimal(Math.clamp((long) whole + scale, 1, MAX), scale);
+  }
+}

@@ -1,0 +1,103 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Value;
+import java.util.List;
+import java.util.function.Predicate;
+
+/** The arguments of one call, read as the types that its function takes. */
+record FunctionArguments(String function, List<BoundExpression> terms) {
+  int size() {
+    return terms.size();
+  }
+
+  BoundExpression get(int index) {
+    return terms.get(index);
+  }
+
+  FunctionArguments requireSize(int fewest, int most) {
+    if (size() < fewest || size() > most) {
+      throw mismatch();
+    }
+    return this;
+  }
+
+  Expr text(int index) {
+    return TypeCoercion.to(
+        fitting(index, DataType.TEXT, type -> type.kind() == Kind.TEXT), DataType.TEXT);
+  }
+
+  Expr textOr(int index, String fallback) {
+    return index < size() ? text(index) : Literal.text(fallback);
+  }
+
+  String constantText(int index) {
+    if (LiteralTyping.require(text(index), "this argument of " + function).value()
+        instanceof Value.Text(String text)) {
+      return text;
+    }
+    throw mismatch();
+  }
+
+  /**
+   * An integer argument. A DECIMAL of scale 0 is accepted too, since EXTRACT and SUM return those.
+   */
+  Expr integer(int index) {
+    Expr whole = fitting(index, DataType.INTEGER, FunctionArguments::isWhole);
+    return whole.type().isInteger() ? whole : TypeCoercion.to(whole, DataType.BIGINT);
+  }
+
+  Expr number(int index) {
+    return fitting(index, DataType.DOUBLE, TypeCoercion::isNumber);
+  }
+
+  Expr real(int index) {
+    return TypeCoercion.to(number(index), DataType.DOUBLE);
+  }
+
+  /** A DATE or a TIMESTAMP. */
+  Expr time(int index) {
+    return fitting(index, DataType.TIMESTAMP, TypeCoercion::isTime);
+  }
+
+  Expr timestamp(int index) {
+    return TypeCoercion.to(time(index), DataType.TIMESTAMP);
+  }
+
+  /** Two arguments, of which one without a type takes the other's. */
+  List<Expr> pair() {
+    if (get(0) instanceof BoundExpression.Interval || get(1) instanceof BoundExpression.Interval) {
+      throw mismatch();
+    }
+    DataType type = get(get(0) instanceof BoundExpression.Untyped ? 1 : 0).value().type();
+    return List.of(TypeCoercion.typedLike(get(0), type), TypeCoercion.typedLike(get(1), type));
+  }
+
+  StowageException mismatch() {
+    List<String> types = terms.stream().map(BoundExpression::typeName).toList();
+    boolean isOperator = size() == 2 && !Character.isLetter(function.charAt(0));
+    String call =
+        isOperator
+            ? "operator %s %s %s".formatted(types.getFirst(), function, types.getLast())
+            : "function %s(%s)".formatted(function, String.join(", ", types));
+    return new StowageException(
+        SqlState.UNDEFINED_FUNCTION, call + " does not exist; a cast may help");
+  }
+
+  private Expr fitting(int index, DataType ifUntyped, Predicate<DataType> fits) {
+    return switch (get(index)) {
+      case BoundExpression.Untyped untyped -> untyped.as(ifUntyped);
+      case BoundExpression.Typed(Expr expr) when fits.test(expr.type()) -> expr;
+      case BoundExpression.Typed _, BoundExpression.Interval _ -> throw mismatch();
+    };
+  }
+
+  private static boolean isWhole(DataType type) {
+    return type.isInteger() || (type.kind() == Kind.DECIMAL && type.scale() == 0);
+  }
+}

@@ -1,0 +1,138 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.sql.typing.BoundExpression.Interval;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Operations on INTERVALs. There is no such column type, so an interval is represented by two
+ * expressions: its months and its microseconds.
+ */
+public final class IntervalArithmetic {
+  static final long SECOND = 1_000_000;
+  static final long MINUTE = 60 * SECOND;
+  static final long HOUR = 60 * MINUTE;
+  static final long DAY = 24 * HOUR;
+
+  static final Literal EPOCH = new Literal(new Value.Whole(0), DataType.TIMESTAMP);
+
+  private IntervalArithmetic() {}
+
+  /** The term as an INTERVAL, if it is one or is text that has no type yet. */
+  static Optional<Interval> of(BoundExpression term) {
+    return switch (term) {
+      case Interval interval -> Optional.of(interval);
+      case BoundExpression.Untyped untyped -> of(BoundExpression.of(untyped.value()));
+      case BoundExpression.Typed(Literal(Value.Text(String text), DataType _)) ->
+          Optional.of(IntervalParser.parse(text));
+      case BoundExpression.Typed(Literal(Value.Null _, DataType _)) ->
+          Optional.of(Interval.ofMicros(Literal.nullOf(DataType.BIGINT)));
+      case BoundExpression.Typed(Expr expr) -> counted(expr);
+    };
+  }
+
+  /** The idiom {@code (n || ' days')::interval}, read as a product. */
+  private static Optional<Interval> counted(Expr text) {
+    if (text instanceof FunctionCall concat
+        && concat.function() == ScalarFunction.CONCAT
+        && concat.arguments().size() == 2
+        && concat.argument(0) instanceof FunctionCall cast
+        && cast.function() == ScalarFunction.CAST
+        && TypeCoercion.isNumber(cast.argument(0).type())
+        && concat.argument(1) instanceof Literal(Value.Text(String unit), DataType _)
+        && unit.matches(" *[a-zA-Z]+ *")) {
+      return of(
+          scaled(IntervalParser.parse("1" + unit), ScalarFunction.MULTIPLY, cast.argument(0)));
+    }
+    return Optional.empty();
+  }
+
+  public static Interval require(BoundExpression term) {
+    return of(term)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.DATATYPE_MISMATCH,
+                    "expected an INTERVAL but got %s; to compute one, write n * INTERVAL '1 day'"
+                        .formatted(term.typeName())));
+  }
+
+  /** In microseconds, for comparing: a month counts as 30 days, as in PostgreSQL. */
+  public static Expr length(BoundExpression term) {
+    Interval interval = require(term);
+    Expr months =
+        ArithmeticOperators.numbers(
+            ScalarFunction.MULTIPLY, interval.months(), Literal.bigint(30 * DAY));
+    return interval.hasMonths() ? sum(months, interval.micros()) : interval.micros();
+  }
+
+  /** A value that sorts and groups as the term does. */
+  public static Expr sortable(BoundExpression term) {
+    return term instanceof Interval ? length(term) : term.value();
+  }
+
+  /** A value that groups as the term does, and from which the term can be read again. */
+  public static Expr groupable(BoundExpression term) {
+    return term instanceof Interval interval ? micros(interval) : term.value();
+  }
+
+  /**
+   * Converts the expressions to a common type, and combines them with {@code pick}. Intervals are
+   * passed as their microseconds.
+   */
+  public static BoundExpression unified(
+      List<BoundExpression> terms, Function<List<Expr>, Expr> pick) {
+    if (terms.stream().noneMatch(Interval.class::isInstance)) {
+      return BoundExpression.of(pick.apply(TypeCoercion.unify(terms)));
+    }
+    return Interval.ofMicros(
+        pick.apply(terms.stream().map(term -> micros(require(term))).toList()));
+  }
+
+  /** The microseconds of an INTERVAL that has no months. */
+  public static Expr micros(Interval interval) {
+    if (interval.hasMonths()) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "an INTERVAL of months or years cannot be used here; use days");
+    }
+    return interval.micros();
+  }
+
+  static Expr after(Expr timestamp, Interval interval) {
+    Expr result = timestamp;
+    if (interval.hasMonths()) {
+      result =
+          FunctionCall.of(ScalarFunction.ADD_MONTHS, DataType.TIMESTAMP, result, interval.months());
+    }
+    return interval.micros().equals(Interval.ZERO)
+        ? result
+        : FunctionCall.of(ScalarFunction.ADD_MICROS, DataType.TIMESTAMP, result, interval.micros());
+  }
+
+  static Interval plus(Interval a, Interval b) {
+    return new Interval(sum(a.months(), b.months()), sum(a.micros(), b.micros()));
+  }
+
+  static BoundExpression scaled(Interval interval, ScalarFunction function, Expr factor) {
+    boolean whole = factor.type().scale() == 0 && !factor.type().equals(DataType.DOUBLE);
+    return (whole ? interval : Interval.ofMicros(micros(interval)))
+        .map(
+            part ->
+                TypeCoercion.to(
+                    ArithmeticOperators.numbers(function, part, factor), DataType.BIGINT));
+  }
+
+  private static Expr sum(Expr a, Expr b) {
+    return a.equals(Interval.ZERO) ? b : ArithmeticOperators.numbers(ScalarFunction.ADD, a, b);
+  }
+}

@@ -1,0 +1,113 @@
+package io.stowage.sql.typing;
+
+import static io.stowage.model.type.DataType.DOUBLE;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import java.math.BigDecimal;
+import java.util.EnumSet;
+
+/** Declares the SQL functions for rounding, powers, logarithms and trigonometry. */
+final class MathFunctionSignatures {
+  private MathFunctionSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    EnumSet.range(ScalarFunction.SQRT, ScalarFunction.ATAN)
+        .forEach(f -> table.plain(f, "D", DOUBLE));
+    table.plain(ScalarFunction.POWER, "DD", DOUBLE);
+    table.plain(ScalarFunction.ATAN2, "DD", DOUBLE);
+    table.alias("pow", "power");
+    table.expr("log", 1, 2, MathFunctionSignatures::log);
+    table.expr("pi", 0, 0, _ -> LiteralTyping.real(Math.PI));
+    table.expr("radians", 1, 1, a -> perDegree(ScalarFunction.MULTIPLY, a));
+    table.expr("degrees", 1, 1, a -> perDegree(ScalarFunction.DIVIDE, a));
+    table.expr(
+        "abs", 1, 1, a -> FunctionCall.of(ScalarFunction.ABS, a.number(0).type(), a.number(0)));
+    table.expr("sign", 1, 1, a -> whole(ScalarFunction.SIGN, a));
+    table.expr("ceil", 1, 1, a -> whole(ScalarFunction.CEIL, a));
+    table.expr("floor", 1, 1, a -> whole(ScalarFunction.FLOOR, a));
+    table.alias("ceiling", "ceil");
+    table.expr("div", 2, 2, MathFunctionSignatures::quotient);
+    table.expr("width_bucket", 4, 4, MathFunctionSignatures::bucket);
+    table.expr("round", 1, 2, a -> round(ScalarFunction.ROUND, a));
+    table.expr("trunc", 1, 2, a -> round(ScalarFunction.TRUNC, a));
+  }
+
+  private static Expr log(FunctionArguments a) {
+    return a.size() == 1
+        ? FunctionCall.of(ScalarFunction.LOG10, DOUBLE, a.real(0))
+        : ArithmeticOperators.numbers(
+            ScalarFunction.DIVIDE,
+            FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(1)),
+            FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(0)));
+  }
+
+  private static Expr perDegree(ScalarFunction function, FunctionArguments a) {
+    return ArithmeticOperators.numbers(function, a.real(0), LiteralTyping.real(Math.PI / 180));
+  }
+
+  /** PostgreSQL has no such functions of integers and takes DOUBLEs, so floor(7) / 2 is 3.5. */
+  private static Expr whole(ScalarFunction function, FunctionArguments a) {
+    return a.get(0).is(Kind.DECIMAL)
+        ? FunctionCall.of(function, DecimalTypeRules.rounded(a.number(0).type(), 0), a.number(0))
+        : FunctionCall.of(function, DOUBLE, a.real(0));
+  }
+
+  private static Expr round(ScalarFunction function, FunctionArguments a) {
+    if (a.size() == 1) {
+      return whole(function, a);
+    }
+    Expr number = a.number(0);
+    Expr places = a.integer(1);
+    if (number.type().equals(DOUBLE)) {
+      return FunctionCall.of(function, DOUBLE, number, places);
+    }
+    DataType from = DecimalTypeRules.typeOf(number);
+    long scale = LiteralTyping.exact(places).map(BigDecimal::longValue).orElse((long) from.scale());
+    return FunctionCall.of(
+        function, DecimalTypeRules.rounded(from, scale), TypeCoercion.to(number, from), places);
+  }
+
+  /** Without its remainder the division is exact, so nothing is rounded up. */
+  private static Expr quotient(FunctionArguments a) {
+    BoundExpression dividend =
+        BoundExpression.of(TypeCoercion.to(a.number(0), DecimalTypeRules.typeOf(a.number(0))));
+    BoundExpression multiple =
+        ScalarFunctionResolver.call(
+            "-", dividend, ScalarFunctionResolver.call("%", dividend, a.get(1)));
+    return ScalarFunctionResolver.call(
+            "trunc", ScalarFunctionResolver.call("/", multiple, a.get(1)))
+        .value();
+  }
+
+  /** Bucket 0 is before the first bound, and the one after the last from the second bound on. */
+  private static Expr bucket(FunctionArguments a) {
+    BoundExpression count = BoundExpression.of(a.integer(3));
+    BoundExpression offset =
+        ScalarFunctionResolver.call(
+            "*", ScalarFunctionResolver.call("-", a.get(0), a.get(1)), count);
+    BoundExpression width = ScalarFunctionResolver.call("-", a.get(2), a.get(1));
+    BoundExpression before =
+        offset.is(Kind.DOUBLE) || width.is(Kind.DOUBLE)
+            ? ScalarFunctionResolver.call("floor", ScalarFunctionResolver.call("/", offset, width))
+            : ScalarFunctionResolver.call("div", offset, width);
+    BoundExpression below =
+        ScalarFunctionResolver.call(
+            "<",
+            ScalarFunctionResolver.call("*", offset, ScalarFunctionResolver.call("sign", width)),
+            BoundExpression.whole(0));
+    BoundExpression bucket =
+        ScalarFunctionResolver.call(
+            "case",
+            below,
+            BoundExpression.whole(-1),
+            ScalarFunctionResolver.call(">", before, count),
+            count,
+            before);
+    return TypeCoercion.to(
+        ScalarFunctionResolver.call("+", bucket, BoundExpression.whole(1)), DataType.INTEGER);
+  }
+}

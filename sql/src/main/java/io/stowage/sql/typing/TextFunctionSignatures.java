@@ -1,0 +1,248 @@
+package io.stowage.sql.typing;
+
+import static io.stowage.model.type.DataType.BOOLEAN;
+import static io.stowage.model.type.DataType.INTEGER;
+import static io.stowage.model.type.DataType.TEXT;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Declares the SQL functions and operators on text, including LIKE and regular expressions. */
+final class TextFunctionSignatures {
+  private static final Pattern HAS_GROUP = Pattern.compile("(?<!\\\\)\\((?!\\?)");
+  private static final Literal EMPTY = Literal.text("");
+
+  private TextFunctionSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    definePlain(table);
+    table.expr("||", 2, FunctionRegistry.MANY, TextFunctionSignatures::join);
+    table.expr(
+        "concat",
+        1,
+        FunctionRegistry.MANY,
+        a -> concat(a.terms().stream().map(TextFunctionSignatures::asText)));
+    table.expr("concat_ws", 2, FunctionRegistry.MANY, TextFunctionSignatures::separated);
+    table.alias("position", "strpos");
+    table.expr("substring", 2, 3, TextFunctionSignatures::substring);
+    table.alias("substr", "substring");
+    table.expr("format", 1, FunctionRegistry.MANY, TextFunctionSignatures::format);
+    table.term("overlay", 3, 4, TextFunctionSignatures::overlay);
+    table.term(
+        "bit_length",
+        1,
+        1,
+        a ->
+            ScalarFunctionResolver.call(
+                "*",
+                ScalarFunctionResolver.call("octet_length", a.get(0)),
+                BoundExpression.of(LiteralTyping.integer(8))));
+    for (ScalarFunction trim : EnumSet.range(ScalarFunction.LTRIM, ScalarFunction.BTRIM)) {
+      table.expr(
+          FunctionRegistry.nameOf(trim),
+          1,
+          2,
+          a -> FunctionCall.of(trim, TEXT, a.text(0), a.textOr(1, " ")));
+    }
+    for (ScalarFunction pad : List.of(ScalarFunction.LPAD, ScalarFunction.RPAD)) {
+      table.expr(
+          FunctionRegistry.nameOf(pad),
+          2,
+          3,
+          a -> FunctionCall.of(pad, TEXT, a.text(0), a.integer(1), a.textOr(2, " ")));
+    }
+    definePatterns(table);
+  }
+
+  private static void definePlain(FunctionRegistry table) {
+    table.plain(ScalarFunction.LENGTH, "T", INTEGER);
+    table.alias("char_length", "length");
+    table.alias("character_length", "length");
+    table.plain(ScalarFunction.OCTET_LENGTH, "T", INTEGER);
+    table.plain(ScalarFunction.ASCII, "T", INTEGER);
+    table.plain(ScalarFunction.STRPOS, "TT", INTEGER);
+    table.plain(ScalarFunction.STARTS_WITH, "TT", BOOLEAN);
+    table.plain(ScalarFunction.LOWER, "T", TEXT);
+    table.plain(ScalarFunction.UPPER, "T", TEXT);
+    table.plain(ScalarFunction.INITCAP, "T", TEXT);
+    table.plain(ScalarFunction.REVERSE, "T", TEXT);
+    table.plain(ScalarFunction.MD5, "T", TEXT);
+    table.plain(ScalarFunction.CHR, "I", TEXT);
+    table.plain(ScalarFunction.LEFT, "TI", TEXT);
+    table.plain(ScalarFunction.RIGHT, "TI", TEXT);
+    table.plain(ScalarFunction.REPEAT, "TI", TEXT);
+    table.plain(ScalarFunction.REPLACE, "TTT", TEXT);
+    table.plain(ScalarFunction.TRANSLATE, "TTT", TEXT);
+    table.plain(ScalarFunction.SPLIT_PART, "TTI", TEXT);
+    table.expr("version", 0, 0, _ -> Literal.text("PostgreSQL 15 (Stowage)"));
+    table.expr("current_schema", 0, 0, _ -> Literal.text("public"));
+    table.expr("current_database", 0, 0, _ -> Literal.text("stowage"));
+  }
+
+  private static void definePatterns(FunctionRegistry table) {
+    table.expr("like", 2, 3, a -> like(a, text -> text));
+    table.expr(
+        "ilike", 2, 3, a -> like(a, text -> FunctionCall.of(ScalarFunction.LOWER, TEXT, text)));
+    table.expr("regexp_like", 2, 3, a -> matches(a, ""));
+    table.alias("~~", "like");
+    table.alias("~~*", "ilike");
+    table.alias("^@", "starts_with");
+    table.term(
+        "!~~",
+        2,
+        2,
+        a -> ScalarFunctionResolver.call("not", ScalarFunctionResolver.apply("like", a.terms())));
+    table.term(
+        "!~~*",
+        2,
+        2,
+        a -> ScalarFunctionResolver.call("not", ScalarFunctionResolver.apply("ilike", a.terms())));
+    table.expr(
+        "~",
+        1,
+        2,
+        a -> a.size() == 1 ? ArithmeticOperators.complement(a.integer(0)) : matches(a, ""));
+    table.expr("~*", 2, 2, a -> matches(a, "i"));
+    table.expr("!~", 2, 2, a -> ConditionalFunctions.not(matches(a, "")));
+    table.expr("!~*", 2, 2, a -> ConditionalFunctions.not(matches(a, "i")));
+    table.expr("regexp_substr", 2, 2, a -> firstMatch(a, 0));
+    table.expr(
+        "regexp_replace",
+        3,
+        4,
+        a ->
+            FunctionCall.of(
+                ScalarFunction.REGEXP_REPLACE,
+                TEXT,
+                a.text(0),
+                a.text(1),
+                a.text(2),
+                a.textOr(3, "")));
+  }
+
+  private static Expr join(FunctionArguments a) {
+    if (a.terms().stream()
+        .limit(2)
+        .noneMatch(t -> t instanceof BoundExpression.Untyped || t.is(DataType.Kind.TEXT))) {
+      throw a.mismatch();
+    }
+    return new FunctionCall(
+        ScalarFunction.CONCAT,
+        a.terms().stream().map(t -> TypeCoercion.to(t, TEXT)).toList(),
+        TEXT);
+  }
+
+  /**
+   * A value's text as a client would see it. For a BOOLEAN that is t or f, while a cast gives the
+   * whole word.
+   */
+  private static Expr asText(BoundExpression term) {
+    Expr text = TypeCoercion.to(term, TEXT);
+    return term.is(DataType.Kind.BOOLEAN)
+        ? FunctionCall.of(ScalarFunction.LEFT, TEXT, text, LiteralTyping.integer(1))
+        : text;
+  }
+
+  private static Expr concat(Stream<Expr> parts) {
+    List<Expr> present = parts.map(part -> ConditionalFunctions.coalesce(part, EMPTY)).toList();
+    return present.size() == 1
+        ? present.getFirst()
+        : new FunctionCall(ScalarFunction.CONCAT, present, TEXT);
+  }
+
+  /** Puts the separator before each value that is not NULL, and cuts off the first one. */
+  private static Expr separated(FunctionArguments a) {
+    Expr separator = a.text(0);
+    Expr all =
+        concat(
+            a.terms().stream()
+                .skip(1)
+                .map(t -> FunctionCall.of(ScalarFunction.CONCAT, TEXT, separator, asText(t))));
+    Expr length = FunctionCall.of(ScalarFunction.LENGTH, INTEGER, separator);
+    return FunctionCall.of(
+        ScalarFunction.SUBSTRING,
+        TEXT,
+        all,
+        ArithmeticOperators.numbers(ScalarFunction.ADD, length, LiteralTyping.integer(1)));
+  }
+
+  private static Expr substring(FunctionArguments a) {
+    if (a.size() == 3) {
+      return FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1), a.integer(2));
+    }
+    boolean isPattern =
+        a.function().equals("substring")
+            && a.get(1) instanceof BoundExpression.Untyped untyped
+            && untyped.text().isPresent();
+    return isPattern
+        ? firstMatch(a, HAS_GROUP.matcher(a.constantText(1)).find() ? 1 : 0)
+        : FunctionCall.of(ScalarFunction.SUBSTRING, TEXT, a.text(0), a.integer(1));
+  }
+
+  private static Expr format(FunctionArguments a) {
+    List<Expr> parts = new ArrayList<>(List.of(EMPTY));
+    int next = 1;
+    for (String part : a.constantText(0).splitWithDelimiters("(?s)%.?", -1)) {
+      if (part.equals("%s") && next < a.size()) {
+        parts.add(asText(a.get(next++)));
+      } else if (part.startsWith("%") && !part.equals("%%")) {
+        throw new StowageException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "format takes no conversion but s, and needs a value for each");
+      } else {
+        parts.add(Literal.text(part.replace("%%", "%")));
+      }
+    }
+    return concat(parts.stream());
+  }
+
+  private static BoundExpression overlay(FunctionArguments a) {
+    BoundExpression length =
+        a.size() == 4 ? a.get(3) : ScalarFunctionResolver.call("length", a.get(1));
+    BoundExpression start = BoundExpression.of(a.integer(2));
+    return ScalarFunctionResolver.call(
+        "||",
+        ScalarFunctionResolver.call(
+            "substr",
+            a.get(0),
+            BoundExpression.whole(1),
+            ScalarFunctionResolver.call("-", start, BoundExpression.whole(1))),
+        BoundExpression.of(a.text(1)),
+        ScalarFunctionResolver.call(
+            "substr", a.get(0), ScalarFunctionResolver.call("+", start, length)));
+  }
+
+  private static Expr like(FunctionArguments a, UnaryOperator<Expr> folding) {
+    return FunctionCall.predicate(
+        ScalarFunction.LIKE,
+        folding.apply(a.text(0)),
+        folding.apply(a.text(1)),
+        folding.apply(a.textOr(2, "\\")));
+  }
+
+  private static Expr matches(FunctionArguments a, String flags) {
+    return FunctionCall.predicate(
+        ScalarFunction.REGEXP_LIKE, a.text(0), a.text(1), a.textOr(2, flags));
+  }
+
+  private static Expr firstMatch(FunctionArguments a, int group) {
+    return FunctionCall.of(
+        ScalarFunction.REGEXP_SUBSTR,
+        TEXT,
+        a.text(0),
+        a.text(1),
+        EMPTY,
+        LiteralTyping.integer(group));
+  }
+}

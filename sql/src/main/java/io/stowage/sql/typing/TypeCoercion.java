@@ -1,0 +1,162 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import io.stowage.sql.lexer.SqlTypeName;
+import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * PostgreSQL's rules for type conversions: explicit casts, assignment casts, and the implicit casts
+ * that give several expressions a common type.
+ */
+public final class TypeCoercion {
+  private TypeCoercion() {}
+
+  public static Expr explicit(BoundExpression term, SqlTypeName name) {
+    DataType type = name.bare() ? fittingDecimal(term) : name.type();
+    if (term instanceof BoundExpression.Typed(Expr expr) && !isCastable(expr.type(), type)) {
+      throw new StowageException(
+          SqlState.CANNOT_COERCE, "cannot cast %s to %s".formatted(expr.type(), type));
+    }
+    Expr cast = to(term, type);
+    return name.length().isEmpty()
+        ? cast
+        : FunctionCall.of(
+            ScalarFunction.LEFT, type, cast, LiteralTyping.integer(name.length().getAsInt()));
+  }
+
+  /** As when a value is stored in a field. */
+  public static Expr assign(BoundExpression term, Field field) {
+    if (term instanceof BoundExpression.Typed(Expr expr)
+        && !isAssignable(expr.type(), field.type())) {
+      throw mismatch(
+          "\"%s\" is of type %s but the value is of type %s; cast it"
+              .formatted(field.name(), field.type(), expr.type()));
+    }
+    return to(term, field.type());
+  }
+
+  public static Expr condition(BoundExpression term) {
+    if (!(term instanceof BoundExpression.Untyped) && !term.is(Kind.BOOLEAN)) {
+      throw mismatch("a condition must be BOOLEAN, not " + term.typeName());
+    }
+    return to(term, DataType.BOOLEAN);
+  }
+
+  /** The terms, each as the one type that holds them all, as for CASE or UNION. */
+  public static List<Expr> unify(List<BoundExpression> terms) {
+    DataType type = common(terms);
+    return terms.stream().map(term -> to(term, type)).toList();
+  }
+
+  /** Converts without asking whether SQL allows it. */
+  public static Expr to(BoundExpression term, DataType type) {
+    return switch (term) {
+      case BoundExpression.Untyped untyped -> untyped.as(type);
+      case BoundExpression.Interval interval when type.equals(DataType.TEXT) ->
+          IntervalFormatter.text(interval);
+      case BoundExpression.Interval _, BoundExpression.Typed _ -> to(term.value(), type);
+    };
+  }
+
+  public static Expr to(Expr expr, DataType type) {
+    if (expr.type().equals(type)) {
+      return expr;
+    }
+    Expr cast = FunctionCall.of(ScalarFunction.CAST, type, expr);
+    return expr instanceof Literal ? ExpressionSimplifier.value(cast) : cast;
+  }
+
+  /**
+   * Gives an untyped constant the type of the other operand. A number is never rounded to fit that
+   * type.
+   */
+  static Expr typedLike(BoundExpression term, DataType neighbour) {
+    if (term instanceof BoundExpression.Untyped untyped) {
+      Optional<DataType> own = untyped.text().flatMap(LiteralTyping::decimalType);
+      return untyped.as(neighbour.kind() == Kind.DECIMAL ? own.orElse(neighbour) : neighbour);
+    }
+    return term.value();
+  }
+
+  /** The type that two expressions widen to, if they are of one family. */
+  static Optional<DataType> common(Expr a, Expr b) {
+    DataType x = a.type();
+    DataType y = b.type();
+    if (x.equals(y)) {
+      return Optional.of(x);
+    } else if (isTime(x) && isTime(y)) {
+      return Optional.of(DataType.TIMESTAMP);
+    } else if (!isNumber(x) || !isNumber(y)) {
+      return Optional.empty();
+    } else if (x.isInteger() && y.isInteger()) {
+      return Optional.of(x.width() > y.width() ? x : y);
+    } else if (x.kind() == Kind.DOUBLE || y.kind() == Kind.DOUBLE) {
+      return Optional.of(DataType.DOUBLE);
+    }
+    return Optional.of(
+        DecimalTypeRules.common(DecimalTypeRules.typeOf(a), DecimalTypeRules.typeOf(b)));
+  }
+
+  static boolean isNumber(DataType type) {
+    return type.isInteger() || type.kind() == Kind.DECIMAL || type.kind() == Kind.DOUBLE;
+  }
+
+  static boolean isTime(DataType type) {
+    return type.kind() == Kind.DATE || type.kind() == Kind.TIMESTAMP;
+  }
+
+  private static DataType common(List<BoundExpression> terms) {
+    Optional<BoundExpression> typed =
+        terms.stream().filter(t -> !(t instanceof BoundExpression.Untyped)).findFirst();
+    if (typed.isEmpty()) {
+      return DataType.TEXT;
+    }
+    DataType type = typed.get().value().type();
+    for (BoundExpression term : terms) {
+      Expr sofar = Literal.nullOf(type);
+      Expr next = typedLike(term, type);
+      type =
+          common(sofar, next)
+              .orElseThrow(
+                  () ->
+                      mismatch(
+                          "types %s and %s cannot be matched"
+                              .formatted(sofar.type(), next.type())));
+    }
+    return type;
+  }
+
+  private static DataType fittingDecimal(BoundExpression term) {
+    Expr expr = typedLike(term, SqlTypeName.BARE_DECIMAL);
+    boolean exact = expr.type().isInteger() || expr.type().kind() == Kind.DECIMAL;
+    return exact ? DecimalTypeRules.typeOf(expr) : DataType.decimal(DataType.MAX_PRECISION, 15);
+  }
+
+  private static boolean isAssignable(DataType from, DataType to) {
+    return from.equals(to)
+        || to.kind() == Kind.TEXT
+        || (isNumber(from) && isNumber(to))
+        || (isTime(from) && isTime(to));
+  }
+
+  private static boolean isCastable(DataType from, DataType to) {
+    return isAssignable(from, to)
+        || from.kind() == Kind.TEXT
+        || (from.kind() == Kind.BOOLEAN && to.isInteger())
+        || (from.isInteger() && to.kind() == Kind.BOOLEAN);
+  }
+
+  private static StowageException mismatch(String message) {
+    return new StowageException(SqlState.DATATYPE_MISMATCH, message);
+  }
+}

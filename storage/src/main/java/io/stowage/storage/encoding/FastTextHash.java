@@ -1,0 +1,65 @@
+package io.stowage.storage.encoding;
+
+/**
+ * A fast 64-bit hash of a text, for dictionaries and sketches. It is never used for routing. It
+ * masks and overlaps its loads instead of branching on the text's length, which would mostly be
+ * mispredicted.
+ */
+public final class FastTextHash {
+  /**
+   * A text of up to this length is fully described by two {@linkplain #head heads} and its length.
+   */
+  public static final int SHORT = 2 * Long.BYTES;
+
+  private static final int STRIDE = 6 * Long.BYTES;
+  private static final long LEFT = 0x9E3779B97F4A7C15L;
+  private static final long RIGHT = 0xD6E8FEB86659FD93L;
+
+  private FastTextHash() {}
+
+  public static long of(byte[] bytes, int from, int to) {
+    if (to - from <= SHORT) {
+      return ofShort(head(bytes, from, to), head(bytes, from + Long.BYTES, to), to - from);
+    }
+    int last = to - SHORT;
+    long hash = (long) to - from;
+    for (int at = from; at < to; at += STRIDE) {
+      hash = absorb(hash, bytes, Math.min(at, last));
+      hash = absorb(hash, bytes, Math.min(at + SHORT, last));
+      hash = absorb(hash, bytes, Math.min(at + 2 * SHORT, last));
+    }
+    return hash;
+  }
+
+  public static long ofShort(long firstHead, long secondHead, int length) {
+    return fold(firstHead, secondHead) + length;
+  }
+
+  /** Up to eight bytes from {@code from} on, the first lowest, with zeros from {@code to} on. */
+  public static long head(byte[] bytes, int from, int to) {
+    int halfBits = Math.max(0, Math.min(to - from, Long.BYTES)) * (Byte.SIZE / 2);
+    long word =
+        from <= bytes.length - Long.BYTES
+            ? LittleEndianBytes.getLong(bytes, from)
+            : atEnd(bytes, from);
+    return word & ((1L << halfBits << halfBits) - 1);
+  }
+
+  private static long atEnd(byte[] bytes, int from) {
+    long word = 0;
+    for (int at = bytes.length - 1; at >= from; at--) {
+      word = (word << Byte.SIZE) | (bytes[at] & 0xFF);
+    }
+    return word;
+  }
+
+  private static long absorb(long hash, byte[] bytes, int at) {
+    return fold(
+        LittleEndianBytes.getLong(bytes, at),
+        LittleEndianBytes.getLong(bytes, at + Long.BYTES) ^ hash);
+  }
+
+  private static long fold(long a, long b) {
+    return ((a ^ LEFT) * (b ^ RIGHT)) ^ Math.multiplyHigh(a ^ LEFT, b ^ RIGHT);
+  }
+}

@@ -1,0 +1,73 @@
+package io.stowage.storage.external;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.storage.store.DiskErrors;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Pattern;
+
+/**
+ * The formats that can be imported. Nearly any bytes parse as CSV, so other formats are recognized
+ * by their first bytes and refused.
+ */
+public enum ImportFileFormat {
+  PARQUET,
+  CSV;
+
+  private static final int HEAD_BYTES = 4096;
+  private static final String CONVERT = "convert it to Parquet or CSV";
+  private static final String UNPACK = "decompress it first";
+
+  /** Optionally a byte order mark, and then white space. */
+  private static final String LEAD = "(?:\\xEF\\xBB\\xBF)?\\s*+";
+
+  private static final List<Unsupported> UNSUPPORTED =
+      List.of(
+          new Unsupported("JSON", LEAD + "(?:\\{\\s*+[\"}]|\\[\\s*+[-\\d\"{\\[\\]])", CONVERT),
+          new Unsupported("XML or HTML", LEAD + "<(?i:\\?xml|!doctype|html)", CONVERT),
+          new Unsupported("ORC", "ORC.*\\x00", CONVERT),
+          new Unsupported("Avro", "Obj\\x01", CONVERT),
+          new Unsupported("a ZIP archive or a spreadsheet", "PK\\x03\\x04", CONVERT),
+          new Unsupported("compressed with gzip", "\\x1F\\x8B", UNPACK),
+          new Unsupported("compressed with zstd", "\\x28\\xB5\\x2F\\xFD", UNPACK),
+          new Unsupported("compressed with bzip2", "BZh\\d1AY&SY", UNPACK),
+          new Unsupported("UTF-16 text", "\\xFF\\xFE|\\xFE\\xFF", "convert it to UTF-8"),
+          new Unsupported("binary", ".*\\x00", CONVERT));
+
+  private record Unsupported(String kind, Pattern start, String advice) {
+    Unsupported(String kind, String start, String advice) {
+      this(kind, Pattern.compile(start, Pattern.DOTALL), advice);
+    }
+  }
+
+  static ImportFileFormat of(Path file) {
+    String head = headOf(file);
+    if (file.toString().endsWith(".parquet") || head.startsWith("PAR1")) {
+      return PARQUET;
+    }
+    for (Unsupported format : UNSUPPORTED) {
+      if (format.start().matcher(head).lookingAt()) {
+        throw new StowageException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "%s is %s, which cannot be imported; %s"
+                .formatted(file, format.kind(), format.advice()));
+      }
+    }
+    return CSV;
+  }
+
+  /** Returns the start of the file, with one character for each byte. */
+  private static String headOf(Path file) {
+    try (InputStream in = Files.newInputStream(file)) {
+      return new String(in.readNBytes(HEAD_BYTES), ISO_8859_1);
+    } catch (IOException e) {
+      throw DiskErrors.of("read " + file, e);
+    }
+  }
+}

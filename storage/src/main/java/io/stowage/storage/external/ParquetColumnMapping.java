@@ -1,0 +1,123 @@
+package io.stowage.storage.external;
+
+import dev.hardwood.metadata.LogicalType;
+import dev.hardwood.metadata.PhysicalType;
+import dev.hardwood.reader.ColumnReader;
+import dev.hardwood.schema.ColumnSchema;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigInteger;
+import java.util.function.Function;
+
+/**
+ * Maps a column of an external Parquet file to one of our types, and to a function that converts
+ * its values.
+ */
+record ParquetColumnMapping(DataType type, Function<ColumnReader, Vector> conversion) {
+  private static final int UNSIGNED_LONG_DIGITS = 20;
+
+  static ParquetColumnMapping of(ColumnSchema column) {
+    return switch (column.logicalType()) {
+      case null -> unannotated(column);
+      case LogicalType.NullType _ ->
+          new ParquetColumnMapping(
+              DataType.TEXT, reader -> Vector.allNull(DataType.TEXT, reader.getRecordCount()));
+      case LogicalType.StringType _, LogicalType.EnumType _, LogicalType.JsonType _ ->
+          new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
+      case LogicalType.UuidType _ -> boxed(DataType.TEXT, ParquetValueConverter::uuid);
+      case LogicalType.DateType _ ->
+          new ParquetColumnMapping(DataType.DATE, ParquetValueConverter::integers);
+      case LogicalType.IntType integer -> integer(integer);
+      case LogicalType.DecimalType decimal when decimal.precision() <= DataType.MAX_PRECISION ->
+          decimal(column, DataType.decimal(decimal.precision(), decimal.scale()));
+      case LogicalType.TimestampType timestamp when column.type() == PhysicalType.INT64 ->
+          timestamp(timestamp.unit());
+      default -> throw unsupportedType(column.name(), String.valueOf(column.logicalType()));
+    };
+  }
+
+  static StowageException unsupportedType(String column, String kind) {
+    return new StowageException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "column \"%s\" is %s, for which there is no type here; convert it or leave it out"
+            .formatted(column, kind));
+  }
+
+  private static ParquetColumnMapping unannotated(ColumnSchema column) {
+    return switch (column.type()) {
+      case BOOLEAN -> new ParquetColumnMapping(DataType.BOOLEAN, ParquetValueConverter::booleans);
+      case INT32 -> new ParquetColumnMapping(DataType.INTEGER, ParquetValueConverter::integers);
+      case INT64 -> new ParquetColumnMapping(DataType.BIGINT, ParquetValueConverter::integers);
+      case INT96 -> boxed(DataType.TIMESTAMP, ParquetValueConverter::legacyTimestamp);
+      case FLOAT, DOUBLE -> new ParquetColumnMapping(DataType.DOUBLE, ParquetValueConverter::reals);
+      case BYTE_ARRAY -> new ParquetColumnMapping(DataType.TEXT, ParquetValueConverter::texts);
+      case FIXED_LEN_BYTE_ARRAY -> throw unsupportedType(column.name(), "binary");
+    };
+  }
+
+  /** An unsigned type becomes the next wider one. */
+  private static ParquetColumnMapping integer(LogicalType.IntType integer) {
+    int bits = integer.bitWidth() + (integer.isSigned() ? 0 : 1);
+    if (bits > Long.SIZE) {
+      return new ParquetColumnMapping(
+          DataType.decimal(UNSIGNED_LONG_DIGITS, 0), ParquetValueConverter::unsignedLongs);
+    }
+    long least = -1L << (bits - 1);
+    DataType type =
+        bits <= Short.SIZE
+            ? DataType.SMALLINT
+            : bits <= Integer.SIZE ? DataType.INTEGER : DataType.BIGINT;
+    return integer.isSigned()
+        ? bounded(type, least, ~least)
+        : new ParquetColumnMapping(
+            type, reader -> ParquetValueConverter.map(reader, value -> value & ~least));
+  }
+
+  private static ParquetColumnMapping decimal(ColumnSchema column, DataType type) {
+    if (column.type() == PhysicalType.INT32 || column.type() == PhysicalType.INT64) {
+      long greatest = BigInteger.TEN.pow(type.precision()).longValueExact() - 1;
+      return bounded(type, -greatest, greatest);
+    }
+    return new ParquetColumnMapping(type, reader -> ParquetValueConverter.decimals(reader, type));
+  }
+
+  /** An instant becomes its time in UTC, and nanoseconds are cut off. */
+  private static ParquetColumnMapping timestamp(LogicalType.TimeUnit unit) {
+    return new ParquetColumnMapping(
+        DataType.TIMESTAMP,
+        switch (unit) {
+          case MILLIS ->
+              reader ->
+                  ParquetValueConverter.map(reader, millis -> Math.multiplyExact(millis, 1000));
+          case MICROS -> ParquetValueConverter::integers;
+          case NANOS ->
+              reader -> ParquetValueConverter.map(reader, nanos -> Math.floorDiv(nanos, 1000));
+        });
+  }
+
+  /**
+   * Checks each value, because Parquet does not force a writer to stay within the range that it
+   * declares.
+   */
+  private static ParquetColumnMapping bounded(DataType type, long least, long greatest) {
+    return new ParquetColumnMapping(
+        type,
+        reader ->
+            ParquetValueConverter.map(
+                reader,
+                value -> {
+                  if (value < least || value > greatest) {
+                    throw ParquetValueConverter.outOfRange(type);
+                  }
+                  return value;
+                }));
+  }
+
+  private static ParquetColumnMapping boxed(DataType type, Function<byte[], Value> meaning) {
+    return new ParquetColumnMapping(
+        type, reader -> ParquetValueConverter.binaries(reader, type, meaning));
+  }
+}

@@ -1,0 +1,73 @@
+package io.stowage.storage.external;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.table.Field;
+import io.stowage.storage.store.DiskErrors;
+import io.stowage.storage.write.ParquetWriter;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+
+/** Writes batches, in their order, as a Parquet file that appears only when it is finished. */
+public final class ParquetExportWriter implements AutoCloseable {
+  private final Path path;
+  private final Path unfinished;
+  private final FileChannel channel;
+  private final ParquetWriter writer;
+
+  /** Starts a file that will replace whatever is at {@code path}. */
+  public ParquetExportWriter(Path path, List<Field> fields) {
+    this.path = path;
+    this.unfinished = path.resolveSibling("." + path.getFileName() + ".unfinished");
+    this.writer = ParquetWriter.plain(fields, this::append);
+    try {
+      this.channel =
+          FileChannel.open(
+              unfinished,
+              StandardOpenOption.CREATE,
+              StandardOpenOption.TRUNCATE_EXISTING,
+              StandardOpenOption.WRITE);
+    } catch (IOException e) {
+      throw DiskErrors.of("create " + path, e);
+    }
+  }
+
+  public void write(Batch batch) {
+    writer.write(batch);
+  }
+
+  public void finish() {
+    writer.finish();
+    try {
+      channel.close();
+      Files.move(unfinished, path, StandardCopyOption.ATOMIC_MOVE);
+    } catch (IOException e) {
+      throw DiskErrors.of("write " + path, e);
+    }
+  }
+
+  private void append(ByteBuffer bytes) {
+    try {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    } catch (IOException e) {
+      throw DiskErrors.of("write " + path, e);
+    }
+  }
+
+  /** Leaves nothing behind unless the file was finished. */
+  @Override
+  public void close() {
+    try (channel) {
+      Files.deleteIfExists(unfinished);
+    } catch (IOException e) {
+      throw DiskErrors.of("delete " + unfinished, e);
+    }
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * External formats: importing CSV, COPY's text format and any writer's Parquet, and exporting plain
- * Parquet.
- */
-@NullMarked
-package io.stowage.storage.foreign;
-
-import org.jspecify.annotations.NullMarked;

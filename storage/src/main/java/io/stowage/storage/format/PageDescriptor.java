@@ -1,0 +1,80 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.type.DataType;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import java.util.List;
+
+/**
+ * Describes a page well enough to skip or decode it. Parquet's page header says much the same, but
+ * no checksum covers it, so our reader never reads it.
+ *
+ * @param body definition levels, which are never compressed, and then the values
+ * @param expandedBytes the length of the values if they are compressed; otherwise zero
+ */
+public record PageDescriptor(
+    ChecksummedRange body,
+    ValueEncoding encoding,
+    int levelBytes,
+    int expandedBytes,
+    MinMaxStatistics bounds) {
+  /** How a page's values are encoded. Files store the position in this list. */
+  public enum ValueEncoding {
+    PLAIN,
+    /** Of integers, or of the lengths of texts, whose bytes follow. */
+    DELTA,
+    /** Codes into the chunk's dictionary. */
+    CODES,
+    /** The chunk's dictionary itself, in plain encoding. */
+    DICTIONARY
+  }
+
+  /** Files hold positions in this list, so it may only grow at its end. */
+  private static final List<ValueEncoding> ENCODINGS =
+      List.of(
+          ValueEncoding.PLAIN, ValueEncoding.DELTA, ValueEncoding.CODES, ValueEncoding.DICTIONARY);
+
+  public int rows() {
+    return (int) (bounds.nulls() + bounds.values());
+  }
+
+  public boolean isCompressed() {
+    return expandedBytes > 0;
+  }
+
+  /** The length of the values as they lie in the file. */
+  public int storedBytes() {
+    return body.length() - levelBytes;
+  }
+
+  /** The length that the body would have without compression. */
+  public int rawBytes() {
+    return isCompressed() ? levelBytes + expandedBytes : body.length();
+  }
+
+  public PageDescriptor at(long position) {
+    return new PageDescriptor(
+        new ChecksummedRange(position, body.length(), body.checksum()),
+        encoding,
+        levelBytes,
+        expandedBytes,
+        bounds);
+  }
+
+  void write(DataType type, ByteSink out) {
+    body.write(out);
+    out.putByte(ENCODINGS.indexOf(encoding));
+    out.putVarint(levelBytes);
+    out.putVarint(expandedBytes);
+    bounds.write(type, out);
+  }
+
+  static PageDescriptor read(DataType type, ByteSource in) {
+    return new PageDescriptor(
+        ChecksummedRange.read(in),
+        ENCODINGS.get(in.takeByte()),
+        in.takeCount(),
+        in.takeCount(),
+        MinMaxStatistics.read(type, in));
+  }
+}

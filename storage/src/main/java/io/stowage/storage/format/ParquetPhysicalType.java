@@ -1,0 +1,28 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.type.DataType;
+
+/** The physical type that a SQL type is stored as. */
+public enum ParquetPhysicalType {
+  BOOLEAN,
+  INT32,
+  INT64,
+  DOUBLE,
+  /** Sixteen bytes of two's complement, the highest first. */
+  INT128,
+  TEXT;
+
+  public static final int INT128_BYTES = 16;
+
+  public static ParquetPhysicalType of(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> BOOLEAN;
+      case SMALLINT, INTEGER, DATE -> INT32;
+      case BIGINT, TIMESTAMP -> INT64;
+      case DOUBLE -> DOUBLE;
+      case DECIMAL -> type.width() == Long.BYTES ? INT64 : INT128;
+      case TEXT -> TEXT;
+      case BYTES -> throw new IllegalArgumentException("no table holds BYTES");
+    };
+  }
+}

@@ -1,0 +1,78 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.table.Field;
+import io.stowage.model.type.DataType;
+import java.util.List;
+import java.util.stream.Stream;
+import org.apache.parquet.format.ConvertedType;
+import org.apache.parquet.format.DateType;
+import org.apache.parquet.format.DecimalType;
+import org.apache.parquet.format.FieldRepetitionType;
+import org.apache.parquet.format.IntType;
+import org.apache.parquet.format.LogicalType;
+import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.StringType;
+import org.apache.parquet.format.TimeUnit;
+import org.apache.parquet.format.TimestampType;
+import org.apache.parquet.format.Type;
+
+/** Converts our fields and types to a Parquet schema. */
+final class ParquetSchemaConverter {
+  private ParquetSchemaConverter() {}
+
+  static List<SchemaElement> of(List<Field> fields) {
+    SchemaElement root = new SchemaElement("table").setNum_children(fields.size());
+    return Stream.concat(Stream.of(root), fields.stream().map(ParquetSchemaConverter::element))
+        .toList();
+  }
+
+  static Type physicalType(DataType type) {
+    return switch (ParquetPhysicalType.of(type)) {
+      case BOOLEAN -> Type.BOOLEAN;
+      case INT32 -> Type.INT32;
+      case INT64 -> Type.INT64;
+      case DOUBLE -> Type.DOUBLE;
+      case INT128 -> Type.FIXED_LEN_BYTE_ARRAY;
+      case TEXT -> Type.BYTE_ARRAY;
+    };
+  }
+
+  private static SchemaElement element(Field field) {
+    DataType type = field.type();
+    SchemaElement element =
+        new SchemaElement(field.name())
+            .setType(physicalType(type))
+            .setRepetition_type(FieldRepetitionType.OPTIONAL);
+    if (ParquetPhysicalType.of(type) == ParquetPhysicalType.INT128) {
+      element.setType_length(ParquetPhysicalType.INT128_BYTES);
+    }
+    return switch (type.kind()) {
+      case BOOLEAN, INTEGER, BIGINT, DOUBLE, BYTES -> element;
+      case SMALLINT ->
+          element
+              .setConverted_type(ConvertedType.INT_16)
+              .setLogicalType(LogicalType.INTEGER(new IntType((byte) Short.SIZE, true)));
+      case DECIMAL ->
+          element
+              .setConverted_type(ConvertedType.DECIMAL)
+              .setPrecision(type.precision())
+              .setScale(type.scale())
+              .setLogicalType(LogicalType.DECIMAL(new DecimalType(type.scale(), type.precision())));
+      case TEXT ->
+          element
+              .setConverted_type(ConvertedType.UTF8)
+              .setLogicalType(LogicalType.STRING(new StringType()));
+      case DATE ->
+          element
+              .setConverted_type(ConvertedType.DATE)
+              .setLogicalType(LogicalType.DATE(new DateType()));
+      case TIMESTAMP ->
+          element
+              .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+              .setLogicalType(
+                  LogicalType.TIMESTAMP(
+                      new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
+    };
+  }
+}

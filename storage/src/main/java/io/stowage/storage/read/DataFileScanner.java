@@ -1,0 +1,145 @@
+package io.stowage.storage.read;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.stage.TaskInput;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.format.DataFileIndex;
+import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.RowGroupDescriptor;
+import io.stowage.storage.format.RowGroupDirectory;
+import io.stowage.storage.store.StoreFileReader;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Returns the rows of one file that pass a filter, in the file's order. Pages are decoded only on
+ * demand.
+ */
+public final class DataFileScanner implements AutoCloseable {
+  /** A file up to this size is read whole, since that costs less than a read for each field. */
+  private static final int SMALL_FILE_BYTES = 1 << 16;
+
+  private static final int READ_AHEAD_BYTES = 1 << 15;
+
+  private final PreparedScan spec;
+  private final StoreFileReader file;
+  private final List<DataType> types;
+  private final Iterator<RowGroupDescriptor> groups;
+  private final FileReadBuffer metadata;
+  private final List<FileReadBuffer> columnBuffers;
+  private @Nullable RowGroupScanner current;
+
+  /**
+   * The rows left in the current row group, for a scan that has no columns and only counts rows.
+   */
+  private int remainingRowsToCount;
+
+  private long scannedRows;
+
+  DataFileScanner(
+      PreparedScan spec, StoreFileReader file, FileIndexCache indexes, TaskInput.Portion portion) {
+    this.spec = spec;
+    this.file = file;
+    this.metadata = new FileReadBuffer(file, 0);
+    long size = file.file().size();
+    boolean small = size <= SMALL_FILE_BYTES;
+    if (small) {
+      metadata.fetch(0, (int) size, size);
+    }
+    DataFileIndex index = indexes.indexOf(file, metadata);
+    spec.check(file.file(), index);
+    this.types = index.stamp().types();
+    this.groups = portion.of(index.groups()).iterator();
+    int readAhead =
+        Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
+    this.columnBuffers =
+        spec.scan().fields().stream()
+            .map(_ -> small ? metadata : new FileReadBuffer(file, readAhead))
+            .toList();
+  }
+
+  /** The next rows, at least one, with the scan's columns; or null at the end. */
+  public @Nullable Batch next() {
+    while (true) {
+      WorkLimits.checkCancelled();
+      Batch batch;
+      if (current != null && current.nextPage()) {
+        scannedRows += current.pageRows();
+        batch = current.read();
+      } else if (remainingRowsToCount > 0) {
+        batch = nextBatchWithoutColumns();
+      } else if (groups.hasNext()) {
+        enter(groups.next());
+        batch = null;
+      } else {
+        current = null;
+        return null;
+      }
+      if (batch != null) {
+        return batch;
+      }
+    }
+  }
+
+  private void enter(RowGroupDescriptor group) {
+    current = null;
+    List<Integer> fields = spec.scan().fields();
+    Function<Column, MinMaxStatistics> bounds =
+        column -> group.fields().get(fields.get(spec.positionOf(column)));
+    if (!spec.mayPass(bounds)) {
+      return;
+    }
+    if (fields.isEmpty()) {
+      remainingRowsToCount = group.rows();
+      return;
+    }
+    RowGroupDirectory directory =
+        new RowGroupDirectory(types, metadata.verified(group.directory(), 0));
+    List<ColumnChunkReader> chunks = new ArrayList<>();
+    for (int c = 0; c < fields.size(); c++) {
+      int field = fields.get(c);
+      chunks.add(
+          new ColumnChunkReader(
+              types.get(field), directory.chunk(field), columnBuffers.get(c), spec.buffers()));
+    }
+    current = new RowGroupScanner(spec, chunks);
+  }
+
+  /** A filter over no columns lets all rows pass, or none. */
+  private @Nullable Batch nextBatchWithoutColumns() {
+    Batch batch = Batch.of(Math.min(remainingRowsToCount, Batch.TARGET_ROWS));
+    remainingRowsToCount -= batch.rows();
+    scannedRows += batch.rows();
+    int[] passed = spec.buffers().everyRow(1);
+    return spec.predicates().stream().allMatch(predicate -> predicate.narrow(batch, passed, 1) > 0)
+        ? batch
+        : null;
+  }
+
+  /** The number of rows so far that min/max statistics did not rule out. */
+  public long scannedRows() {
+    return scannedRows;
+  }
+
+  /**
+   * The memory held by buffers and dictionaries, which is at most a page and a dictionary for each
+   * column.
+   */
+  public long retainedBytes() {
+    long buffers = metadata.retainedBytes();
+    for (FileReadBuffer buffer : columnBuffers) {
+      buffers += buffer == metadata ? 0 : buffer.retainedBytes();
+    }
+    return buffers + (current == null ? 0 : current.retainedBytes());
+  }
+
+  @Override
+  public void close() {
+    file.close();
+  }
+}

@@ -1,0 +1,86 @@
+package io.stowage.storage.read;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.DataFile;
+import io.stowage.storage.format.DataFileIndex;
+import io.stowage.storage.format.FileLayoutStamp;
+import io.stowage.storage.format.MinMaxStatistics;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * A scan's columns and compiled predicates, prepared once for all the files that it reads. It
+ * belongs to one thread.
+ */
+public final class PreparedScan {
+  private final Scan scan;
+  private final FileLayoutStamp stamp;
+  private final Map<Column, Integer> positions = new HashMap<>();
+  private final List<PushdownPredicate> predicates;
+  private final DecodeBuffers buffers = new DecodeBuffers();
+
+  public PreparedScan(Stage.FieldsAndLayout shape, Scan scan) {
+    this(shape, scan, List.of());
+  }
+
+  /** Rows that pass the scan's filter must then pass each of {@code further}, in turn. */
+  public PreparedScan(Stage.FieldsAndLayout shape, Scan scan, List<PushdownPredicate> further) {
+    this.scan = scan;
+    this.stamp = FileLayoutStamp.of(shape);
+    scan.columns().forEach(column -> positions.put(column, positions.size()));
+    this.predicates =
+        Stream.concat(
+                scan.filter().conjuncts().stream().map(ConjunctPredicate::of), further.stream())
+            .toList();
+  }
+
+  int positionOf(Column column) {
+    return Objects.requireNonNull(
+        positions.get(column), "the filter reads a column that the scan lacks");
+  }
+
+  Scan scan() {
+    return scan;
+  }
+
+  /** The predicates, in the order in which they must be evaluated. */
+  List<PushdownPredicate> predicates() {
+    return predicates;
+  }
+
+  boolean mayPass(Function<Column, MinMaxStatistics> bounds) {
+    for (PushdownPredicate predicate : predicates) {
+      if (!predicate.mayPass(bounds)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  DecodeBuffers buffers() {
+    return buffers;
+  }
+
+  /**
+   * Rejects a file that is intact, but does not have the layout or row count that the plan relies
+   * on.
+   */
+  void check(DataFile file, DataFileIndex index) {
+    FileLayoutStamp expected = stamp.forFile(file.id(), file.interval());
+    if (!index.stamp().satisfies(expected) || index.rows() != file.rows()) {
+      throw new StowageException(
+          SqlState.INTERNAL_ERROR,
+          "file %s of table %s has %d rows of %s, but the catalog expects %d rows of %s"
+              .formatted(
+                  file.id(), scan.table(), index.rows(), index.stamp(), file.rows(), expected));
+    }
+  }
+}

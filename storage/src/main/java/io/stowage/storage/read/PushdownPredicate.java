@@ -1,0 +1,37 @@
+package io.stowage.storage.read;
+
+import io.stowage.columns.vector.Batch;
+import io.stowage.model.expr.Column;
+import io.stowage.storage.format.MinMaxStatistics;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * A predicate that a scan evaluates before it decodes the columns that the predicate does not need.
+ * Each conjunct of a scan's filter is one, and a running task may add runtime filters.
+ */
+public interface PushdownPredicate {
+  /** The scan's columns that it reads. Only a conjunct of the scan's own filter may read none. */
+  List<Column> inputs();
+
+  /**
+   * Returns false only if no row within these statistics can pass. The row group or page is then
+   * skipped.
+   */
+  boolean mayPass(Function<Column, MinMaxStatistics> bounds);
+
+  /**
+   * Returns true only if {@link #narrow} need not be called for the rows within these statistics.
+   */
+  boolean allPass(Function<Column, MinMaxStatistics> bounds);
+
+  /**
+   * Narrows a selection in place to the rows that pass, and returns their number.
+   *
+   * @param page has a column for each of {@link #inputs}. Its arrays may be reused for the next
+   *     page.
+   * @param rows the first {@code count}, at least one and ascending, have passed the earlier
+   *     predicates
+   */
+  int narrow(Batch page, int[] rows, int count);
+}

@@ -1,0 +1,39 @@
+package io.stowage.storage.store;
+
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+
+/**
+ * Reads a stored file in chunks, to send it to another worker. The last chunk is returned only if
+ * the whole file's checksum is right.
+ */
+public final class ReplicaFileReader implements AutoCloseable {
+  private final StoreFileReader source;
+  private final CRC32C checksum = new CRC32C();
+  private long position;
+
+  ReplicaFileReader(StoreFileReader source) {
+    this.source = source;
+  }
+
+  public boolean hasNext() {
+    return position < source.file().size();
+  }
+
+  /** The next bytes, at most {@code limit}, in a buffer that the caller may keep. */
+  public ByteBuffer next(int limit) {
+    ByteBuffer chunk = ByteBuffer.allocate((int) Math.min(limit, source.file().size() - position));
+    source.read(position, chunk);
+    position += chunk.capacity();
+    checksum.update(chunk.array());
+    if (!hasNext() && (int) checksum.getValue() != source.file().checksum()) {
+      throw source.corrupt("its checksum does not match");
+    }
+    return chunk.flip();
+  }
+
+  @Override
+  public void close() {
+    source.close();
+  }
+}

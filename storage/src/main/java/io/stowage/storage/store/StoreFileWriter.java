@@ -1,0 +1,72 @@
+package io.stowage.storage.store;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.WritableByteChannel;
+import java.util.function.Consumer;
+import java.util.zip.CRC32C;
+
+/** A file being written. Closing it before {@link #complete} leaves nothing behind. */
+public final class StoreFileWriter implements AutoCloseable {
+  private final UnsyncedFile draft;
+  private final WritableByteChannel channel;
+  private final Consumer<UnsyncedFile> store;
+  private final CRC32C checksum = new CRC32C();
+  private long size;
+  private boolean completed;
+
+  StoreFileWriter(UnsyncedFile draft, WritableByteChannel channel, Consumer<UnsyncedFile> store) {
+    this.draft = draft;
+    this.channel = channel;
+    this.store = store;
+  }
+
+  /** Appends what remains of {@code bytes}. After a failure the file can no longer be completed. */
+  public void write(ByteBuffer bytes) {
+    size += bytes.remaining();
+    checksum.update(bytes.duplicate());
+    try {
+      while (bytes.hasRemaining()) {
+        channel.write(bytes);
+      }
+    } catch (IOException e) {
+      close();
+      throw DiskErrors.of("write file " + draft.id(), e);
+    }
+  }
+
+  public long size() {
+    return size;
+  }
+
+  /** CRC32C of all that was written. */
+  public int checksum() {
+    return (int) checksum.getValue();
+  }
+
+  /** Adds the file to the store, where it can be read at once. It is not yet synced. */
+  public void complete() {
+    if (!channel.isOpen()) {
+      throw new IllegalStateException("file " + draft.id() + " is already closed");
+    }
+    closeChannel();
+    completed = true;
+    store.accept(draft);
+  }
+
+  @Override
+  public void close() {
+    if (!completed) {
+      draft.discard();
+      closeChannel();
+    }
+  }
+
+  private void closeChannel() {
+    try {
+      channel.close();
+    } catch (IOException e) {
+      throw DiskErrors.of("write file " + draft.id(), e);
+    }
+  }
+}

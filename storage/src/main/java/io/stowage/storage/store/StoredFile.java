@@ -1,8 +1,0 @@
-package io.stowage.storage.store;
-
-import io.stowage.model.table.FileId;
-
-/**
- * One entry of a store's inventory. A file that is not {@code synced} will not survive a restart.
- */
-public record StoredFile(FileId id, boolean synced) {}

@@ -1,0 +1,47 @@
+package io.stowage.storage.write;
+
+import io.stowage.storage.encoding.ByteSink;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+
+/**
+ * Buffers appends to a file, so that the writes have a reasonable size however small or large the
+ * parts are.
+ */
+final class BufferedFileOutput {
+  private static final int WRITE_BYTES = 1 << 17;
+
+  private final Consumer<ByteBuffer> file;
+  private final ByteSink buffer;
+  private long position;
+
+  /** Files may share a {@code buffer} if each is flushed before the next is written to. */
+  BufferedFileOutput(Consumer<ByteBuffer> file, ByteSink buffer) {
+    this.file = file;
+    this.buffer = buffer;
+  }
+
+  long position() {
+    return position;
+  }
+
+  void write(byte[] bytes) {
+    position += bytes.length;
+    for (int from = 0; from < bytes.length; ) {
+      int length = Math.min(bytes.length - from, WRITE_BYTES - buffer.size());
+      buffer.put(bytes, from, length);
+      from += length;
+      if (buffer.size() == WRITE_BYTES) {
+        flush();
+      }
+    }
+  }
+
+  void flush() {
+    int length = buffer.size();
+    buffer.truncate(0);
+    if (length > 0) {
+      file.accept(ByteBuffer.wrap(buffer.array(), 0, length));
+    }
+  }
+}

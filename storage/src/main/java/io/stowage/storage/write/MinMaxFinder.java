@@ -1,0 +1,116 @@
+package io.stowage.storage.write;
+
+import io.stowage.columns.vector.DoubleVector;
+import io.stowage.columns.vector.Int128Vector;
+import io.stowage.columns.vector.LongVector;
+import io.stowage.columns.vector.TextVector;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.DataType;
+import io.stowage.storage.encoding.FastTextHash;
+import io.stowage.storage.format.MinMaxStatistics;
+import java.util.Arrays;
+
+/** Finds the least and the greatest value of a vector without NULLs, in SQL's order. */
+final class MinMaxFinder {
+  private static final int LONGEST_TEXT = 128;
+
+  private MinMaxFinder() {}
+
+  static MinMaxStatistics of(DataType type, Vector present, int nulls, int values) {
+    if (values == 0) {
+      return MinMaxStatistics.unknown(nulls, 0);
+    }
+    Vector ends =
+        switch (present) {
+          case LongVector longs -> ofLongs(longs.values(), longs.size());
+          case DoubleVector doubles -> ofDoubles(doubles.values(), doubles.size());
+          case Int128Vector wide -> ofWides(wide);
+          case TextVector text -> ofTexts(text);
+        };
+    if (ends instanceof TextVector text
+        && Math.max(text.length(0), text.length(1)) > LONGEST_TEXT) {
+      return MinMaxStatistics.unknown(nulls, values);
+    }
+    return new MinMaxStatistics(nulls, values, ends.value(0, type), ends.value(1, type));
+  }
+
+  private static Vector ofLongs(long[] values, int count) {
+    long min = Long.MAX_VALUE;
+    long max = Long.MIN_VALUE;
+    for (int i = 0; i < count; i++) {
+      min = Math.min(min, values[i]);
+      max = Math.max(max, values[i]);
+    }
+    return LongVector.of(min, max);
+  }
+
+  /** Comparisons with NaN are false, so it never becomes the minimum unless it is all there is. */
+  private static Vector ofDoubles(double[] values, int count) {
+    double min = Double.POSITIVE_INFINITY;
+    double max = Double.NEGATIVE_INFINITY;
+    int nans = 0;
+    for (int i = 0; i < count; i++) {
+      double value = values[i];
+      if (value < min) {
+        min = value;
+      }
+      if (value > max) {
+        max = value;
+      }
+      if (Double.isNaN(value)) {
+        nans++;
+      }
+    }
+    return DoubleVector.of(nans == count ? Double.NaN : min, nans > 0 ? Double.NaN : max);
+  }
+
+  private static Vector ofWides(Int128Vector wide) {
+    int min = 0;
+    int max = 0;
+    for (int i = 1; i < wide.size(); i++) {
+      min = isLess(wide, i, min) ? i : min;
+      max = isLess(wide, max, i) ? i : max;
+    }
+    return wide.gather(new int[] {min, max}, 2);
+  }
+
+  private static boolean isLess(Int128Vector wide, int a, int b) {
+    long[] high = wide.high();
+    return high[a] == high[b]
+        ? Long.compareUnsigned(wide.low()[a], wide.low()[b]) < 0
+        : high[a] < high[b];
+  }
+
+  /**
+   * For most texts, the first eight bytes show that they are neither the minimum nor the maximum.
+   */
+  private static Vector ofTexts(TextVector text) {
+    int min = 0;
+    int max = 0;
+    long minPrefix = prefix(text, 0);
+    long maxPrefix = minPrefix;
+    for (int i = 1; i < text.size(); i++) {
+      long prefix = prefix(text, i);
+      if (prefix > maxPrefix || (prefix == maxPrefix && isLess(text, max, i))) {
+        max = i;
+        maxPrefix = prefix;
+      } else if (prefix < minPrefix || (prefix == minPrefix && isLess(text, i, min))) {
+        min = i;
+        minPrefix = prefix;
+      }
+    }
+    return text.gather(new int[] {min, max}, 2);
+  }
+
+  private static long prefix(TextVector text, int row) {
+    return Long.reverseBytes(FastTextHash.head(text.bytes(), text.start(row), text.end(row)))
+        ^ Long.MIN_VALUE;
+  }
+
+  private static boolean isLess(TextVector text, int a, int b) {
+    byte[] bytes = text.bytes();
+    return Arrays.compareUnsigned(
+            bytes, text.start(a), text.end(a), bytes, text.start(b), text.end(b))
+        < 0;
+  }
+}

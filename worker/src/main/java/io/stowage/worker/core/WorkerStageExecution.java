@@ -1,0 +1,150 @@
+package io.stowage.worker.core;
+
+import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.task.OperatorOutputObserver;
+import io.stowage.execution.task.StageTaskRunner;
+import io.stowage.execution.task.TaskInputOutput;
+import io.stowage.execution.task.TaskResult;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.protocol.engine.TaskFault;
+import io.stowage.protocol.engine.TaskOutcome;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.worker.exchange.ExchangeContext;
+import io.stowage.worker.exchange.StageShuffleInputs;
+import io.stowage.worker.output.TaskOutputBuffer;
+import io.stowage.worker.replica.OutputFileReplicator;
+import io.stowage.worker.replica.ReplicationBatcher;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs the tasks of one stage that arrived in one request. A task occupies an execution slot only
+ * while it computes: its input is downloaded before that, and its files are synced and replicated
+ * afterwards.
+ */
+final class WorkerStageExecution {
+  private final WorkerServices services;
+  private final WorkerAttemptState attempt;
+  private final Stage stage;
+  private final List<Task> tasks;
+  private final CancellationToken cancellation = new CancellationToken();
+  private final StageShuffleInputs inputs;
+  private final StageTaskRunner runner;
+  private final ReplicationBatcher replicationBatcher;
+  private volatile @Nullable TaskFault jobError;
+
+  /** A task that has finished computing, and whose files are being replicated. */
+  private record Computed(
+      TaskResult result, CompletableFuture<OutputFileReplicator.DurableFiles> durable) {
+    CompletableFuture<TaskOutcome> outcome() {
+      return durable.thenApply(
+          safe -> new TaskOutcome.Done(result.reportWith(safe.files(), safe.replicaBytes())));
+    }
+  }
+
+  WorkerStageExecution(
+      WorkerServices services, WorkerAttemptState attempt, Stage stage, List<Task> tasks) {
+    this.services = services;
+    this.attempt = attempt;
+    this.stage = stage;
+    this.tasks = tasks;
+    this.inputs =
+        new StageShuffleInputs(
+            stage,
+            tasks,
+            new ExchangeContext(
+                services.self(),
+                services.workers(),
+                attempt.outputs(),
+                attempt.interrupted(),
+                services.space(),
+                services.transfers(),
+                cancellation));
+    this.runner = new StageTaskRunner(stage, services.facilities());
+    this.replicationBatcher = new ReplicationBatcher(services.replicator());
+  }
+
+  /** The tasks stop if the result is cancelled, or failed from outside. */
+  CompletableFuture<List<TaskOutcome>> start() {
+    inputs.startDownloads();
+    List<CompletableFuture<Computed>> computed =
+        tasks.stream()
+            .map(
+                task ->
+                    services
+                        .awaitedTransfers()
+                        .add(inputs.arrival(task))
+                        .thenApplyAsync(
+                            _ -> replicate(compute(task)), services.slots().of(stage.attempt())))
+            .toList();
+    List<CompletableFuture<TaskOutcome>> outcomes =
+        computed.stream()
+            .map(each -> each.thenCompose(Computed::outcome).exceptionally(this::failed))
+            .toList();
+    CompletableFuture<?> freed =
+        FutureCombinators.allOf(computed).handle((_, _) -> finishComputing());
+    CompletableFuture<List<TaskOutcome>> result =
+        CompletableFuture.allOf(freed, FutureCombinators.allOf(outcomes))
+            .thenApply(_ -> outcomes.stream().map(CompletableFuture::resultNow).toList());
+    var _ =
+        result.whenComplete(
+            (_, _) -> {
+              cancellation.cancel();
+              inputs.stopDownloads();
+            });
+    return attempt.watch(result);
+  }
+
+  private TaskResult compute(Task task) {
+    cancellation.check();
+    TaskOutputBuffer piece =
+        new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
+    boolean held = false;
+    try {
+      OperatorOutputObserver observer = services.observers().of(stage, task);
+      TaskResult result =
+          runner.run(
+              task, new TaskInputOutput(inputs.of(task), piece::append, cancellation, observer));
+      if (!(stage.plan().operator() instanceof TableWrite)) {
+        attempt.outputs().add(task.id(), piece);
+        held = true;
+      }
+      return new TaskResult(result.report().plus(inputs.charge(task)), result.written());
+    } finally {
+      if (!held) {
+        piece.close();
+      }
+    }
+  }
+
+  private Computed replicate(TaskResult result) {
+    return new Computed(
+        result, services.awaitedTransfers().add(replicationBatcher.replicate(result.written())));
+  }
+
+  /**
+   * Turns a failure into an outcome. An error in the job itself, such as a division by zero, also
+   * stops the other tasks, which then report the same error.
+   */
+  private TaskOutcome failed(Throwable failure) {
+    TaskFault fault = Objects.requireNonNullElseGet(jobError, () -> services.faultOf(failure));
+    if (fault instanceof TaskFault.JobError) {
+      jobError = fault;
+      cancellation.cancel();
+      inputs.stopDownloads();
+    }
+    return new TaskOutcome.Failed(fault);
+  }
+
+  private @Nullable Void finishComputing() {
+    replicationBatcher.flush();
+    CloseableResource.closeAll(List.of(runner, inputs));
+    return null;
+  }
+}

@@ -1,0 +1,134 @@
+package io.stowage.worker.exchange;
+
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.model.stage.Task;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.worker.transfer.TransferScheduler;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+
+/** Receives the input of one exchange for all the tasks that arrived in one request. */
+final class ExchangeReceiver implements CloseableResource {
+  private final StageExchange exchange;
+  private final ExchangeContext exchangeContext;
+  private final Map<Integer, TaskInput> inputsByTask = new HashMap<>();
+  private final Map<PartialDownloadCache.Key, ShuffleReceiveBuffer> buffers = new HashMap<>();
+  private final Map<ShuffleReceiveBuffer, Map<ShufflePartitionRequest, ShuffleDownloader.Download>>
+      downloads = new LinkedHashMap<>();
+  private final AtomicBoolean counted = new AtomicBoolean();
+
+  private record TaskInput(
+      List<ShufflePartitionRequest> requests,
+      ShuffleReceiveBuffer buffer,
+      CompletableFuture<Void> arrival) {}
+
+  ExchangeReceiver(StageExchange exchange, ExchangeContext exchangeContext) {
+    this.exchange = exchange;
+    this.exchangeContext = exchangeContext;
+  }
+
+  StageExchange exchange() {
+    return exchange;
+  }
+
+  /**
+   * Registers the shuffle partitions that a task needs. One that an earlier task needs too is
+   * downloaded only once.
+   */
+  void add(Task task, List<ShufflePartitionRequest> requests, TransferScheduler.Rank rank) {
+    ShuffleReceiveBuffer buffer =
+        buffers.computeIfAbsent(
+            new PartialDownloadCache.Key(
+                exchange.stage().id(),
+                exchange.node(),
+                exchange.isBroadcast() ? 0 : task.partition()),
+            key ->
+                exchangeContext
+                    .interrupted()
+                    .take(key)
+                    .orElseGet(() -> new ShuffleReceiveBuffer(exchangeContext.space())));
+    var known = downloads.computeIfAbsent(buffer, _ -> new LinkedHashMap<>());
+    List<CompletableFuture<Void>> arrivals = new ArrayList<>();
+    for (ShufflePartitionRequest wanted : requests) {
+      arrivals.add(
+          known
+              .computeIfAbsent(
+                  wanted,
+                  _ ->
+                      new ShuffleDownloader.Download(
+                          wanted, buffer, rank, new CompletableFuture<>()))
+              .arrival());
+    }
+    inputsByTask.put(
+        task.id(), new TaskInput(requests, buffer, FutureCombinators.allOrFirstFailure(arrivals)));
+  }
+
+  Stream<ShuffleDownloader.Download> downloads() {
+    return downloads.values().stream().flatMap(each -> each.values().stream());
+  }
+
+  /** Completes when all of a task's shuffle partitions have arrived. */
+  CompletableFuture<Void> arrival(Task task) {
+    return inputOf(task).arrival();
+  }
+
+  ReceivedShufflePartition partition(Task task, ShufflePartitionRequest wanted) {
+    return inputOf(task).buffer().find(wanted).orElseThrow();
+  }
+
+  List<ReceivedShufflePartition> partitions(Task task) {
+    return inputOf(task).requests().stream().map(wanted -> partition(task, wanted)).toList();
+  }
+
+  private TaskInput inputOf(Task task) {
+    return Objects.requireNonNull(inputsByTask.get(task.id()));
+  }
+
+  /**
+   * Returns the shuffled bytes to count for a task that has succeeded: the full size of its
+   * partitions. A broadcast is counted for only one task.
+   */
+  TaskCounters charge(Task task) {
+    List<ReceivedShufflePartition> own = partitions(task);
+    if (own.isEmpty() || (exchange.isBroadcast() && counted.getAndSet(true))) {
+      return TaskCounters.ZERO;
+    }
+    long shuffled =
+        own.stream()
+            .mapToLong(shufflePartition -> shufflePartition.announced().measure().bytes())
+            .sum();
+    long wire = own.stream().mapToLong(ReceivedShufflePartition::wireBytes).sum();
+    long local =
+        own.stream()
+            .filter(ReceivedShufflePartition.Local.class::isInstance)
+            .mapToLong(ReceivedShufflePartition::wireBytes)
+            .sum();
+    return new TaskCounters(0, 0, 0, exchange.onlyRelays(task) ? 0 : shuffled, wire, local, 0);
+  }
+
+  /** Frees the buffers that were complete, and keeps the others for the tasks' next run. */
+  @Override
+  public void close() {
+    buffers.forEach(
+        (key, buffer) -> {
+          boolean complete =
+              downloads.getOrDefault(buffer, Map.of()).values().stream()
+                  .allMatch(each -> each.arrival().state() == Future.State.SUCCESS);
+          if (complete) {
+            buffer.close();
+          } else {
+            exchangeContext.interrupted().keep(key, buffer);
+          }
+        });
+    buffers.clear();
+  }
+}

@@ -1,0 +1,217 @@
+package io.stowage.worker.exchange;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.OpenShuffleRequest;
+import io.stowage.protocol.link.PendingFutures;
+import io.stowage.protocol.link.ShuffleBlockRange;
+import io.stowage.protocol.link.ShufflePartitionId;
+import io.stowage.protocol.link.ShuffleReadSpec;
+import io.stowage.protocol.link.TaskFaultClassifier;
+import io.stowage.protocol.link.TaskFaultException;
+import io.stowage.worker.transfer.TransferScheduler;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * Downloads shuffle partitions to this worker. It sends each holder one opening request for all its
+ * partitions, and if they are small the reply already carries their blocks. The rest is fetched a
+ * few blocks at a time, whenever the {@link TransferScheduler} allows. Each partition has one
+ * request in flight and then queues again, so a receiver reads from its senders in turn, and none
+ * of their links is left idle.
+ */
+final class ShuffleDownloader {
+  /**
+   * A holder may always include this many bytes in its first reply, however busy the link is. Less
+   * would cost more in extra messages.
+   */
+  private static final long SMALLEST_OPENING_BYTES = 8 << 10;
+
+  private static final int MOST_OPENINGS_AT_ONCE = 32;
+
+  private final long attempt;
+  private final ExchangeContext exchangeContext;
+  private final PendingFutures calls = new PendingFutures();
+  private volatile boolean stopped;
+
+  /**
+   * One shuffle partition to download.
+   *
+   * @param arrival completed when all its blocks are in the buffer
+   */
+  record Download(
+      ShufflePartitionRequest wanted,
+      ShuffleReceiveBuffer buffer,
+      TransferScheduler.Rank rank,
+      CompletableFuture<Void> arrival) {}
+
+  private record Source(WorkerId holder, ShuffleReadSpec arrangement) {}
+
+  ShuffleDownloader(long attempt, ExchangeContext exchangeContext) {
+    this.attempt = attempt;
+    this.exchangeContext = exchangeContext;
+  }
+
+  void start(List<Download> downloads) {
+    Map<Source, List<Download>> unopened = new LinkedHashMap<>();
+    for (Download download : downloads) {
+      ShufflePartitionRequest wanted = download.wanted();
+      var _ = calls.add(download.arrival());
+      Optional<ReceivedShufflePartition> known = download.buffer().find(wanted);
+      if (known.isPresent()) {
+        fetchRest(download, known.get());
+      } else if (wanted.output().worker().equals(exchangeContext.self())) {
+        partitionLocally(download);
+      } else {
+        Source source = new Source(wanted.output().worker(), wanted.arrangement());
+        unopened.computeIfAbsent(source, _ -> new ArrayList<>()).add(download);
+      }
+    }
+    // Each worker starts at other holders, so that they are not all asked at once.
+    List<List<Download>> shuffled = new ArrayList<>(unopened.values());
+    Collections.shuffle(
+        shuffled, new SplittableRandom(exchangeContext.self().hashCode() + attempt));
+    Queue<List<Download>> queue = new ConcurrentLinkedQueue<>(shuffled);
+    CompletableFuture<Void> allArrived =
+        CompletableFuture.allOf(
+            downloads.stream().map(Download::arrival).toArray(CompletableFuture<?>[]::new));
+    long unscheduled = exchangeContext.transfers().reserveUnscheduled(allArrived);
+    long byteLimit = SMALLEST_OPENING_BYTES + unscheduled / Math.max(1, queue.size());
+    for (int i = 0; i < MOST_OPENINGS_AT_ONCE; i++) {
+      openNext(queue, byteLimit);
+    }
+  }
+
+  /** Fails the downloads that have not finished, and cancels their calls. */
+  void stop() {
+    stopped = true;
+    calls.failAll(cancelled());
+  }
+
+  private void partitionLocally(Download download) {
+    ShufflePartitionRequest wanted = download.wanted();
+    follow(
+        () ->
+            exchangeContext
+                .outputs()
+                .partitioned(wanted.output().task(), wanted.arrangement())
+                .copy(),
+        List.of(download),
+        piece -> fetchRest(download, download.buffer().addLocal(wanted, piece)));
+  }
+
+  private void openNext(Queue<List<Download>> queue, long byteLimit) {
+    List<Download> downloads = queue.poll();
+    if (downloads == null) {
+      return;
+    }
+    ShufflePartitionRequest first = downloads.getFirst().wanted();
+    List<ShufflePartitionId> shufflePartitions =
+        downloads.stream().map(each -> each.wanted().shufflePartition()).toList();
+    OpenShuffleRequest openShuffleRequest =
+        new OpenShuffleRequest(attempt, first.arrangement(), shufflePartitions, byteLimit);
+    follow(
+        () -> {
+          var portions =
+              exchangeContext.workers().link(first.output().worker()).open(openShuffleRequest);
+          var _ =
+              portions.whenCompleteAsync(
+                  (_, _) -> openNext(queue, byteLimit), Thread::startVirtualThread);
+          return portions;
+        },
+        downloads,
+        portions -> {
+          for (int i = 0; i < downloads.size(); i++) {
+            Download download = downloads.get(i);
+            fetchRest(download, download.buffer().addRemote(download.wanted(), portions.get(i)));
+          }
+        });
+  }
+
+  private void fetchRest(Download download, ReceivedShufflePartition received) {
+    if (!(received instanceof ReceivedShufflePartition.Downloaded shufflePartition)
+        || shufflePartition.bytesLeft() == 0) {
+      download.arrival().complete(null);
+      return;
+    }
+    TransferScheduler transfers = exchangeContext.transfers();
+    List<Integer> sizes = shufflePartition.announced().sizes();
+    int from = shufflePartition.arrived();
+    int to = from;
+    long bytes = 0;
+    for (int limit = transfers.downloadBytes(); to < sizes.size() && bytes < limit; to++) {
+      bytes += sizes.get(to);
+    }
+    var request =
+        new TransferScheduler.Request(
+            download.rank(), shufflePartition.holder(), bytes, shufflePartition.bytesLeft());
+    int end = to;
+    follow(
+        () -> transfers.download(request, () -> fetch(download.wanted(), from, end)),
+        List.of(download),
+        blocks -> {
+          if (blocks.size() != end - from) {
+            throw TaskFaultException.lost(shufflePartition.holder(), "left out blocks", null);
+          }
+          shufflePartition.add(from, blocks);
+          fetchRest(download, shufflePartition);
+        });
+  }
+
+  private CompletableFuture<List<ByteBuffer>> fetch(
+      ShufflePartitionRequest wanted, int from, int to) {
+    boolean compress = exchangeContext.transfers().compressionPays();
+    return exchangeContext
+        .workers()
+        .link(wanted.output().worker())
+        .fetch(
+            new ShuffleBlockRange(
+                attempt, wanted.arrangement(), wanted.shufflePartition(), from, to, compress));
+  }
+
+  /**
+   * Makes a call to the holder of some downloads and handles its answer. If the call fails, the
+   * holder is blamed. If handling it fails, as on a full disk, the failure is this worker's own.
+   */
+  private <R> void follow(
+      Supplier<CompletableFuture<R>> call, List<Download> downloads, Consumer<R> onAnswer) {
+    WorkerId holder = downloads.getFirst().wanted().output().worker();
+    CompletableFuture<R> answer;
+    try {
+      answer = stopped ? CompletableFuture.failedFuture(cancelled()) : calls.add(call.get());
+    } catch (StowageException e) {
+      answer = CompletableFuture.failedFuture(e);
+    }
+    if (stopped) {
+      answer.completeExceptionally(cancelled());
+    }
+    var _ =
+        answer
+            .exceptionally(
+                failure -> {
+                  throw stopped ? cancelled() : TaskFaultClassifier.ofHolder(failure, holder);
+                })
+            .thenAccept(onAnswer)
+            .exceptionally(
+                failure -> {
+                  downloads.forEach(each -> each.arrival().completeExceptionally(failure));
+                  return null;
+                });
+  }
+
+  private static StowageException cancelled() {
+    return new StowageException(SqlState.QUERY_CANCELED, "the task was cancelled");
+  }
+}

@@ -1,0 +1,55 @@
+package io.stowage.worker.exchange;
+
+import io.stowage.execution.operator.CloseableResource;
+import io.stowage.protocol.link.ShufflePartitionData;
+import io.stowage.worker.output.PartitionedTaskOutput;
+import io.stowage.worker.output.SpillableBlockStore;
+import io.stowage.worker.output.TaskOutputMemoryBudget;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * Stores the shuffle partitions that one task reads through one exchange: in memory while there is
+ * room, and otherwise on disk. All tasks of a request share the buffer of a broadcast.
+ */
+final class ShuffleReceiveBuffer implements CloseableResource {
+  private final SpillableBlockStore store;
+  private final Map<ShufflePartitionRequest, ReceivedShufflePartition> shufflePartitions =
+      new ConcurrentHashMap<>();
+
+  ShuffleReceiveBuffer(TaskOutputMemoryBudget space) {
+    store = new SpillableBlockStore(space);
+  }
+
+  Optional<ReceivedShufflePartition> find(ShufflePartitionRequest wanted) {
+    return Optional.ofNullable(shufflePartitions.get(wanted));
+  }
+
+  ReceivedShufflePartition addLocal(ShufflePartitionRequest wanted, PartitionedTaskOutput piece) {
+    ShufflePartitionData announced = piece.portion(wanted.partition(), 0);
+    return shufflePartitions.computeIfAbsent(
+        wanted,
+        _ ->
+            new ReceivedShufflePartition.Local(
+                wanted.output().worker(), piece, wanted.partition(), announced));
+  }
+
+  /**
+   * Adds a shuffle partition that its holder has just described, with the blocks that came in the
+   * same reply.
+   */
+  ReceivedShufflePartition addRemote(
+      ShufflePartitionRequest wanted, ShufflePartitionData partitionData) {
+    return shufflePartitions.computeIfAbsent(
+        wanted,
+        _ ->
+            new ReceivedShufflePartition.Downloaded(
+                wanted.output().worker(), partitionData, store));
+  }
+
+  @Override
+  public void close() {
+    store.close();
+  }
+}

@@ -1,8 +1,0 @@
-/**
- * Task outputs, which are kept on the worker that produced them, and are split into shuffle
- * partitions when a reader first asks.
- */
-@NullMarked
-package io.stowage.worker.held;
-
-import org.jspecify.annotations.NullMarked;

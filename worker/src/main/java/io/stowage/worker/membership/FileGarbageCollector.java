@@ -1,0 +1,93 @@
+package io.stowage.worker.membership;
+
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Deletes the files that a worker no longer needs. It reports files to the catalog, and deletes
+ * those that the catalog declares dead. Files of attempts that the catalog suspects of having
+ * garbage are reported at once, and all others in a slow sweep. So the load on the catalog depends
+ * on how much a cluster drops, and not on how much it stores.
+ */
+final class FileGarbageCollector {
+  private static final int PAGE_FILES = 500;
+  private static final int MOST_SUSPECTED_FILES = 10_000;
+  private static final Duration PAUSE = Duration.ofSeconds(4);
+
+  private final WorkerFileInventory inventory;
+  private final CoordinatorDirectory coordinators;
+  private final WorkerIncarnation member;
+  private List<FileId> unreported = List.of();
+  private Set<Long> suspects = Set.of();
+  private long asOf;
+  private @Nullable DeletionVerdict unconfirmed;
+
+  FileGarbageCollector(
+      WorkerFileInventory inventory, CoordinatorDirectory coordinators, WorkerIncarnation member) {
+    this.inventory = inventory;
+    this.coordinators = coordinators;
+    this.member = member;
+    this.asOf = member.incarnation();
+  }
+
+  /**
+   * Reports one page of files and deletes the dead ones. Returns how long to pause, which is zero
+   * while the sweep finds much garbage.
+   */
+  Duration step() {
+    confirm();
+    List<FileId> listing =
+        unreported.isEmpty() || !suspects.isEmpty() ? inventory.list() : List.of();
+    if (unreported.isEmpty()) {
+      unreported = listing;
+    }
+    int count = Math.min(PAGE_FILES, unreported.size());
+    // The catalog credits the worker with what it shows, and the listing may be old.
+    List<FileId> swept = unreported.stream().limit(count).filter(inventory::has).toList();
+    List<FileId> page =
+        Stream.concat(
+                swept.stream(),
+                listing.stream()
+                    .filter(file -> suspects.contains(file.attempt()))
+                    .limit(MOST_SUSPECTED_FILES))
+            .distinct()
+            .toList();
+    DeletionVerdict verdict = coordinators.ask(link -> link.findGarbage(member, asOf, page));
+    asOf = verdict.asOf();
+    unreported = unreported.subList(count, unreported.size());
+    boolean missedMuch =
+        verdict.dead().stream().filter(file -> !suspects.contains(file.attempt())).count()
+            > PAGE_FILES / 10;
+    suspects = Set.copyOf(verdict.suspects());
+    verdict.dead().forEach(inventory::delete);
+    verdict.revoked().forEach(inventory::delete);
+    if (!verdict.revoked().isEmpty()) {
+      unconfirmed = verdict;
+      confirm();
+    }
+    return missedMuch ? Duration.ZERO : PAUSE;
+  }
+
+  /**
+   * Tells the catalog that the replicas it gave up have been deleted. No new verdict is requested
+   * until this has succeeded: it could name the same replica again, and be acted on after the
+   * confirmation had let repair put a good replica there.
+   */
+  private void confirm() {
+    DeletionVerdict verdict = unconfirmed;
+    if (verdict != null) {
+      coordinators.ask(
+          link -> {
+            link.confirmDiscarded(member, verdict.asOf(), verdict.revoked());
+            return verdict;
+          });
+      unconfirmed = null;
+    }
+  }
+}

@@ -1,0 +1,41 @@
+package io.stowage.worker.membership;
+
+import io.stowage.model.table.FileId;
+import io.stowage.storage.store.FileInventoryEntry;
+import io.stowage.storage.store.FileStore;
+import java.nio.file.Files;
+import java.util.List;
+
+/**
+ * Lists and deletes a worker's synced files, for reporting them to the catalog and collecting
+ * garbage.
+ */
+public interface WorkerFileInventory {
+  List<FileId> list();
+
+  boolean has(FileId file);
+
+  void delete(FileId file);
+
+  static WorkerFileInventory of(FileStore store) {
+    return new WorkerFileInventory() {
+      @Override
+      public List<FileId> list() {
+        return store.inventory().stream()
+            .filter(FileInventoryEntry::synced)
+            .map(FileInventoryEntry::id)
+            .toList();
+      }
+
+      @Override
+      public boolean has(FileId file) {
+        return Files.exists(store.pathOf(file));
+      }
+
+      @Override
+      public void delete(FileId file) {
+        store.delete(file);
+      }
+    };
+  }
+}

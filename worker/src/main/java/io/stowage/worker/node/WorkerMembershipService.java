@@ -1,0 +1,128 @@
+package io.stowage.worker.node;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.link.PeriodicTask;
+import io.stowage.protocol.link.WorkerLoad;
+import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.remote.CoordinatorDiscovery;
+import io.stowage.protocol.remote.CoordinatorRpcClient;
+import io.stowage.protocol.remote.PeerAddressCache;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.worker.membership.CoordinatorDirectory;
+import io.stowage.worker.membership.WorkerFileInventory;
+import io.stowage.worker.membership.WorkerMembership;
+import java.time.Duration;
+import java.util.Map;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
+
+/**
+ * Runs the background threads that keep a worker in the cluster: one registers it and collects
+ * garbage, and the others send heartbeats.
+ */
+public final class WorkerMembershipService implements AutoCloseable {
+  private final WorkerConfig config;
+  private final WorkerFileInventory inventory;
+  private final PeerAddressCache peers;
+  private final Supplier<WorkerLoad> load;
+  private final CatalogOriginFile joined;
+  private final Map<NodeAddress, CoordinatorApi> links = new ConcurrentHashMap<>();
+  private final CoordinatorDirectory coordinators;
+  private final Thread.Builder threads;
+  private final ExecutorService heartbeatThreads;
+  private final CompletableFuture<WorkerMembership> steward = new CompletableFuture<>();
+  private final PeriodicTask membershipRoutine =
+      new PeriodicTask("membership", () -> steward.join().step());
+  private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
+
+  /**
+   * A production worker needs platform {@code threads}. Virtual threads would queue behind its
+   * other work, and it would be taken for dead.
+   */
+  public WorkerMembershipService(
+      WorkerConfig config,
+      RpcTransport transport,
+      CatalogOriginFile joined,
+      WorkerFileInventory inventory,
+      Supplier<WorkerLoad> load,
+      PeerAddressCache peers,
+      Thread.Builder threads) {
+    this.peers = peers;
+    this.load = load;
+    this.threads = threads;
+    heartbeatThreads = Executors.newCachedThreadPool(threads.name("beat").factory());
+    this.config = config;
+    this.inventory = inventory;
+    this.joined = joined;
+    coordinators =
+        new CoordinatorDirectory(
+            config.coordinators(),
+            new CoordinatorDiscovery(transport, config.catalog())::coordinators,
+            at -> links.computeIfAbsent(at, _ -> new CoordinatorRpcClient(transport, at)),
+            new WorkerId(config.name()).hashCode());
+  }
+
+  /** Joins in the background, as the worker at this address. */
+  public void start(NodeAddress address) {
+    steward.complete(
+        new WorkerMembership(inventory, joined, coordinators, () -> registration(address)));
+    membershipRoutine.start(threads);
+    heartbeatRoutine.start(threads);
+  }
+
+  /** Done when it has reported its inventory, and has not been declared dead since. */
+  public CompletableFuture<Void> admitted() {
+    return steward.thenCompose(WorkerMembership::admitted);
+  }
+
+  private WorkerRegistration registration(NodeAddress address) {
+    return new WorkerRegistration(
+        new WorkerId(config.name()),
+        address,
+        config.machine(),
+        config.rack(),
+        config.cores(),
+        config.memory(),
+        UUID.randomUUID().toString(),
+        SoftwareRelease.CURRENT,
+        joined.origin());
+  }
+
+  private Duration sendHeartbeats() {
+    steward
+        .join()
+        .member()
+        .ifPresent(
+            member ->
+                coordinators.sendHeartbeats(
+                    member,
+                    load.get(),
+                    heartbeatThreads,
+                    status -> onHeartbeatReply(member, status)));
+    return CoordinatorApi.HEARTBEAT;
+  }
+
+  private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {
+    peers.noteDead(status.deadWorkers());
+    if (!status.current()) {
+      steward.join().declaredDead(member);
+      membershipRoutine.wake();
+    }
+  }
+
+  @Override
+  public void close() {
+    heartbeatRoutine.close();
+    heartbeatThreads.shutdown();
+    membershipRoutine.close();
+  }
+}

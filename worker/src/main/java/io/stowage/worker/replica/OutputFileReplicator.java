@@ -1,0 +1,178 @@
+package io.stowage.worker.replica;
+
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.FutureCombinators;
+import io.stowage.storage.store.FileStore;
+import io.stowage.storage.write.WrittenFile;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Makes the files that tasks wrote durable: synced on this worker and on one other. Any further
+ * replicas follow in the background.
+ */
+public final class OutputFileReplicator {
+  private static final long PATIENCE_MILLIS = 1500;
+
+  /** A member is taken for slow if it falls below this, about 30 Mbit/s. */
+  private static final long SLOW_BYTES_PER_MILLI = 4000;
+
+  private final WorkerId self;
+  private final FileStore store;
+  private final ReplicaSender sender;
+  private final InstantSource clock;
+  private final Map<Writer, CompletableFuture<Ended>> background = new ConcurrentHashMap<>();
+
+  /**
+   * Files that are durable, with their holders so far, and the bytes sent for all their replicas.
+   */
+  public record DurableFiles(List<DataFile> files, long replicaBytes) {}
+
+  /** One task's files, and who waits for them. */
+  record Request(List<WrittenFile> written, CompletableFuture<DurableFiles> durable) {
+    List<FileId> ids() {
+      return written.stream().map(each -> each.file().id()).toList();
+    }
+
+    long bytes() {
+      return written.stream().mapToLong(each -> each.file().size()).sum();
+    }
+  }
+
+  private record Writer(long attempt, int task) {}
+
+  private record Ended(List<DataFile> files, Instant at) {}
+
+  public OutputFileReplicator(
+      WorkerId self, FileStore store, ReplicaSender sender, InstantSource clock) {
+    this.self = self;
+    this.store = store;
+    this.sender = sender;
+    this.clock = clock;
+  }
+
+  boolean fillsAChunk(long bytes) {
+    return bytes >= sender.chunkBytes();
+  }
+
+  /**
+   * Syncs the files and sends their replicas concurrently. Neither uses an execution slot, because
+   * both mostly wait.
+   */
+  void replicate(List<Request> requests) {
+    List<FileId> ids = requests.stream().flatMap(request -> request.ids().stream()).toList();
+    CompletableFuture<Void> synced =
+        CompletableFuture.runAsync(() -> store.sync(ids), Thread::startVirtualThread);
+    ReplicaSendBatch sendBatch = new ReplicaSendBatch();
+    List<CopysetReplication> all = new ArrayList<>();
+    for (Request request : requests) {
+      List<CopysetReplication> replications = replicationsOf(request.written());
+      CompletableFuture<Void> copied =
+          FutureCombinators.allOf(
+              replications.stream().map(each -> each.start(sendBatch)).toList());
+      FutureCombinators.forward(
+          synced.thenCombine(copied, (_, _) -> durable(request.ids(), replications)),
+          request.durable());
+      all.addAll(replications);
+    }
+    sendBatch.dispatch(sender);
+    long bytes = requests.stream().mapToLong(Request::bytes).sum();
+    watch(
+        all,
+        FutureCombinators.allOf(requests.stream().map(Request::durable).toList()),
+        PATIENCE_MILLIS + bytes / SLOW_BYTES_PER_MILLI);
+  }
+
+  private DurableFiles durable(List<FileId> ids, List<CopysetReplication> replications) {
+    background.put(
+        new Writer(ids.getFirst().attempt(), ids.getFirst().task()),
+        FutureCombinators.allOf(replications.stream().map(CopysetReplication::ended).toList())
+            .thenApply(_ -> new Ended(filesOf(replications, ids), clock.instant())));
+    return new DurableFiles(
+        filesOf(replications, ids),
+        replications.stream().mapToLong(CopysetReplication::replicaBytes).sum());
+  }
+
+  /** Each time the timeout passes without a second replica, one more worker may be tried. */
+  private static void watch(
+      List<CopysetReplication> replications, CompletableFuture<Void> secured, long patienceMillis) {
+    var _ =
+        secured
+            .handle((_, _) -> true)
+            .completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS)
+            .thenRun(
+                () -> {
+                  List<CopysetReplication> trying =
+                      replications.stream().filter(CopysetReplication::tryAnotherTarget).toList();
+                  if (!trying.isEmpty()) {
+                    watch(trying, secured, patienceMillis);
+                  }
+                });
+  }
+
+  /** Files that go to the same workers travel together. */
+  private List<CopysetReplication> replicationsOf(List<WrittenFile> written) {
+    return written.stream()
+        .collect(
+            Collectors.groupingBy(
+                each ->
+                    List.of(
+                        each.destination().copies(),
+                        each.destination().spares(),
+                        each.destination().policy())))
+        .values()
+        .stream()
+        .map(
+            group ->
+                new CopysetReplication(
+                    sender,
+                    self,
+                    group.stream().map(WrittenFile::file).toList(),
+                    group.getFirst().destination()))
+        .toList();
+  }
+
+  private static List<DataFile> filesOf(List<CopysetReplication> replications, List<FileId> order) {
+    Map<FileId, DataFile> files = new HashMap<>();
+    replications.forEach(
+        replication -> replication.files().forEach(file -> files.put(file.id(), file)));
+    return order.stream().map(id -> Objects.requireNonNull(files.get(id))).toList();
+  }
+
+  /** The files of these tasks, with all their holders, once no copy is under way. */
+  public CompletableFuture<List<DataFile>> finish(long attempt, List<Integer> tasks) {
+    List<CompletableFuture<Ended>> known =
+        tasks.stream()
+            .flatMap(task -> Stream.ofNullable(background.get(new Writer(attempt, task))))
+            .toList();
+    return FutureCombinators.allOf(known)
+        .thenApply(_ -> known.stream().flatMap(each -> each.resultNow().files().stream()).toList());
+  }
+
+  /** The attempts that have safe files of which further copies are under way, in order. */
+  public List<Long> copyingAttempts() {
+    return background.entrySet().stream()
+        .filter(each -> !each.getValue().isDone())
+        .map(each -> each.getKey().attempt())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** Forgets the tasks whose copies ended before {@code cutoff}. */
+  public void expire(Instant cutoff) {
+    background.values().removeIf(each -> each.isDone() && each.resultNow().at().isBefore(cutoff));
+  }
+}

@@ -1,0 +1,99 @@
+package io.stowage.worker.slot;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.engine.ExecutionEngine;
+import java.util.concurrent.Executor;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * A worker's execution slots: a fixed number of threads that run the oldest attempt's work first,
+ * so that a job which has started frees its memory before a later one takes more. Idle threads
+ * exit. The queue is unbounded, so whoever submits work must limit it.
+ *
+ * <p>Side queries have one extra thread, so that the system tables can be read however long the
+ * jobs' tasks and their queue are.
+ *
+ * <p>The threads are never interrupted, because that would close files that other tasks are
+ * reading.
+ */
+public final class TaskSlotPool implements AutoCloseable {
+  private static final long IDLE_SECONDS = 20;
+  private static final long CLOSING_SECONDS = 10;
+
+  /**
+   * Enough for the deepest plan and the largest regular expression. Only what is used takes memory.
+   */
+  private static final long STACK_BYTES = 16 << 20;
+
+  private final ThreadPoolExecutor jobs;
+  private final ThreadPoolExecutor sideQueries;
+  private final AtomicLong arrivals = new AtomicLong();
+
+  public TaskSlotPool(String name, int count) {
+    jobs = pool(name, count);
+    sideQueries = pool(name + "-side", 1);
+  }
+
+  private static ThreadPoolExecutor pool(String name, int count) {
+    ThreadPoolExecutor threads =
+        new ThreadPoolExecutor(
+            count,
+            count,
+            IDLE_SECONDS,
+            TimeUnit.SECONDS,
+            new PriorityBlockingQueue<>(),
+            Thread.ofPlatform().name(name + "-", 0).stackSize(STACK_BYTES).daemon().factory(),
+            (_, _) -> {
+              throw new StowageException(SqlState.CONNECTION_FAILURE, "the worker is stopping");
+            });
+    threads.allowCoreThreadTimeOut(true);
+    return threads;
+  }
+
+  /** Runs one attempt's work in the order that it comes. */
+  public Executor of(long attempt) {
+    Executor threads = attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT ? jobs : sideQueries;
+    return work -> threads.execute(new QueuedWork(attempt, arrivals.getAndIncrement(), work));
+  }
+
+  public boolean isBusy() {
+    return jobs.getActiveCount() > 0;
+  }
+
+  /** Whether work is waiting for a thread. */
+  public boolean hasQueue() {
+    return !jobs.getQueue().isEmpty();
+  }
+
+  /** Takes no more work, and waits a little for what it has. */
+  @Override
+  public void close() {
+    jobs.shutdown();
+    sideQueries.shutdown();
+    try {
+      jobs.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+      sideQueries.awaitTermination(CLOSING_SECONDS, TimeUnit.SECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private record QueuedWork(long attempt, long arrival, Runnable work)
+      implements Runnable, Comparable<QueuedWork> {
+    @Override
+    public void run() {
+      work.run();
+    }
+
+    @Override
+    public int compareTo(QueuedWork other) {
+      return attempt == other.attempt
+          ? Long.compare(arrival, other.arrival)
+          : Long.compare(attempt, other.attempt);
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package io.stowage.worker.text;
+
+import io.stowage.columns.codec.BlockCodec;
+import io.stowage.columns.vector.Batch;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.ValueTextFormat;
+import io.stowage.protocol.engine.CopyToLineFormatter;
+import io.stowage.protocol.engine.EncodedResultRows;
+import io.stowage.protocol.engine.ResultRowFormat;
+import io.stowage.protocol.link.ResultPage;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.LittleEndianBytes;
+import io.stowage.worker.output.TaskOutputBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+
+/** Writes rows in the form that a client asked for. */
+public final class ResultRowFormatter {
+  /** A guess that mostly spares the page from growing. */
+  private static final int BYTES_PER_VALUE = 20;
+
+  private static final int LARGEST_GUESS = 2 << 20;
+
+  private ResultRowFormatter() {}
+
+  public static ResultPage page(TaskOutputBuffer piece, int number, ResultRowFormat form) {
+    return new ResultPage(of(piece.types(), piece.page(number), form), piece.pages());
+  }
+
+  public static EncodedResultRows of(
+      List<DataType> types, List<Batch> batches, ResultRowFormat form) {
+    int rows = batches.stream().mapToInt(Batch::rows).sum();
+    return switch (form) {
+      case ResultRowFormat.Values _ -> values(types, batches, rows);
+      case ResultRowFormat.Lines lines ->
+          CopyToLineFormatter.of(values(types, batches, rows), types.size(), lines);
+      case ResultRowFormat.Blocks _ ->
+          EncodedResultRows.of(rows, batches.stream().map(new BlockCodec(types)::encode).toList());
+    };
+  }
+
+  private static EncodedResultRows values(List<DataType> types, List<Batch> batches, int rows) {
+    ByteSink out =
+        new ByteSink(Math.clamp((long) rows * types.size() * BYTES_PER_VALUE, 0, LARGEST_GUESS));
+    DataType[] typeOf = types.toArray(DataType[]::new);
+    for (Batch batch : batches) {
+      Vector[] columns = batch.columns().toArray(Vector[]::new);
+      for (int row = 0; row < batch.rows(); row++) {
+        for (int c = 0; c < columns.length; c++) {
+          append(columns[c], row, typeOf[c], out);
+        }
+      }
+    }
+    return new EncodedResultRows(rows, ImmutableBytes.adopt(out.toArray()));
+  }
+
+  private static void append(Vector column, int row, DataType type, ByteSink out) {
+    int at = out.claim(Integer.BYTES);
+    int length = EncodedResultRows.NULL_LENGTH;
+    if (!column.isNull(row)) {
+      if (!FastValueFormatter.tryWrite(column, row, type, out)) {
+        out.put(
+            ValueTextFormat.format(type, column.value(row, type)).getBytes(StandardCharsets.UTF_8));
+      }
+      length = out.size() - at - Integer.BYTES;
+    }
+    LittleEndianBytes.putInt(out.array(), at, Integer.reverseBytes(length));
+  }
+}

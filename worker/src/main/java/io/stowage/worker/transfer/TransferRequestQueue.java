@@ -1,0 +1,123 @@
+package io.stowage.worker.transfer;
+
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.TransferPriority;
+import io.stowage.worker.transfer.TransferScheduler.Request;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The requests of one direction, waiting or in flight. Those in flight must fit the {@link
+ * CongestionWindow}, and the peers that have requests share it equally. Not safe for several
+ * threads.
+ */
+final class TransferRequestQueue {
+  private static final int FEWEST_IN_FLIGHT = 2;
+  private static final int MOST_IN_FLIGHT = 32;
+
+  private final CongestionWindow window;
+  private final NavigableSet<Entry> waiting =
+      new TreeSet<>(
+          Comparator.<Entry, TransferPriority>comparing(each -> each.request.rank().priority())
+              .thenComparingLong(each -> each.request.rank().dueNanos())
+              .thenComparingLong(each -> each.arrival));
+  private final Map<WorkerId, Long> bytesByPeer = new HashMap<>();
+  private final Map<WorkerId, Integer> requestsByPeer = new HashMap<>();
+  private long arrivals;
+  private long bytesInFlight;
+  private int requestsInFlight;
+  private long foregroundBacklog;
+
+  /** A request's place in the queue. */
+  final class Entry {
+    final Request request;
+    private final long arrival = arrivals++;
+    private boolean inFlight;
+
+    /** Completed when the request may start. */
+    final CompletableFuture<Boolean> turn = new CompletableFuture<>();
+
+    private Entry(Request request) {
+      this.request = request;
+    }
+
+    /** Counts it as in flight, whether or not there is room. */
+    void start() {
+      if (waiting.remove(this)) {
+        inFlight = true;
+        count(1);
+      }
+    }
+
+    void succeeded(long delayNanos) {
+      boolean wasFull = Math.max(foregroundBacklog, request.bytesLeft()) > window.bytes();
+      window.observe(request.bytes(), delayNanos, wasFull);
+    }
+
+    void leave() {
+      foregroundBacklog -= request.foregroundBytes();
+      waiting.remove(this);
+      requestsByPeer.computeIfPresent(request.peer(), (_, count) -> count == 1 ? null : count - 1);
+      if (inFlight) {
+        count(-1);
+      }
+    }
+
+    private void count(int sign) {
+      requestsInFlight += sign;
+      bytesInFlight += sign * request.bytes();
+      bytesByPeer.merge(request.peer(), sign * request.bytes(), Long::sum);
+    }
+  }
+
+  TransferRequestQueue(CongestionWindow window) {
+    this.window = window;
+  }
+
+  CongestionWindow window() {
+    return window;
+  }
+
+  /** What the window holds beyond all that the foreground has still to move. It may be negative. */
+  long spareBytes() {
+    return window.bytes() - foregroundBacklog;
+  }
+
+  Entry add(Request request) {
+    Entry entry = new Entry(request);
+    waiting.add(entry);
+    requestsByPeer.merge(request.peer(), 1, Integer::sum);
+    foregroundBacklog += request.foregroundBytes();
+    return entry;
+  }
+
+  /**
+   * Starts the first request that may start. It passes over those of a peer that has its share, but
+   * not over one that is too large.
+   */
+  Optional<Entry> startNext(boolean backgroundToo) {
+    for (Entry entry : waiting) {
+      Request request = entry.request;
+      if (!hasRoomFor(request)
+          || (request.rank().priority() == TransferPriority.BACKGROUND && !backgroundToo)) {
+        break;
+      }
+      long atPeer = bytesByPeer.getOrDefault(request.peer(), 0L);
+      if (atPeer < window.bytes() / Math.max(2, requestsByPeer.size())) {
+        entry.start();
+        return Optional.of(entry);
+      }
+    }
+    return Optional.empty();
+  }
+
+  private boolean hasRoomFor(Request request) {
+    return requestsInFlight < FEWEST_IN_FLIGHT
+        || (requestsInFlight < MOST_IN_FLIGHT && bytesInFlight + request.bytes() <= window.bytes());
+  }
+}

@@ -1,0 +1,149 @@
+package io.stowage.worker.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.dispatch.NativeEngine;
+import io.stowage.protocol.link.FileTransferChunk;
+import io.stowage.protocol.link.WorkerApi;
+import io.stowage.worker.core.TestStageRunner.Ran;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * Tests which worker sends how many chunks of replicas, among workers whose links the test observes
+ * and cuts.
+ */
+class ReplicationTest {
+  private static final List<WorkerId> ALL =
+      IntStream.range(0, 24).mapToObj(i -> new WorkerId("w" + i)).toList();
+  private static final WorkerId WRITER = ALL.getFirst();
+
+  private final Map<WorkerId, Worker> workers = new HashMap<>();
+  private final NativeEngine engine = new NativeEngine(this::worker);
+  private final TestStageRunner stages = new TestStageRunner(engine, 7, ALL);
+  private final List<WorkerId> senders = new CopyOnWriteArrayList<>();
+  private volatile Predicate<WorkerId> cutOff = _ -> false;
+  private final AtomicBoolean holdNextParcel = new AtomicBoolean();
+  private final CompletableFuture<Void> gate = new CompletableFuture<>();
+  @TempDir Path folder;
+
+  @BeforeEach
+  void start() {
+    for (WorkerId id : ALL) {
+      WorkerResourceSpec spec = new WorkerResourceSpec(id, folder.resolve(id.name()), 1, 64 << 20);
+      workers.put(
+          id,
+          new Worker(
+              spec, to -> link(id, to), InstantSource.system(), OperatorObserverFactory.NONE));
+    }
+  }
+
+  @AfterEach
+  void stop() {
+    engine.close();
+    workers.values().forEach(Worker::close);
+  }
+
+  @Test
+  void theSmallFilesOfOneRequestShareAChunk() {
+    Ran written = stages.write(1000, 8, ALL.subList(1, 3), List.of());
+
+    assertThat(written.reports()).hasSize(8);
+    assertThat(stages.execution().finishCopies().join())
+        .hasSize(8)
+        .allMatch(file -> file.holders().size() == 3);
+    assertThat(senders).hasSize(2);
+  }
+
+  @Test
+  void holdersPassAFileOn() {
+    assertReachesAll();
+    assertThat(senders).hasSize(ALL.size() - 1).anyMatch(sender -> !sender.equals(WRITER));
+  }
+
+  @Test
+  void theWriterStepsInForHoldersThatCannotSend() {
+    cutOff = sender -> !sender.equals(WRITER);
+    assertReachesAll();
+  }
+
+  @Test
+  void aSpareStandsInForAMemberThatTakesNothing() {
+    holdNextParcel.set(true);
+    Ran written = stages.write(10, ALL.subList(1, 2), ALL.subList(2, 3));
+
+    assertThat(written.reports().getFirst().files().getFirst().holders())
+        .containsExactly(WRITER, ALL.get(2));
+  }
+
+  @Test
+  void noSpareStandsInForAMemberThatIsBusyWithOtherChunks() throws InterruptedException {
+    holdNextParcel.set(true);
+    CompletableFuture<Ran> waiting =
+        CompletableFuture.supplyAsync(
+            () -> stages.write(10, ALL.subList(1, 2), ALL.subList(2, 3)),
+            Thread::startVirtualThread);
+    while (holdNextParcel.get()) {
+      Thread.sleep(1);
+    }
+    TestStageRunner other = new TestStageRunner(engine, 8, ALL);
+    for (int i = 0; i < 10; i++) {
+      other.write(10, ALL.subList(1, 2), List.of());
+      Thread.sleep(Duration.ofMillis(200));
+    }
+    gate.complete(null);
+
+    assertThat(waiting.join().reports().getFirst().files().getFirst().holders())
+        .containsExactly(WRITER, ALL.get(1));
+  }
+
+  private void assertReachesAll() {
+    stages.write(100, ALL, List.of());
+    DataFile file = stages.execution().finishCopies().join().getFirst();
+    assertThat(file.holders()).containsExactlyInAnyOrderElementsOf(ALL);
+    ALL.forEach(id -> worker(id).store().verify(file));
+  }
+
+  private Worker worker(WorkerId id) {
+    return Objects.requireNonNull(workers.get(id));
+  }
+
+  private WorkerApi link(WorkerId from, WorkerId to) {
+    return (WorkerApi)
+        Proxy.newProxyInstance(
+            getClass().getClassLoader(),
+            new Class<?>[] {WorkerApi.class},
+            (_, method, arguments) -> {
+              if (cutOff.test(from)) {
+                return CompletableFuture.failedFuture(
+                    new StowageException(SqlState.CONNECTION_FAILURE, "cut off"));
+              }
+              if (arguments[0] instanceof FileTransferChunk chunk) {
+                senders.add(from);
+                if (holdNextParcel.getAndSet(false)) {
+                  return gate.thenCompose(_ -> worker(to).store(chunk));
+                }
+              }
+              return method.invoke(worker(to), arguments);
+            });
+  }
+}

@@ -1,0 +1,24 @@
+package io.stowage.worker.slot;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.protocol.engine.ExecutionEngine;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class TaskSlotPoolTest {
+  @Test
+  void aSideQueryRunsWhileJobsHoldEverySlot() {
+    CompletableFuture<Void> release = new CompletableFuture<>();
+    try (TaskSlotPool slots = new TaskSlotPool("test", 1)) {
+      slots.of(1).execute(release::join);
+      var job = CompletableFuture.runAsync(() -> {}, slots.of(2));
+      var look =
+          CompletableFuture.runAsync(() -> {}, slots.of(ExecutionEngine.FIRST_UNLISTED_ATTEMPT));
+      assertThat(look).succeedsWithin(Duration.ofSeconds(30));
+      assertThat(job).isNotDone();
+      release.complete(null);
+    }
+  }
+}

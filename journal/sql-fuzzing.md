@@ -1,5 +1,8 @@
 # Fuzzing SQL text against PostgreSQL
 
+**In short.** Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that
+generated them.
+
 ## The problem
 A review found six queries with wrong answers and nine with false errors, after the [layout fuzzer](differential-fuzzing.md) had
 passed 100,000 jobs. That fuzzer varies layouts, memory and faults, but writes its SQL in a few fixed shapes. All fifteen faults lay
@@ -38,10 +41,11 @@ was not built.
 **Each query uses a few features often**, rather than all of them rarely. In a query that uses everything, a wrong row in one corner
 seldom reaches the result. At first 46% of the queries had no rows at all; such a query is now drawn once more, which leaves 28%.
 
-**Grouping sets have three judges.** PostgreSQL 15 takes `a` for a constant in `WHERE a = 1 GROUP BY ROLLUP (a) ORDER BY a DESC`,
-and does not sort; under DISTINCT it even drops a row. DuckDB was to decide these cases, and does. But in some cases, such as
-grouping sets in a correlated subquery, it did not give the answer that we worked out by hand. There PostgreSQL is asked again, with an
-`OFFSET 0` around each subquery and with copies of its `=` operators from which its planner concludes nothing. Both counts are reported.
+**Grouping sets are checked against three references.** PostgreSQL 15 takes `a` for a constant in `WHERE a = 1 GROUP BY ROLLUP (a)
+ORDER BY a DESC`, and does not sort; under DISTINCT it even drops a row. DuckDB was to decide these cases, and does. But in some
+cases, such as grouping sets in a correlated subquery, it did not give the answer that we worked out by hand. There PostgreSQL is
+asked again, with an `OFFSET 0` around each subquery and with copies of its `=` operators from which its planner concludes
+nothing. Both counts are reported.
 
 **Three forms were taken out of the generator** after it had run with them, because PostgreSQL 15 contradicts itself there and DuckDB did
 not settle it. All are within grouping sets: a constant key (returned as NULL, but sorted as if it never were), a key with a subquery
@@ -67,9 +71,22 @@ These are shrunken queries as it printed them, less some casts, aliases and pare
 | A correlated subquery before IN | `SELECT t4.a FROM t4 WHERE (SELECT t4.a FROM t1 WHERE k = 1) IN (SELECT 1 FROM t4)` |
 | A subquery before a correlated IN | `SELECT t3.k FROM t3 WHERE (SELECT max(1) FROM t3) IN (SELECT t4.a FROM t4 WHERE x = t3.b)` |
 | A window ordered by an outer column | `SELECT t3.k FROM t3 WHERE a IN (SELECT count(*) OVER (ORDER BY t3.a) FROM t4)` |
-| EXISTS within IN within IN | No shrunken query of just this shape was picked out of the internal errors |
+| EXISTS within IN within IN † | `SELECT p.x FROM t1 p WHERE EXISTS (SELECT t3.s FROM t3 WHERE p.a IN (SELECT t3.k FROM t4 WHERE EXISTS (SELECT t4.a FROM t4)))` |
 | DISTINCT with a window | `SELECT DISTINCT max(k) OVER () AS s FROM t4 ORDER BY s` |
 | DISTINCT ON with a window | `SELECT DISTINCT ON (1) t4.a FROM t4 ORDER BY 1, max(1) OVER (), a` |
+
+† The ordinary runs did not show this one, and it took a directed search, with the generator unchanged. The old code fails on the reported query
+with a NullPointerException, where it looks up the row of an outer query. Several of the other faults throw at the same line, so the shrinker was
+told to keep that exception, and the queries were chosen by their text:
+
+| Queries that were run | Drawn | Run | Threw there | What they shrank to |
+|---|---|---|---|---|
+| Under 900 characters, with an EXISTS inside two INs | 108,000 | 58 | 6 | Other faults: a subquery before IN, or DISTINCT ON |
+| The same, without scalar subqueries, derived tables, windows or DISTINCT ON | 2.9 million | 242 | 5 | Two EXISTS in ON (2), another nesting (1), and the reported fault (2) |
+
+The query in the table began as NOT EXISTS within NOT IN within NOT IN, and the shrinker made its outer IN an EXISTS. Varying the reported query
+by hand showed that this is the same fault: it also fails with an outer EXISTS. It needs the inner IN to compare a column of the outermost query, a
+subquery within that IN, and a reference from there to the query in between. The second query with this fault kept both INs.
 
 ## What it found in the new front end
 | Finding | Cause |
@@ -96,9 +113,20 @@ timed again alone, on a busy machine: 1.2 and 1.8 s in a warm JVM, but 2.7 and 4
 
 On the code of the last run the layout fuzzer passed 125,000 jobs, in ten parts of 12,500 with seeds from 700000.
 
-**The timeouts were not fixed.** The fuzzer counts them as false errors, so it printed FAILED for the last run too. About one query in 200,000 is still running after 120 s,
-where PostgreSQL takes under 5 s. The one that we read joins a WITH query to itself many times under an EXISTS. PostgreSQL can stop at
-the first row, or never start; we compute every subquery in full. `scripts/fuzz-sql 300277` repeats one.
+## The timeouts
+**They have not been fixed.** The fuzzer counts a query that runs for 120 s as a false error, so it printed FAILED for the last run too, in which
+five did. PostgreSQL answers each in under 5 s. That run's logs were not kept, so we drew the first 1,700 of its seeds again, and ran the 5,857 queries
+that read a WITH query at least four times, with a limit of 20 s on a busy machine. Five exceeded it, and we read PostgreSQL's plans for them.
+Only the first is known to be among the original five.
+
+| Seed | Why PostgreSQL is quick | What we lack |
+|---|---|---|
+| 300277 | It turns `a LEFT JOIN (b LEFT JOIN c)` into `(a LEFT JOIN b) LEFT JOIN c`, and filters 42 million rows to none before it joins `c`. We join `c` first, which makes billions. | Reordering of outer joins |
+| 300698, 301021, 301433, 301646 | One input of a join turns out to be empty, as with `n > 1` over `generate_series(1, 1)`, and it never runs the other, or stops it early. | Skipping a stage whose rows only meet an empty input |
+
+So none has a large result. Each needs an optimization that PostgreSQL has and we do not. Within a task, a hash join with an empty build
+side does stop. But stages whose inputs are ready all start together, before any is known to be empty. Skipping one would also have to be defined
+for the naive plan, or the byte bound would depend on which stage ended first.
 
 ## Wrong guesses
 - That a WHERE guards everything after it. In `SELECT count(*) FROM t WHERE o.k >= 2 HAVING sqrt(o.k - 2) > 0` the total has its row

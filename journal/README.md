@@ -1,26 +1,110 @@
 # The journal
 
-Each file records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses.
+Each entry records one design decision: the problem, the options with their numbers, the choice, and the wrong guesses. This page lists
+the entries by subject, and then [the open problems](#open-problems). [ARCHITECTURE.md](../ARCHITECTURE.md#terms) defines the system's
+terms. The entries also use these:
 
-| Area | Decisions |
+| Term | Meaning |
 |---|---|
-| SQL | [front end](sql-front-end.md), [its predecessor](calcite.md), [normalizing](normalizing.md), [exact sums](exact-sum.md) |
-| Optimizer | [properties](properties.md), [search](search.md), [plan checker](plan-checker.md), [plans](plans.md), [byte bound](byte-bound.md), [partial aggregates](partial-aggregate.md), [run-time filters](run-time-filters.md) |
-| Execution | [vectors](vector-forms.md), [operators and memory](operators-and-memory.md), [bounded memory](bounded-memory.md), [hash table](hash-table.md), [sort](sort.md), [windows](window.md), [operator speed](operator-speed.md), [processor time](worker-cpu.md), [warm-up](warm-up.md) |
-| Network | [flow control](flow-control.md), [congestion](congestion.md), [exchange](exchange.md), [relays](relays.md), [block codec](block-codec.md), [transport](transport.md), [measuring it](measuring-the-network.md) |
-| Storage | [file format](file-format.md), [scan cost](scan-cost.md), [copies](copies.md), [third copies](third-copies.md), [import and export](transfers.md) |
-| Catalog | [publishing](publish.md), [job keys](job-keys.md), [job history](job-history.md), [rejoining](rejoin.md), [write errors](write-errors.md), [schemas](schemas.md), [versions](versions.md) |
-| Running jobs | [admission](admission.md), [retries](job-retry.md), [poison jobs](poison-jobs.md), [membership](membership.md), [spreading work](spreading-work.md), [control plane](control-plane.md), [many workers](many-workers.md), [launcher](launcher.md) |
-| Clients | [gateway](gateway.md), [users and rights](users-and-rights.md), [user limits](user-limits.md), [client limits](client-limits.md), [TLS](tls.md) |
-| Testing | [fuzzing SQL](sql-fuzzing.md), [fuzzing layouts](differential-fuzzing.md), [PostgreSQL](postgresql.md), [simulation](simulation.md), [faults](fault-testing.md), [power cuts](power-cuts.md), [outside check](outside-check.md), [test time](test-time.md) |
-| Benchmarks | [workload](freight-workload.md), [peers](peers.md), [baseline](baseline.md) |
+| the night | The main benchmark: [a freight company's nightly batch jobs](freight-workload.md). Scale 1 has 20 million rows, and a *round* runs each of its 40 job templates. |
+| aware, blind, naive | The three planners: the optimizer; the same optimizer, not told the stored layouts; and the plan that always repartitions |
+| copy, holder | A replica of a file, and a worker that has one |
+| member | One of the catalog's Raft servers |
+| flood | A test in which jobs arrive ten times as fast as the cluster can run them |
+| reasoned | Decided by argument, without a measurement |
+| planted bug | A bug that is put in on purpose, to show that a test can fail |
+| C1, C2 | The JVM's quick compiler, and its optimizing compiler |
+
+## Decisions
+
+### SQL
+- [The SQL front end](sql-front-end.md). Queries are parsed by a small ANTLR grammar, and analyzed and decorrelated on our own plan by one general algorithm.
+- [The first front end](calcite.md). Calcite parsed and decorrelated queries without being told their types, and was removed after it had to be overruled in eight places.
+- [Normalizing plans](normalizing.md). Pushdown and pruning run once, in a fixed order, and never evaluate a condition that can fail on rows it would not have seen.
+- [Exact sums](exact-sum.md). SUM of DOUBLE is computed exactly and rounded once, so every plan gives the same bits.
+
+### Optimizer
+- [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
+- [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never reads a clock.
+- [The plan checker](plan-checker.md). A second derivation of properties, which shares no reasoning with the search, must accept every plan.
+- [The byte bound](byte-bound.md). Stages are measured before their rows move, and a stage starts only if the job is proven to stay within the naive plan's bytes.
+- [Partial aggregates](partial-aggregate.md). A partial aggregate sends states only while they are provably smaller than the rows that they replace.
+- [Run-time filters](run-time-filters.md). A join filters one input by a bitmap of the other's keys within a task, and only exact key ranges cross an exchange.
+- [Reading real plans](plans.md). Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
+
+### Execution
+- [Vectors](vector-forms.md). There are four physical forms of vector, with precompiled kernels that never see a NULL.
+- [Operators and memory](operators-and-memory.md). Operators pull batches, and spill when a reservation would exceed twice the memory that it leaves free.
+- [Bounded memory](bounded-memory.md). Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
+- [The hash table](hash-table.md). Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
+- [Sorting](sort.md). Only the bits that vary in the keys are packed and radix-sorted, and merging uses the same sort.
+- [Windows](window.md). One paged implementation serves partitions of any size, at a constant cost for each row of a sliding frame.
+- [Operator speed](operator-speed.md). Aggregates reuse their tables and use buckets for nearly distinct keys, because allocation cost more than joins and sorts.
+- [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
+- [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
+
+### Network
+- [Exchanges](exchange.md). A task's output stays unpartitioned on its worker until the next stage pulls it.
+- [Flow control](flow-control.md). Each worker has a delay-based window for each direction, and downloads a task's input before the task takes a core.
+- [Congestion or failure](congestion.md). A silent worker is abandoned only if its machine accepts no connections or the membership service has declared it dead.
+- [Relays](relays.md). Among hundreds of workers, small exchanges pass through a stage of relay tasks instead of making a call for each pair.
+- [The block codec](block-codec.md). Numbers are bit-packed, and text is dictionary-encoded or compressed with LZ4.
+- [RPC](transport.md). Nodes call each other through a small protocol of our own on Netty, which needs less processor time than gRPC.
+- [Measuring the network](measuring-the-network.md). Each worker gets a capped link in its own network namespace, and our byte counts are checked against the kernel's.
+
+### Storage
+- [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
+- [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
+- [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
+- [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
+- [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
+
+### Catalog
+- [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
+- [Job keys](job-keys.md). A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
+- [Job history](job-history.md). Two days of jobs are kept as compressed, immutable blocks in the catalog's heap.
+- [Rejoining](rejoin.md). A restarted member invalidates its past with a higher term and catches up before it votes, because its disk may be old.
+- [Write errors](write-errors.md). After a failed write, a member restarts Raft and rejoins as if its process had restarted.
+- [Schemas](schemas.md). The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
+- [Cluster versions](versions.md). A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
+
+### Running jobs
+- [Admission](admission.md). Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
+- [Retries](job-retry.md). Each way in which an attempt can end has its own retry policy, and older jobs win races for a table.
+- [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
+- [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
+- [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
+- [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
+- [The first runs on many machines](many-workers.md). Compilers, calls and speculative tasks limited a hundred small workers, and each of them was reduced.
+- [The launcher](launcher.md). `./stowage` builds into immutable folders, and a cluster can be bootstrapped only by a permission that expires.
+
+### Clients
+- [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with virtual threads and blocking sockets.
+- [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
+- [Limits for each user](user-limits.md). Job keys, temporary bytes and stored bytes are limited for each user.
+- [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
+- [TLS](tls.md). Nodes use mutual TLS through BoringSSL with one shared certificate, and a challenge and response on loopback.
+
+### Testing
+- [Fuzzing SQL](sql-fuzzing.md). Random queries that have exactly one answer are compared with PostgreSQL, and shrunk through the choices that generated them.
+- [Fuzzing layouts](differential-fuzzing.md). Random jobs on random layouts run under every planner, and every operator's claimed properties are checked against its rows.
+- [Comparing with PostgreSQL](postgresql.md). Functions and types were compared with a running PostgreSQL, and constants are folded by the workers' own kernels.
+- [Simulation](simulation.md). Unmodified nodes run on one thread with simulated time, networks and disks, so that a seed repeats a whole run.
+- [Faults on real processes](fault-testing.md). Clients record everything that they send and receive, and a separate checker compares the record with each promise.
+- [Power cuts](power-cuts.md). Durability was checked on separate machines whose power cuts drop unsynced writes.
+- [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
+- [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
+
+### Benchmarks
+- [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.
+- [Spark and DuckDB](peers.md). The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.
+- [The baseline](baseline.md). The first commit that ran the whole night is tagged, and later versions are measured against it.
 
 ## Open problems
 
 ### First
 - **`bench faults --upgrade --seed 2` failed, and has not been repeated** since [its cause](write-errors.md#a-full-disk-emptied-the-vote) was fixed. It takes 45 minutes.
-- The SQL fuzzer has been shown to find 14 of the 15 reported bugs at 9615486, but [not yet an EXISTS within two INs](sql-fuzzing.md#on-the-old-code).
-  Its recorded run also ended as failed, because of the five timeouts below.
+- The SQL fuzzer's recorded run ended as failed, because of the five timeouts below.
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
 - The night at scale 10 did 1.8 times DuckDB's jobs, where 2.5 had been measured at 9615486 with another seed and on another machine. The two versions have
@@ -33,17 +117,17 @@ Each file records one design decision: the problem, the options with their numbe
 - Copies of outputs (40 GB) now outweigh exchanges (30 GB). [Outputs could be smaller](worker-cpu.md).
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
-  has held every slot for over 30 s.
+  has occupied every core for over 30 s.
 - On one machine at scale 1, over half of the time is not in operators.
   [The targets on one machine](../docs/performance.md) are partly missed and partly not measured.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
 ### Not started
-The whole hour on 600 workers; planning the whole night; MERGE, views, schemas and `pg_catalog`; and renaming the classes that still
-have metaphors for names. A renamed catalog record needs the same rename in its schema, and the names in `cluster.json` must stay.
+The whole hour on 600 workers; planning the whole night; and MERGE, views, schemas and `pg_catalog`.
 
 ### SQL
-- Five of the fuzzer's 509,170 queries ran for over 120 s. In the one that was read, we compute a huge subquery that PostgreSQL stops early or skips.
+- Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins,
+  or skips one input of a join because the other is empty.
 - Planning is bounded by counting work, and the bounds are calibrated, not proved. Very large plans get a greedy first pass that costs 23 to 32% more.
 - `x IN (...)::int`, `= ANY ('{...}')` and `USING (...) AS j` are syntax errors.
 

@@ -1,8 +1,11 @@
 # Admission
 
+**In short.** Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
+
 ## The problem
 At ten times the sustainable arrival rate, completed jobs must stay within 20% of their peak, memory must stay bounded, and one
-user's flood must not cost the others their place. Every refusal must also appear in `system.jobs`, which makes it a log entry.
+user's flood must not push other users' jobs out of the queue. Every refusal must also appear in `system.jobs`, which makes it a
+log entry.
 
 All figures are from one process holding three catalog members, four workers of two cores and one coordinator, with real sockets
 and synced files. The 32-core machine was badly oversubscribed, at a load average of 75 to 155, and each run lasted 2 to 3
@@ -19,11 +22,12 @@ regroups a million rows through an exchange. Jobs a second:
 
 Two jobs a core, 16 here, was the guess before measuring, and it stays: large jobs gain nothing beyond one a core, and small ones,
 which mostly wait for disks and the catalog, are still gaining at four. We had expected them to level off sooner. The limit is
-also held to one job for each 64 MB of the workers' memory, which is reasoned and not measured. Heavy jobs are
-[weighed](#memory) as well.
+also capped at one job for each 64 MB of the workers' memory, which is reasoned and not measured. Large jobs must also [fit a
+memory budget](#memory).
 
-Each coordinator takes a share, by its users' demand, and keeps its own queue, so there is no single scheduler. Fairness is exact only
-among the clients of one coordinator; [between them](control-plane.md#fairness-between-coordinators) it follows within moments.
+Each coordinator gets a share of that limit, according to its users' demand, and keeps its own queue, so there is no single
+scheduler. Fairness is exact only among the clients of one coordinator; [between
+them](control-plane.md#fairness-between-coordinators) it follows within moments.
 
 ## What a flood costs
 Sixteen small jobs at once, a queue of 32, and 500 clients that send again the moment they are refused:
@@ -42,40 +46,44 @@ So we profiled real processes under `faults overload`; [the fault runs](fault-te
 
 | Seen | Changed |
 |---|---|
-| Each refusal was a log entry | Refusals that meet share one, at most ten a second (`BatchedJobRequests`). Each is still decided by the catalog, so a key that has a job is never told "refused", and the row exists before the client hears. |
-| Calcite's parser was 26% of the coordinators' samples, nearly all for jobs that were then refused | While the queue is full or long, a lone write is only skimmed, and parsed if it is let in. That left 5%. Other texts are checked at once, so that a bad statement never lets those before it run. |
-| Each resent key polled the catalog for its job, and heard up to 4 s late | One read watches them all, ten times a second. |
-| A queued job costs an entry more, since Submit and Begin are apart | One that expects to wait a second shares the refusals' entry. |
+| Each refusal was a log entry | Refusals that arrive together share one entry, and there are at most ten such entries a second (`BatchedJobRequests`). Each is still decided by the catalog, so a key that has a job is never told "refused", and the row exists before the client hears. |
+| Calcite's parser was 26% of the coordinators' samples, nearly all for jobs that were then refused | While the queue is full or long, a request with a single write statement is only scanned for its keywords, and is parsed once it is admitted. That left 5%. Other texts are checked at once, so that a bad statement never lets those before it run. |
+| Each resent key polled the catalog for its job, and heard up to 4 s late | One read of the catalog now covers all such jobs, ten times a second. |
+| A queued job costs an entry more, since Submit and Begin are apart | A job that expects to wait for a second is recorded in the same entry as the refusals. |
 | With queues of 1,000, 40,881 logins were turned away | A queued job whose client had timed out still counted as a connection. Those now have a limit of their own. |
 
 Our wrong guess was that the log was the whole cost: sharing entries alone let all arrivals in, and left completions at 57% of the
 peak. The cluster is short of CPU in a flood, and what remains is spread thin: reading messages, logins, waking threads. A
 coordinator spends about 2 ms on each arrival, resendings included, where one of these jobs takes the cluster about 160 ms. Ten
-arrivals to the job thus cost an eighth of the cluster before the catalog's part, and heavier jobs would lose less (reasoned).
+arrivals for each completed job thus cost an eighth of the cluster before the catalog's part, and heavier jobs would lose less
+(reasoned).
 
 Refused rows share the history of 50,000 jobs, so a long flood pushes older rows out of `system.jobs`. Keys outlive that.
 
 ## Memory
-Reasoned, and pinned by `MemoryAdmissionTest`, `JobMemoryEstimatorTest` and `AdmissionOverloadTest`; its effect on a night that spills has not been measured.
+This design was reasoned, and is tested by `MemoryAdmissionTest`, `JobMemoryEstimatorTest` and `AdmissionOverloadTest`; its effect
+on a night that spills has not been measured.
 
 A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two
-steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated bytes
-of its hash tables, sorts and held outputs along the plan's heaviest path, as one worker's share. Each coordinator has a part
-of the smallest worker's memory to give out, in proportion to its places.
+steps: the queue counts jobs, and then a planned job claims its *footprint*, before Begin pins anything. That is the estimated
+bytes of its hash tables, sorts and materialized outputs along the plan's heaviest path, as one worker's share. Each coordinator
+has a part of the smallest worker's memory to give out, in proportion to the number of jobs that it may run.
 
-- A job within an equal share of that part never waits. Otherwise a look at a small table would stand behind a sort of hours.
-- Heavier jobs start strictly in turn, when they fit. Letting smaller ones overtake would pack better, and starve the largest.
+- A job within an equal share of that part never waits. Otherwise a query on a small table would wait behind a sort that takes
+  hours.
+- Heavier jobs start strictly in the order of their arrival, when they fit. Letting smaller ones overtake would pack better, and
+  starve the largest.
 - One that does not fit starts when no other heavy job runs, and spills. A wrong estimate thus costs time, and never fails a job.
 - A second attempt does not wait: other jobs' commits may be deferred to it while they hold their memory, which would deadlock.
 
-It errs on the high side, as a worker runs only as many tasks as it has cores. At scale that left two jobs running where eight were sent, so
-the jobs now share [eight times the memory](flow-control.md#admission). `COPY FROM` and `SPLIT PARTITION` are planned as they
-run, and are not weighed.
+It errs on the high side, as a worker runs only as many tasks as it has cores. At scale that left two jobs running where eight
+were sent, so the jobs now share [eight times the memory](flow-control.md#admission). `COPY FROM` and `SPLIT PARTITION` are
+planned as they run, and their memory is not estimated.
 
 ## Who goes next
-Reasoned, and pinned by `AdmissionQueueTest`. The user with the fewest jobs running goes next, and ties go to the one served longest ago.
-A fixed quota for each user would leave the queue empty when only one has work. So anyone may fill it, and when it is full a
-newcomer takes the newest place of the user who has the most.
+This design was reasoned, and is tested by `AdmissionQueueTest`. The user with the fewest jobs running goes next, and ties go to
+the one served longest ago. A fixed quota for each user would leave the queue empty when only one has work. So anyone may fill it,
+and when it is full a new job displaces the newest queued job of the user who has the most.
 
 ## The round trips of a trivial job
 A job that need not queue is planned first, so Submit and Begin share a log entry. That is safe with a key: if planning fails
@@ -87,5 +95,5 @@ rest being planning and the two synced copies. With eight files it was 67 ms. Th
 [a calmer machine](control-plane.md) met it. The third copy is reported afterwards, in an entry that concurrent jobs share.
 
 ## System tables
-They are not jobs, and have a small gate of their own, so they answer during a flood. With the history full, at 50,000 jobs, a
-look at one job took 10 ms by `id` and 13 ms by `job_key`. A query that names neither lists the history: 750 to 970 ms.
+They are not jobs, and have a small admission queue of their own, so they answer during a flood. With the history full, at 50,000
+jobs, looking up one job took 10 ms by `id` and 13 ms by `job_key`. A query that names neither lists the history: 750 to 970 ms.

@@ -1,5 +1,7 @@
 # The baseline
 
+**In short.** The first commit that ran the whole night is tagged, and later versions are measured against it.
+
 The tag `baseline` is commit 0df8a4f5377614a90bc0a34b9e04b94843b553e6, the first on which the whole night runs on a real cluster,
 through real clients, with every answer checked. Later versions are measured against it, so `bench night` keeps its templates, its
 options and its last line from here on.
@@ -18,8 +20,8 @@ at a time, after 200 others as warm-up. No answer was wrong and no job failed.
 | 5 | 87,734 | 313 | 674 | 200 | 197,270 | 0.44 |
 | 6 | 92,588 | 303 | 610 | 202 | 219,508 | 0.42 |
 
-The 200 jobs shuffle 2,193 MB, which is 655 MB on the wire. Stowage keeps three synced copies of each output and DuckDB one
-unsynced. The same code varies by 29% between runs, so a gain must be larger than that or be shown by many runs.
+The 200 jobs shuffle 2,193 MB, which is 655 MB on the wire. Stowage keeps three synced replicas of each output, and DuckDB one
+that is not synced. The same code varies by 29% between runs, so a gain must be larger than that or be shown by many runs.
 
 On two cores of that machine, from a fresh copy, `./stowage demo` took 58 s after the build. Aware shuffled 14.1 MB where blind
 shuffled 50.7, but sorted only 2% fewer rows.

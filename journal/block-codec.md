@@ -1,5 +1,7 @@
 # The block codec
 
+**In short.** Numbers are bit-packed, and text is dictionary-encoded or compressed with LZ4.
+
 Every exchanged or spilled row is encoded once and decoded once, so the codec must cost less than the operators around it. Bytes on
 the wire come second. Blocks live no longer than a job.
 
@@ -10,7 +12,7 @@ Runs, common divisors, frames and text of few characters came later: see [worker
 exchange blocks during an upgrade, so a change of the format now needs a new cluster version.
 
 ## Numbers: pack bits, and leave LZ4 out
-Seven numeric columns, 52 bytes a row in the fixed measure:
+Seven numeric columns, 52 bytes a row in the fixed, uncompressed measure that `shuffled_bytes` uses:
 
 | | Encode, ns/row | Decode, ns/row | Bytes/row |
 |---|---|---|---|
@@ -18,8 +20,9 @@ Seven numeric columns, 52 bytes a row in the fixed measure:
 | Distance from the least value, or from the previous one, in the fewest bits | 13 to 22 | 11 to 16 | 10.0 |
 
 Packing wins on both counts, so numbers never go through LZ4. One loop serves every width, by an unaligned word per value; kernels
-unrolled for each width were not tried. Steps are computed for a whole column only if its first 32 look promising. The sorted order
-key takes 0.63 bytes a row. DOUBLEs are packed by their bits, which will save little unless they are constant (reasoned).
+unrolled for each width were not tried. Differences between neighbours are computed for a whole column only if its first 32 look
+promising. The sorted order key takes 0.63 bytes a row. DOUBLEs are packed by their bits, which will save little unless they are
+constant (reasoned).
 
 ## Text: find the dictionary again
 Buffers that collect rows for a partition copy text flat, so a dictionary that the scan had is usually gone by the time it is encoded.
@@ -41,7 +44,7 @@ All nine columns, about 92 bytes a row in the fixed measure:
 So a wide exchange loses little size down to about 64 rows a block.
 
 ## Damage
-A CRC-32C covers everything, and the decoder still trusts nothing behind it: tests forge blocks with a correct checksum. A constant
-column takes no bytes per row, so a few bytes could claim two billion rows. Hence a block has at most 2^20 rows, the reader
-supplies the types, and compressed text may claim no more than LZ4's greatest ratio. Decoding does not check that values lie within
-their type's range, or that text is UTF-8.
+A CRC-32C covers everything, and the decoder still validates what the checksum covers: tests forge blocks with a correct checksum.
+A constant column takes no bytes per row, so a few bytes could claim two billion rows. Hence a block has at most 2^20 rows, the
+reader supplies the types, and compressed text may claim no more than LZ4's greatest ratio. Decoding does not check that values
+lie within their type's range, or that text is UTF-8.

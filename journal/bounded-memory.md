@@ -1,7 +1,9 @@
 # Memory bounded in bytes, and cancellation
 
+**In short.** Batches, expressions and rows are limited in bytes, so that no statement can exhaust a worker.
+
 ## The problem
-A batch was 4,096 rows, however wide. Operators that keep rows (sorts, hash tables, held outputs) reserved memory and spilled, but
+A batch was 4,096 rows, however wide. Operators that keep rows (sorts, hash tables, task outputs) reserved memory and spilled, but
 nothing counted the batches in flight, and those could be any size. Each of these ended a worker's process, and then the next
 worker's when the task was retried:
 
@@ -9,10 +11,10 @@ worker's when the task was retried:
     SELECT count(DISTINCT u) FROM t     -- u is short for 20,000 rows, and then has 100 characters
     SELECT length(replace(repeat('a', 32000), 'a', repeat('b', 32000) || '€'))        -- one value of 1 GB
 
-The second has ordinary data. Its aggregate dealt rows into blocks whose row count came from the first, narrow batch. A text builder
-then set aside room for that many wide rows, the block counted as full at once, and it was kept with all its empty room.
+The second has ordinary data. Its aggregate distributed rows into blocks whose row count came from the first, narrow batch. A text
+builder then set aside room for that many wide rows, the block counted as full at once, and it was kept with all its empty room.
 
-Cancellation was looked for between batches only, and one row of a LIKE or a regular expression can take hours.
+Cancellation was checked only between batches, and one row of a LIKE or a regular expression can take hours.
 
 ## The options
 These were reasoned, not built and measured against each other.
@@ -26,11 +28,11 @@ These were reasoned, not built and measured against each other.
 | Only catch OutOfMemoryError | The error goes to whichever thread allocates next, often another job's. Wide rows would never work. |
 
 ## What was built
-**One rule between operators.** `BatchSplitter` cuts a batch into slices of a megabyte, measured as if every value were written out,
-without writing any out. It is applied to every plan node's output, so an operator needs a small multiple of a megabyte whatever
-it is given. Joins needed no change: their output is lazy, and is cut before anything is gathered. An ordinary batch is passed on a
-bound (rows times the longest entry), without a look at its rows. The same class now cuts Parquet pages, held batches, exchange
-blocks and imports, in place of their own halving.
+**One rule between operators.** `BatchSplitter` cuts a batch into slices of a megabyte, measured as if every value were written
+out, without writing any out. It is applied to every plan node's output, so an operator needs a small multiple of a megabyte
+whatever it is given. Joins needed no change: their output is lazy, and is cut before anything is gathered. An ordinary batch is
+passed on without reading its rows, because a cheap upper bound (its rows times its longest entry) shows that it fits. The same
+class now cuts Parquet pages, the batches of task outputs, exchange blocks and imports, in place of their own halving.
 
 **One rule within expressions.** `ExpressionMemoryBudget` counts the text that an evaluation holds. A builder refuses to grow beyond
 what is left, the evaluation is abandoned, and half the rows are tried. Expressions are deterministic, so trying again is safe.
@@ -41,24 +43,25 @@ Constant folding uses the same code with a limit of 16 KB, and leaves larger con
 175 MB, and a fixed 4 MB would take something from large workers for nothing. So it follows from memory per core.
 
 **`WorkLimits`** carries that limit and the cancellation check to the thread's innermost loops, as a scoped value. Passing them as
-arguments would have touched every kernel, the Parquet reader and every rewrite. Interrupting the thread closes files that other tasks
-read. Only loops whose time is a product of two lengths look at it, and only when a step reads more than 256 bytes.
+arguments would have touched every kernel, the Parquet reader and every rewrite. Interrupting the thread closes files that other
+tasks read. Only loops whose time is a product of two lengths check it, and only when a step reads more than 256 bytes.
 
-Three operators can make more of a batch than it is, and needed a rule of their own.
+Three operators can need much more memory than their input batch takes, and needed a rule of their own.
 - *A merge* holds a batch of each of 64 runs. When memory is refused it merges half its open runs into a file, also in mid-merge.
 - *An aggregate* has its input cut by the size of the keys and states that a row could add.
-- *A window* returns a page in stretches, since narrow rows can take wide values from other pages. MIN and MAX of text share one
-  copy among the frames that have it.
+- *A window* returns a page in several parts, since narrow rows can take wide values from other pages. MIN and MAX of text share
+  one copy among the frames that have it.
 
 **The last defence.** A worker no longer exits when its heap is full. The task is declined with 53200 and tried elsewhere, and a
 stack overflow fails the job with 54001. An error that ends one of the worker's own threads still ends the process. Coordinators and
 the catalog still exit, since their state is shared. The fuzzer counts any use of this defence as a failure.
 
 ## The fuzzer, and what it found
-`./stowage bench hostile` runs episodes of hostile statements from three clients, on workers of 300 MB, a coordinator of 640 MB and
-catalog members of 320 MB, while freight nights run and are checked against DuckDB. Queries over wide text are checked against a
-twin that has a BIGINT for the text. It fails if a node dies or logs an OutOfMemoryError or StackOverflowError, if a night's job
-fails or is wrong, or if a statement within the documented limits is refused or wrong. A hostile statement may time out after 40 s.
+`./stowage bench hostile` runs episodes of hostile statements from three clients, on workers of 300 MB, a coordinator of 640 MB
+and catalog members of 320 MB, while freight nights run and are checked against DuckDB. Queries over wide text are checked against
+an equivalent query that has a BIGINT in place of the text. It fails if a node dies or logs an OutOfMemoryError or
+StackOverflowError, if a night's job fails or is wrong, or if a statement within the documented limits is refused or wrong. A
+hostile statement may time out after 40 s.
 
 **The wrong guess was that batches were the whole problem.** With the rules above in place, the first run killed all three workers
 within ten episodes. None of these is a batch:
@@ -68,8 +71,8 @@ within ten episodes. None of these is a batch:
 | A UNION ALL of 2,000 queries: 2,000 tasks each reported on every node of the plan | Reports leave out nodes that returned nothing |
 | 1,500 columns: about 26 KB of statistics for each, in each task | Only the first 128 columns have samples and sketches |
 | COPY: chunks waited for a slot in memory, up to 64 MB | They wait on disk if there is no room, and a coordinator sends no more than an eighth of the workers' memory |
-| A hash table of 4 MB keys grew its array by half, unreserved | Growth is reserved beforehand, and a task reserves for the wide rows in its hands |
-| 20,000 output columns planned for over a minute, past their timeout | PostgreSQL's limits on columns; binding and rewriting look for a cancellation |
+| A hash table of 4 MB keys grew its array by half, unreserved | Growth is reserved beforehand, and a task reserves for the wide rows that it is processing |
+| 20,000 output columns planned for over a minute, past their timeout | PostgreSQL's limits on columns; binding and rewriting check for cancellation |
 | `system.partitions` listed a million empty partitions in one answer of the catalog | The coordinator fills them in |
 
 These were found by reading, and the fuzzer now covers them: a million hash bounds were a million objects on every node, and a million
@@ -90,10 +93,10 @@ a counted repetition in a regular expression is compiled as copies; reading a nu
 | The latest answer to any timeout | 1.5 s, for a statement of several megabytes |
 | The fullest worker's heap after a full collection | 162 of 170 MB |
 
-**So this run failed its own check.** Both refusals were `max(u)` over a frame of five rows: the window kept the texts of frames that
-it had passed, up to 1,024 of them. The commit after it gives them up. The episodes that had met this were then run again with the same seed,
-and passed. The last row shows that a worker of 300 MB has little to spare: reservations for the
-batch in hand are granted even by a full pool.
+**So this run failed its own check.** Both refusals were `max(u)` over a frame of five rows: the window kept the texts of frames
+that it had passed, up to 1,024 of them. The next commit releases them. The episodes that had met this were then run again with
+the same seed, and passed. The last row shows that a worker of 300 MB has little to spare: reservations for the batch being
+processed are granted even by a full pool.
 
 **The whole run was repeated at d08d39a, on a quiet machine of eight cores, and passed.** Of 512 statements, 426 succeeded, 58 met a limit, 2 were
 out of range and 26 timed out. No node died, and all 1,320 jobs of the night were right. Every timeout was answered within 0.5 s. The cluster was idle

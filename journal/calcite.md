@@ -1,12 +1,15 @@
 # What Calcite does for us, and where it is overruled
 
+**In short.** Calcite parsed and decorrelated queries without being told their types, and was removed after it had to be overruled
+in eight places.
+
 Calcite has since been removed: see [sql-front-end.md](sql-front-end.md). This entry is the record of the first front end.
 
 ## The problem
 Queries must mean what they mean in PostgreSQL, and their plans must leave join keys and sort keys as bare columns, or the
 optimizer cannot see a layout. Calcite has its own types, coercions, simplifier and constant executor, and they follow other rules.
 
-## The choice: Calcite is kept blind to types
+## The choice: Calcite is not told the types
 Calcite parses, resolves scopes, checks grouping and windows, builds the relational tree, moves subqueries out of expressions,
 and decorrelates the hard cases. It is told that every column is a nullable BIGINT, and every constant, operator and function
 reaches it as an opaque call (`sql.calcite`). Real types are worked out once, by PostgreSQL's rules (`sql.typing`), while its tree
@@ -14,8 +17,8 @@ is turned into ours. So it has nothing to coerce, fold or simplify, and none of 
 
 The other way, to teach Calcite our types through its type system, coercion and operator table, was **not tried**. It was rejected
 by reasoning: each rule would exist twice, once for Calcite and once for the casts in our plan, and its simplifier would still be
-free to act on what it believed. The price of blindness is that a type error found in a construct that Calcite built (the two sides
-of a UNION, or of `IN (subquery)`) points at the start of the query, not at the culprit.
+free to act on what it believed. The price is that a type error found in a construct that Calcite built (the two sides of a UNION,
+or of `IN (subquery)`) points at the start of the query, not at the faulty expression.
 
 ## Subqueries: our own pull-up first, the general decorrelator second
 `TopDownGeneralDecorrelator` joins the subquery to the distinct outer values, and so reads the outer query again. Its shortcut

@@ -1,14 +1,16 @@
 # Telling congestion from death
 
-**Decision.** Rows get connections of their own. A silent worker is given up only if its machine has accepted no new connection for
-six seconds, or the membership service has declared it dead. No speculative task is started for one that may be waiting for the network.
+**Decision.** Row data gets connections separate from control messages. A job stops using a silent worker only if its machine has
+accepted no new connection for six seconds, or the membership service has declared it dead. No speculative task is started for a
+task that may be waiting for the network.
 
 ## The problem
 With 100 machines capped at 100 Mbit/s, 28 of 40 jobs were published after 1,042 s, with every worker up. On one machine behind a shared
 link, 8 of 40 were. Jobs ended with "no worker that holds the job's data can be reached". Reading the code showed four causes.
 
-- A ping shared its TCP connection with rows. It was put between the pieces of long messages, but the socket's buffer held megabytes
-  more, and a connection with a hundredth of a link drains that in many seconds. After four, every call to the peer failed.
+- A ping shared its TCP connection with rows. It was put between the fragments of long messages, but the socket's buffer held
+  megabytes more, and a connection with a hundredth of a link drains that in many seconds. After four, every call to the peer
+  failed.
 - A connection that loses several packets in a row backs off, for 6 s after five losses. One such connection among 10,000 was enough.
 - Connecting had 3 s, which two lost packets use up. That too counted as a lost worker.
 - A task that was waiting for its input looked like a straggler, and its speculative copy fetched the same input again.
@@ -19,7 +21,7 @@ Each of these repeats work, and the repeated bytes make the next one likelier.
 | | Outcome |
 |---|---|
 | Longer timeouts | Not built. Backoff doubles, so no limit is safe, and a one-way cut would take as long to notice. |
-| Never give a worker up, and leave all to the membership service | Not built. Heartbeats go to coordinators, so a cut between two workers would hang their jobs for ever. |
+| Never abandon a worker, and leave the decision to the membership service | Not built. Heartbeats go to coordinators, so a cut between two workers would hang their jobs for ever. |
 | Probes by UDP | Not built. They are independent of TCP's backoff, but need a second port and a second kind of authentication. |
 | Pings on new connections | Built first (3d34136): five connections had to stay silent for 6 s. Enough for congestion, but see below. |
 | **Bare TCP connections for the link, and the membership service for the process** | Built. |
@@ -28,15 +30,16 @@ Loss stalls each connection independently, while a cut stops them all. But a pin
 handshake. When 100 one-core workers, just started and busy, opened their first exchange, one job restarted 134 tasks although no machine had failed.
 We take the cause to be each worker's 200 handshakes on one I/O thread, to which the pings of those who waited added more; that was not profiled.
 
-So `WorkerConnection` asks two questions. Whether the link is cut is told by a bare connection each second, which the kernel accepts however
-busy the process is. Whether the process is paused or dead is told by the membership service, whose answers to heartbeats now list the
-dead. A worker that accepts connections and sends heartbeats, yet answers nothing for 24 s, is given up too. Silence is counted in the
-watcher's own ticks, so its own pause blames nobody.
+So `WorkerConnection` asks two questions. To learn whether the link is cut, it opens a bare TCP connection each second, which the
+kernel accepts however busy the process is. To learn whether the process is paused or dead, it relies on the membership service,
+whose answers to heartbeats now list the dead. A worker that accepts connections and sends heartbeats, yet answers nothing for 24
+s, is abandoned too. Silence is counted in the caller's own timer ticks, so that a pause of the caller is not blamed on the
+worker.
 
 A call whose connection times out is sent again if it is idempotent, or if it never left. A refusal or a reset still fails at once, since
 the kernel only says that of a process that is gone. A heartbeat that is not answered in 2 s is followed by one on a new connection.
 
-Giving a worker up concerns one attempt of one job. Only the membership service declares a worker dead.
+Abandoning a worker affects only one attempt of one job. Only the membership service declares a worker dead.
 
 ## Speculative tasks
 Heartbeats carry each worker's *pressure*: the share of the last ten seconds in which it had more to move than its

@@ -1,5 +1,7 @@
 # What the control plane costs a job
 
+**In short.** A job costs the catalog one read and two commands, and coordinators do not cache tables.
+
 ## The problem
 Coordinator and catalog together used more processor time for a freight job than its operators did. And at 600 workers they must
 end 25 jobs a second, each with a task on every worker.
@@ -21,9 +23,10 @@ each query a second time, which is gone. The checker was 1.2% in the first plan 
 had 3%. So no re-plan is skipped: nearly every one may change an exchange's width, and skipping all would save 4.5%.
 
 The catalog's time was calls: gRPC, since replaced, was on the stack in 55% of its samples. A read or a command is three calls,
-one to the leader and one to each follower. A job needs one read and two commands, but two things in the background asked about
-as much again. The scrub made three reads for each table, up to ten tables a second, and every job's third copies got a log
-entry. Now the scrub takes sixteen small tables in two reads a second, and reports of copies gather for a quarter of a second.
+one to the leader and one to each follower. A job needs one read and two commands, but two things in the background asked about as
+much again. The scrubber, which verifies stored files in the background, made three reads for each table, up to ten tables a
+second, and the report of every job's third replicas got a log entry. Now the scrub takes sixteen small tables in two reads a
+second, and reports of replicas are batched for a quarter of a second.
 
 We then tried to do without the read, by planning from tables that the coordinator remembers. The trial verified nothing, so it
 is a bound on the gain. CPU seconds for 160 jobs at scale 0.01, switched in turn in one warm cluster:
@@ -42,17 +45,17 @@ not kept. Lease reads were not tried, since they trust clocks. Ratis's metrics w
 was overloaded, with a quarter of the cores' time stolen at the worst, it gave 197 and 80 ms.
 
 ## Six hundred workers
-`./stowage bench headroom` runs a real catalog of three and real coordinators. The workers are **stand-ins** in the benchmark's
-process: each has a port, and joins, beats and collects garbage with a worker's code, but makes its reports up. They never call
-each other, and they report every third copy late, which is the dearer case. Tables have 600 partitions of 100 rows and five
-fields; every job runs on all 600 workers, and four of its five kinds write 600 files.
+`./stowage bench headroom` runs a real catalog of three and real coordinators. The workers are **simulated** in the benchmark's
+process: each has a port, and joins, sends heartbeats and collects dead files with a real worker's code, but invents its task
+reports. They never call each other, and they report every third copy late, which is the more expensive case. Tables have 600
+partitions of 100 rows and five fields; every job runs on all 600 workers, and four of its five kinds write 600 files.
 
 | Limit | Found by | Now |
 |---|---|---|
-| Every worker showed the catalog 4,000 files every 4 s: 600,000 a second, under its lock | Arithmetic | The catalog names the attempts whose files have just died. Workers show those, and sweep 500 others. |
-| Decoding a stage's schemes and senders' intervals was 17% of the stand-ins' time, besides parsing them | Profile | An even hash scheme travels as its count, and senders without intervals |
+| Every worker asked the catalog about 4,000 files every 4 s: 600,000 a second, under its lock | Arithmetic | The catalog names the attempts whose files have just died. Workers ask about those, and about 500 others in rotation. |
+| Decoding a stage's schemes and senders' intervals was 17% of the simulated workers' time, besides parsing them | Profile | An even hash scheme travels as its count, and senders without intervals |
 | Each of 600 workers' reports of third copies copied the table's 600 lists of holders | Profile: 13% of the catalog | One pass for all workers |
-| Seating a task made a set of each input's holders, several times; a replicated table has 600 | Reading the code | It tests the preferred worker first |
+| Assigning a task to a worker made a set of each input's holders, several times; a replicated table has 600 | Reading the code | It tests the preferred worker first |
 | A message to each writer about its third copies, and another to end the attempt | Counting | The first ends it |
 
 The last three together, in turn on the overloaded host: 5.1 and 4.6 jobs a second before and 5.9 and 5.4 after, the coordinator's
@@ -68,19 +71,19 @@ that they cost little, not that they scale. One run each, 16 jobs at a time:
 | 4 | 20.6 | 109, 41 | 25.4 | 81, 27 |
 
 Here the loops over workers are hot, and C2 pays: start the nodes of a large cluster with
-`STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4`. The stand-ins took another 48 to 69 ms a job. What is left is some 1,600 messages
-a job, and no single method but the sockets' writes. By calculation, the first thing that more machines cannot relieve is the
-catalog's one thread that applies commands: a third of its 26 ms over three members, or some 300 such jobs a second.
+`STOWAGE_JAVA_OPTIONS=-XX:TieredStopAtLevel=4`. The simulated workers took another 48 to 69 ms a job. What is left is some 1,600
+messages a job, and no single method but the sockets' writes. By calculation, the first thing that more machines cannot relieve is
+the catalog's one thread that applies commands: a third of its 26 ms over three members, or some 300 such jobs a second.
 
 Heartbeats are one a second for each worker and coordinator. Tasks report once, when they end, and leases are renewed by one
 message a worker. None of these grows with the jobs.
 
 ## Fairness between coordinators
-Each coordinator had an equal share of the places, so an idle one wasted its share, and a user got one share at each. The catalog
-already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and works out its own
-max-min fair share; a user with jobs at n coordinators gets one n-th of a share at each. Tokens handed out by one scheduler would
-be exact, but would put a call before every job. This was reasoned, and is pinned by `JobDemandTest`, `AdmissionQueueTest` and `AdmissionOverloadTest`;
-it was not measured under load.
+Each coordinator had an equal share of the jobs that may run at once, so an idle one wasted its share, and a user got one share at
+each. The catalog already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and
+works out its own max-min fair share; a user with jobs at n coordinators gets one n-th of a share at each. Tokens handed out by
+one scheduler would be exact, but would put a call before every job. This was reasoned, and is tested by `JobDemandTest`,
+`AdmissionQueueTest` and `AdmissionOverloadTest`; it was not measured under load.
 
-Running jobs are never stopped, so a lender gets its places back as they end, and keeps two in any case. Jobs do not move between
-coordinators, and the limit on a queue is each coordinator's own.
+Running jobs are never stopped, so a coordinator that has lent out its share gets it back as those jobs end, and keeps two in any
+case. Jobs do not move between coordinators, and the limit on a queue is each coordinator's own.

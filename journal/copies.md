@@ -1,13 +1,16 @@
-# What an output's copies cost
+# What an output's replicas cost
+
+**In short.** A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 
 ## The problem
 A freight job at scale 1 writes 15 files of 48 KB at the median. Each task synced its own file and sent it to two workers by
 itself: for each job 30 calls, 45 file syncs and up to 45 syncs of a folder, with six virtual threads and a timer for each task.
 
-## One consignment for each message
-The outcomes of a message's tasks go back together, so a small file loses nothing by waiting for the others. All that goes to one
-worker then shares a parcel and a sync of its folder: by count 12 calls for each job on four workers, and at most 16 syncs of a
-folder. Once a parcel's worth is waiting it leaves at once, so large files still travel while other tasks compute.
+## Small files travel together
+The tasks that a worker receives in one message report their outcomes together, so a small file loses nothing by waiting for the
+others. All the files for one worker then share a chunk on the network and a sync of that worker's folder. That makes 12 calls for
+each job on four workers, and at most 16 syncs of a folder. As soon as a full chunk is waiting it is sent, so large files still
+travel while other tasks compute.
 
 Workers' CPU seconds for 80 jobs on four shared cores, two runs of each, alternating. The commits are "Send a stage's small files
 together" and its parent.
@@ -17,14 +20,15 @@ together" and its parent.
 | Virtual, sync and I/O threads | 8.2, 8.5 | 6.5, 6.3 | 4.4, 4.2 | 3.4, 4.0 |
 | Operators, which did not change | 19.2, 18.6 | 17.9, 18.4 | 7.4, 7.0 | 7.2, 7.8 |
 
-## When a spare steps in
-A spare was sent a copy whenever the second had not arrived in time. On a full link all copies are late, so that would add half again
-to their bytes. Now it waits for as long as the members take any parcels at all. This was reasoned, and not measured on a slow network.
+## When a substitute receives a replica
+A spare worker, outside the file's copyset, used to be sent a replica whenever the second replica had not arrived in time. On a
+full link all copies are late, so that would add half again to their bytes. Now the writer waits for as long as the copyset's
+members accept any chunks at all. This was reasoned, and not measured on a slow network.
 
 ## A replicated table
-Its writer sent every copy, two at a time: on 600 workers 599 times the table through one link, in 300 steps. Now each holder
-passes it on at the writer's order, and the holders double with each step. The writer keeps the list of holders, as before, and
-sends a copy itself if an ordered one fails. This is tested on 24 workers in one process, and has not been timed.
+Its writer sent every copy, two at a time: on 600 workers 599 times the table through one link, in 300 steps. Now the writer tells
+each worker that has the table to forward it, and the holders double with each step. The writer keeps the list of holders, as
+before, and sends a copy itself if a forwarded one fails. This is tested on 24 workers in one process, and has not been timed.
 
 ## Not done: small files in a log
 What remains is the file system: creating, syncing, naming and at last deleting 45 files is about 5% of the workers' CPU. A
@@ -42,4 +46,5 @@ throwaway program wrote files of 48 KB three at a time, on ext4 without a journa
 
 A log would save some 35 ms for each job at scale 1, and next to nothing once files are large or workers many. It needs a format,
 recovery, and compaction before a dropped table's space comes back. A copy would no longer be a Parquet file with a name, which is
-what the fault tests and the simulation look for on the disks to check that a job is durable. That price was not paid.
+what the fault tests and the simulation look for on the disks to check that a job is durable. We decided that the saving was not
+worth that.

@@ -1,5 +1,8 @@
 # Differential fuzzing
 
+**In short.** Random jobs on random layouts run under every planner, and every operator's claimed properties are checked against
+its rows.
+
 ## The problem
 An exchange that is wrongly skipped gives a wrong answer only for some layouts and some rows, and the job runner changes
 plans as they run. Plan tests see neither. So random jobs run on production workers, under every planner, against DuckDB.
@@ -10,16 +13,16 @@ plans as they run. Plan tests see neither. So random jobs run on production work
 A seed repeats tables, jobs, settings and the message at which a worker dies, but not the timing of threads.
 
 ## Decisions
-**Bait.** Each relation of a random query remembers the keys that it was last routed and sorted by, even across operators
-that destroy the layout. The next operator asks for those keys, or a part of them, or the same in another order. Reasoned,
-not compared with uniform keys.
+**Operators prefer the keys of earlier layouts.** Each relation of a random query remembers the keys that it was last routed and
+sorted by, even across operators that destroy the layout. The next operator asks for those keys, or a part of them, or the same in
+another order. This was reasoned, and not compared with uniformly random keys.
 
 **One right answer.** LIMIT and row-counting windows order by all their columns, so only identical rows tie. DOUBLEs are
 halves, whose sums are exact in any order. No expression can fail or tell -0.0 from 0.0. So errors, STDDEV and the rounding
 of quotients are left to the tests of `columns` and `execution`.
 
-**Adaptations are read off the plans**, by comparing the first with the one that ran; production code has no hooks. A place
-is known by the leaves and the number of joins, aggregates and windows below it, which shared subplans can blur.
+**Adaptations are read off the plans**, by comparing the first with the one that ran; production code has no hooks. A position in
+the plan is identified by the leaves and the number of joins, aggregates and windows below it, which shared subplans can blur.
 
 **DuckDB runs with its optimizer off, one per thread.** With one per seed, 4 of 12 threads in a stack dump were starting or
 stopping it. DuckDB was wrong once: in `INSERT INTO t ... UNION ALL SELECT ... FROM t` it read its own new rows. The
@@ -29,16 +32,16 @@ first, wrongly.
 ## Bugs found
 | Where | Bug | Shown by |
 |---|---|---|
-| search | A held output whose padded NULLs lie anywhere was cut into finer partitions by key, which would lose them | checker, after some 12,000 jobs |
+| search | A materialized output whose padded NULLs lie anywhere was cut into finer partitions by key, which would lose them | checker, after some 12,000 jobs |
 | search | A range table that was never written offered its open scheme as a routing | checker |
 | runner | Once a replica was found missing, finished stages that had used it were checked as if it never was one | sound plan rejected |
 | checker | It refused rows that the runner aligned below a top-N per group | sound plan rejected |
 | checker | Of a column's contradictory constants it tried only the first to link two routings | sound plan rejected |
 | sql | Calcite's general decorrelator threw on independent subqueries nested in a correlated one | internal error |
-| storage | Opening a store failed if a draft vanished meanwhile, as when a worker is killed in-process; a race, with no test of its own | restart failed |
+| storage | Opening a store failed if a temporary file vanished meanwhile, as when a worker is killed in-process; a race, with no test of its own | restart failed |
 
-None gave a wrong answer. One alarm was the fuzzer's: a join against a broadcast may run as several tasks though it claims
-`single`, if its files have no common holder and nothing above needs the rows together. That case is exempt.
+None gave a wrong answer. One failure was a mistake of the fuzzer: a join against a broadcast may run as several tasks though it
+claims `single`, if its files have no common holder and nothing above needs the rows together. That case is exempt.
 
 ## Planted faults
 Twelve, in `scripts/planted`, each run for at most 2,000 jobs with the plan checker muted. The fuzzer caught all twelve,
@@ -54,7 +57,7 @@ and the checker, which only logged, objected under all twelve too.
 | Routing keys match in any order | 11 | an internal error |
 | NULLS FIRST equals NULLS LAST | 34 | an order claim |
 | Padded NULLs stay together | 7 | the writer's own check |
-| A held output's NULLs are always together | 34 | the writer's own check |
+| A materialized output's NULLs are always together | 34 | the writer's own check |
 | A full merge join keeps order | 0 | an order claim |
 | Any routing serves an aggregate or window | 9 | the answer |
 | An unread sort key is skipped | 0 | the writer's own check |
@@ -67,7 +70,7 @@ On a shared machine, 12 threads ran 6,000 jobs in 54 s, warm-up included. A job 
 
 | Command | Code | Jobs | Result |
 |---|---|---|---|
-| `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the held NULLs and the vanishing draft); stopped |
+| `scripts/fuzz 100000 100000 12` | 893ea67 | about 13,000 | two seeds failed (the materialized NULLs and the vanishing temporary file); stopped |
 | `scripts/fuzz 200000 100000 12` | 8b1d96d with those two fixes | 100,000 | none wrong, in 1,234 s |
 | `scripts/fuzz 300000 100000 16` | 0df8a4f, after every fix above | 100,000 | none wrong, in 428 s on 16 cores |
 | Ten parts, with seeds from 700000 | 4fde0d1, with [the new front end](sql-front-end.md) | 125,000 | none wrong, in 106 to 170 s a part on 8 cores |

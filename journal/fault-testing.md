@@ -1,20 +1,24 @@
 # Testing the promises on real processes
 
+**In short.** Clients record everything that they send and receive, and a separate checker compares the record with each promise.
+
 `./stowage bench faults` runs a night while nodes fail. Unless marked as quiet, the figures below are from one 32-core machine that
 other work kept at a load of 60 to 150. Counts and verdicts stand; times and rates say little.
 
 ## The design
-- **Recording and judging are apart.** Clients write every sending and reply as a JSON line, and every table that they read as a
-  CSV file. The checker gets that folder and nothing else. It replays the recorded queries on DuckDB, so `record` can run on one
-  machine and `check` later on another. Its own tests are hand-made histories, each next to a lawful twin.
+- **Recording and checking are separate.** Clients write every sending and reply as a JSON line, and every table that they read as
+  a CSV file. The checker gets that folder and nothing else. It replays the recorded queries on DuckDB, so `record` can run on one
+  machine and `check` later on another. Its own tests are hand-made histories, each paired with a similar history that is correct.
 - **Lost, doubled and misplaced rows are made visible by the data.** Each INSERT or replacement writes a tagged batch whose count
   and sum are known. It is read through a join in which every row has a partner, while both tables are re-split and re-laid-out.
-- **Each freight job is run again under `naive`**, and its bytes and its own claimed bound are held against that run's.
+- **Each freight job is run again under `naive`**, and its bytes and its own claimed bound are compared with that run's.
 - **Partitions on one address.** Nodes of `stowage up` all use the loopback address, so a packet does not say who sent it. A
   namespace for each node would have meant a second way to start a cluster. Instead the harness restarts each node under a group id
   of its own, which nftables can match, and runs in network, mount and process namespaces of its own. (Reasoned; only this was built.)
-- **A fault must show.** The filter's counter, the kernel's process state, ENOSPC, a damaged file that the node discarded.
-- **Within what is promised:** one disk of each role is destroyed at a time, and the next only when `min_copies` is 2 again.
+- **Each fault must have a visible effect,** such as the packet filter's counter, the kernel's process state, ENOSPC, or a damaged
+  file that the node discarded.
+- **Faults stay within what is promised:** one disk of each role is destroyed at a time, and the next only when `min_copies` is 2
+  again.
 
 ## Runs
 `./stowage bench faults --seed 2`: six workers, two coordinators, three catalog members, scale 0.005, about 40 minutes. Each run
@@ -54,9 +58,9 @@ tables could not be read at the end. **The cause is fixed, but this run has not 
 Two short runs with the fix (`--roles catalog --kinds full_disk,flipped_bytes,write_errors,restart --workers 3 --faults 30`, seeds 101 and 102) kept every
 promise over 12,484 jobs and 61 faults. We did not look whether either of them emptied the file again.
 
-**Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs were
-confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held but that on
-garbage, which the three workers' `origin` files broke by 288 bytes; see below.
+**Five catalog members** (`faults --catalogs 5 --roles catalog --workers 3 --analysts 1 --jobs 100 --faults 20`): all 923 jobs
+were confirmed through 20 faults of 12 kinds, two of them a kill of everything with one member's disk emptied. Every rule held
+except the one that forbids leftover files, which the three workers' `origin` files broke by 288 bytes; see below.
 
 **One of six machines killed** (`faults kill-one --seconds 30 --analysts 8`): none of 1,302 jobs failed. p99 was 796 ms over the
 207 jobs before, and 778 ms over the 252 after. A killed process closes its sockets at once; a machine that falls silent costs more.
@@ -78,19 +82,20 @@ On an otherwise idle 32-core machine, nothing pinned, every promise held:
 That is an easier test, since refusing need not take cores from the jobs. And 105% says that the peak was understated: with 3, 6 and 12
 jobs in flight the rate was 133,920, 204,840 and 272,880, so still climbing. Memory had not levelled off in any of the four.
 
-**A longer flood broke a rule, which [has been mended since](job-history.md).** With `--seconds 90` on the quiet machine, at 1d7d681, the peak was 394,200 jobs an
-hour and 108% of it got done; memory went from 2,500 to 3,883 and 4,683 MB. But 25,571 of 233,390 checks that a key has one outcome
-failed. The run's details were not kept. It sent some 116,000 jobs, and `system.jobs` remembers the last 50,000, refusals included, so the
-likely cause is that refusals pushed confirmed jobs out of it before the checker looked. A later run confirmed it. No other rule was broken.
+**A longer flood broke a rule, which [has been fixed since](job-history.md).** With `--seconds 90` on the quiet machine, at
+1d7d681, the peak was 394,200 jobs an hour and 108% of it got done; memory went from 2,500 to 3,883 and 4,683 MB. But 25,571 of
+233,390 checks that a key has one outcome failed. The run's details were not kept. It sent some 116,000 jobs, and `system.jobs`
+remembers the last 50,000, refusals included, so the likely cause is that refusals pushed confirmed jobs out of it before the
+checker looked. A later run confirmed it. No other rule was broken.
 
-**With that mended, the longer flood passed** on the quiet machine, in one run at 204c9e4. The peak was 354,960 jobs an hour, arrivals were
-10.0 times that, and **86%** of it got done. Memory went from 2,946 to 4,153 and 4,685 MB, which is 13% over the second half. Of 105,386
-jobs, 26,294 ran and 79,092 were refused. Every rule that the run tried held, among them all 210,772 checks that a key has one outcome.
-**On a machine of eight cores it failed**, at ad52fc9: every rule held over 83,630 jobs, and memory was 2,762, 3,748 and 3,927 MB, but
-only **64%** of the peak got done.
+**With that fixed, the longer flood passed** on the quiet machine, in one run at 204c9e4. The peak was 354,960 jobs an hour,
+arrivals were 10.0 times that, and **86%** of it got done. Memory went from 2,946 to 4,153 and 4,685 MB, which is 13% over the
+second half. Of 105,386 jobs, 26,294 ran and 79,092 were refused. Every rule that the run tried held, among them all 210,772
+checks that a key has one outcome. **On a machine of eight cores it failed**, at ad52fc9: every rule held over 83,630 jobs, and
+memory was 2,762, 3,748 and 3,927 MB, but only **64%** of the peak got done.
 
-On the busy machine, one run to a row. *Apart* means six cores for the nodes, through a
-`--launcher` that pins them, and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.
+On the busy machine, one run to a row. In the table, *apart* means six cores for the nodes, through a `--launcher` that pins them,
+and two for the clients; otherwise all share eight. [The changes](admission.md#what-a-flood-costs) add up.
 
 | | Queues | Clients | Peak, jobs an hour | Arrivals | Completed | Memory before, midway, after |
 |---|---|---|---|---|---|---|
@@ -152,6 +157,7 @@ coordinators were usually paused together, and 16 pauses led to only two takeove
 
 ## What it does not show
 - A kill is no power cut: the page cache survives it, and in the sandbox disks are tmpfs. A missing sync would go unnoticed.
-- Flipped bytes that a worker has not found by the end of the fault are mended, since `min_copies` cannot count them out.
+- Flipped bytes that a worker has not found by the end of the fault are restored by the test, since `min_copies` still counts that
+  replica.
 - Coordinators get write errors but lose no disks: they keep only their catalog's origin. Workers are not added or drained. Tables are too small to spill.
 - A plain SELECT fails with 58030 if a worker is lost while its rows are being delivered, as the interface allows.

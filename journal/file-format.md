@@ -1,11 +1,14 @@
 # The file format
 
-Every job starts with a scan and ends with a write, and the rival is DuckDB reading Parquet. Before any of this was written,
-throwaway programs had the Java Parquet libraries reading 9 to 16 million rows a second and hand-made pages 65 million. So the
-files are standard Parquet, with our own encoders and decoders, and the Thrift structures come from `parquet-format-structures`.
+**In short.** Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
+
+Every job starts with a scan and ends with a write, and the system to beat is DuckDB reading Parquet. Before any of this was
+written, throwaway programs had the Java Parquet libraries reading 9 to 16 million rows a second and hand-made pages 65 million.
+So the files are standard Parquet, with our own encoders and decoders, and the Thrift structures come from
+`parquet-format-structures`.
 
 All figures are from one thread of a shared 32-core machine under a load of 10 to 20, with the file in the page cache, on the
-`ParquetBenchmarkTable` table of the benchmarks: 1,048,576 rows, eleven columns.
+benchmarks' table `ParquetBenchmarkTable`: 1,048,576 rows, eleven columns.
 
 ## Where it stands
 `./stowage bench kernels ParquetBenchmark SmallFileBenchmark`; these runs had the serial collector and longer iterations.
@@ -50,10 +53,11 @@ best of 25 passes over one column. Each cell is ns to write (without summaries) 
 
 ## Our reader never parses Thrift
 Parquet's page checksum covers the page's body, but not its header, and nothing covers the footer. One flipped bit in a header's
-encoding or count would give wrong rows. So each row group is followed by a directory of its pages, and the footer is preceded
-by an index with the stamp (`DataFileIndex` has the picture). The index's checksum also covers the footer, the index holds each
-directory's checksum, and a directory holds each page's. Other readers skip these bytes. They get the standard page checksums,
-row group statistics and the stamp as text, but no page index. This was designed so, and not measured against parsing Thrift.
+encoding or count would give wrong rows. So each row group is followed by a directory of its pages, and the footer is preceded by
+an index with the file's layout stamp (its interval and order) (`DataFileIndex` has the picture). The index's checksum also covers
+the footer, the index holds each directory's checksum, and a directory holds each page's. Other readers skip these bytes. They get
+the standard page checksums, row group statistics and the stamp as text, but no page index. This was designed so, and not measured
+against parsing Thrift.
 
 The n-th page of every column holds the same rows, at most one batch. So a page's bounds skip it in all columns, and a page is
 decoded straight into one vector. A column is decoded only when a condition needs it or a row has survived; it is then decoded
@@ -81,9 +85,9 @@ dictionary 7 to 8, almost all of it for the distinct count. Sampling rows would 
 ## Foreign data
 FastCSV was used first: it tells its caller whether a cell was quoted, which is all that PostgreSQL's rule for NULL needs. But it
 takes a quote in the middle of an unquoted cell literally, where COPY opens a quoted stretch, and it has no ESCAPE. So cells are
-now split by hand. They stay bytes until they are parsed, so that bad UTF-8 is blamed on its
-own line and not on a buffer. That costs some speed: 748 ns of CPU against 656 for a row of 126 bytes, in one run side by side on a
-busy machine. Copying plain stretches in bulk did not help (762 against 597, and 439 against 360), so it was left out.
+now split by hand. They stay bytes until they are parsed, so that bad UTF-8 is reported for its own line and not on a buffer. That
+costs some speed: 748 ns of CPU against 656 for a row of 126 bytes, in one run side by side on a busy machine. Copying plain
+stretches in bulk did not help (762 against 597, and 439 against 360), so it was left out.
 
 With FastCSV, a row of 131 bytes first took 2,640 ns to read;
 parsing the usual form of a timestamp by hand, and not by a regular expression, brought that to 800. Cells have since stopped being strings: [transfers.md](transfers.md).

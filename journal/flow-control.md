@@ -12,12 +12,13 @@ death](congestion.md) made it fail, but three other things made it slow.
 
 - Nothing bounded the bytes in flight towards a machine. A hundred senders overflowed its link's queue, and TCP backed off.
 - Every receiver read its senders in the same order, so most links were idle while one was full.
-- A task held its core while it waited for its input, and fetched only while it had a core. A one-core worker used its link or its core, never both.
+- A task occupied its core while it waited for its input, and fetched only while it had a core. A one-core worker used its link or
+  its core, never both.
 
 ## Bounding the bytes in flight
 | | Outcome |
 |---|---|
-| Senders push, with credits from each receiver | Not built. A receiver that pulls already gives credits, and a pushed block has nowhere to go when its task moves. |
+| Senders push, with credits from each receiver | Not built. A receiver that pulls already gives credits, and a pushed block has no destination when its task moves. |
 | A fixed bound, as Spark has | Not built. 48 MB is four seconds of queue at 100 Mbit/s, and what suits that link would throttle 10 Gbit/s. |
 | A configured link speed | Not built. It is wrong as soon as the link is shared, which is the customer's case. |
 | One window for both directions, steered by delay | Built first. At 30 Mbit/s workers had a backlog 93% of the time, yet used half of their links: an upload took the place of a download, although a link carries both at once. |
@@ -48,22 +49,24 @@ The constant increase makes windows converge to equal shares, as in TCP. Replaci
 since a new one does not inherit it. It gained nothing there, and on links of 2 Mbit/s it sent 238 of 581 requests again, so it was removed.
 
 ### Small exchanges
-The first call to a sender may have to wait while the sender arranges its rows, so its delay says nothing about the link, and it takes no turn.
-Its answer carries the blocks if they are few, which saves small jobs a round trip. At first each stage could ask for half of the spare window that
-way. Counting bytes by kind of call showed that eight jobs on links of 2 Mbit/s moved *all* their exchanges so: the windows learned nothing and the
-links overflowed. Stages now share that allowance. The kernel's bytes fell from 1.23-1.27 times the useful ones to 1.10, in three runs.
+The first call to a sender may have to wait while the sender partitions its rows, so its delay says nothing about the link, and it
+does not wait for the window. Its answer carries the blocks if they are few, which saves small jobs a round trip. At first each
+stage could ask for half of the spare window that way. Counting bytes by kind of call showed that eight jobs on links of 2 Mbit/s
+moved *all* their exchanges so: the windows learned nothing and the links overflowed. Stages now share that allowance. The
+kernel's bytes fell from 1.23-1.27 times the useful ones to 1.10, in three runs.
 
 ## Who goes first
-A stage ends with its last task, so it helps little if each worker serves the jobs in a different order. Every transfer is due when a link of
-10 MB/s would have carried it, and requests go in that order. Small jobs overtake large ones, and large ones do not starve.
-We first took each worker's measured speed, with which workers disagreed about the order. Control messages have connections of their own and
-are never queued. [Third copies](third-copies.md) go only when nothing else waits.
+A stage ends with its last task, so it helps little if each worker serves the jobs in a different order. Every transfer gets a
+deadline, the time at which a link of 10 MB/s would have carried it, and requests are sent in the order of their deadlines. Small
+jobs overtake large ones, and large ones do not starve. We first took each worker's measured speed, with which workers disagreed
+about the order. Control messages have connections of their own and are never queued. [Third copies](third-copies.md) go only when
+nothing else waits.
 
 ## Overlap
-`StageShuffleInputs` downloads a task's whole input, to memory or to disk, before the task takes a slot. The alternative, a task that gives
-up its slot whenever its input runs dry, would keep its hash tables and sort buffers meanwhile, so the memory would limit how many can wait.
-The price is that an input which does not fit in memory is written and read once more. A download survives its task's failure, so a lost
-sender costs only that sender's share.
+`StageShuffleInputs` downloads a task's whole input, to memory or to disk, before the task takes an execution slot. The
+alternative, a task that gives up its slot whenever its input runs dry, would keep its hash tables and sort buffers meanwhile, so
+the memory would limit how many can wait. The price is that an input which does not fit in memory is written and read once more. A
+download survives its task's failure, so a lost sender costs only that sender's share.
 
 ## Admission
 With 16 workers at scale 80, only two of eight jobs ran during the first 24 s. [Admission](admission.md) added up their estimated memory, although
@@ -71,8 +74,9 @@ a job holds that memory only while its tasks have cores. Running jobs may now ne
 then computes while others wait for the links. The factor was chosen so that all eight run, and was not tuned further.
 
 ## Compression
-While a worker's link is slow and busy and no task waits for a core, blocks and parcels are compressed again with zstd. That saved about 12% of
-the exchanges' bytes and 14% of the copies'. [A better block codec](block-codec.md) saved more, 27 to 32%, on every network.
+While a worker's link is slow and busy and no task waits for a core, exchange blocks and file chunks are compressed again with
+zstd. That saved about 12% of the exchanges' bytes and 14% of the copies'. [A better block codec](block-codec.md) saved more, 27
+to 32%, on every network.
 
 ## What we learned about the targets
 - **Half of blind's exchange bytes never leave their worker.** Of 85.0 GB, 40.5 were deliveries to self: the blind planner repartitions rows

@@ -1,7 +1,11 @@
 # The freight workload
 
+**In short.** Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their
+layouts.
+
 Every later version is measured on this workload, so it had to be right before there was a Stowage to run it on. It was built
-against DuckDB 2.0, PostgreSQL 15 and Spark 4.3. Timings are single runs on a shared 32-core machine: read them as sizes.
+against DuckDB 2.0, PostgreSQL 15 and Spark 4.3. Timings are single runs on a shared 32-core machine: read them as orders of
+magnitude.
 
 ## Data that every system makes for itself
 Files would have to be made in one place and sent to 600 workers, and again to the reference. So a table is a query over
@@ -15,15 +19,17 @@ agree on a shipment's customer because each computes the same draw, not because 
 - **Zipf without logarithms.** `EXP` and `LN` may differ in the last bit between C and Java, and one bit can change a key
   (reasoned, not seen). Instead a draw picks an exponent uniformly, then a value uniformly below that power of two, which gives
   1/rank in steps. `POWER(2, k)` is the one floating-point operation behind a key, and it is exact.
-- **A flat head.** Pure Zipf would give one of 50,000 customers 8.8% of all rows. Here the eight heaviest are level. Measured at
-  scale 1: each has 1.8% of the shipments, the next ones 0.9%, and 45,491 customers have any. The busiest depot has 4.0% of the
-  scans, and NULL is the heaviest vehicle, with 8.0% of the legs. `invoices` is stored by that skewed customer key on purpose.
+- **The most frequent keys are levelled.** Pure Zipf would give one of 50,000 customers 8.8% of all rows. Here the eight heaviest
+  are level. Measured at scale 1: each has 1.8% of the shipments, the next ones 0.9%, and 45,491 customers have any. The busiest
+  depot has 4.0% of the scans, and NULL is the heaviest vehicle, with 8.0% of the legs. `invoices` is stored by that skewed
+  customer key on purpose.
 
 Scale 1 has 23 tables and 20.1M rows: 4.6M scans, 4.4M readings, 2.5M legs, 2.0M parcels, 1.6M invoice lines, 1M shipments.
 
 ## Jobs
-There are 40 templates: 17 whose large inputs all lie as needed, 13 where some do and 10 where none do. Twenty read earlier
-outputs, in chains of up to three jobs, and three have 25 operators or more: 31, 31 and 39 in their logical plans.
+There are 40 templates: 17 whose large inputs all have the layout that the job needs, 13 where some do and 10 where none do.
+Twenty read earlier outputs, in chains of up to three jobs, and three have 25 operators or more: 31, 31 and 39 in their logical
+plans.
 
 The classes were first assigned by reading the SQL, and then checked by planning one round for four workers, with the statistics
 of the real tables and outputs at scale 1. These are the optimizer's estimates of the bytes in exchanges, not measurements:
@@ -45,9 +51,10 @@ A round on a real cluster, at scale 0.2, bore the classes out. Measured `shuffle
 | some | 25.6 | 62.3 | 95.6 | 0.20-0.97 |
 | none | 70.2 | 70.2 | 126.6 | 1.00 in all ten |
 
-- A night is dealt in rounds of all 40, so the mix does not depend on the seed. Most jobs look back over a period with a Pareto
-  distribution, from four weeks to the year. A template's periods step through that distribution by the golden ratio, so that
-  two seeds should give nights of like weight. All periods end in the year's last fortnight, so a job's inputs overlap.
+- A night consists of rounds of all 40 templates, so the mix does not depend on the seed. Most jobs look back over a period with a
+  Pareto distribution, from four weeks to the year. A template's periods step through that distribution by the golden ratio, so
+  that two seeds should give nights with a similar amount of work. All periods end in the year's last fortnight, so a job's inputs
+  overlap.
 - In one round at scale 1, outputs ran from 357 to 400,000 rows.
 - Each job has one right answer: rankings have total orders or use `rank`, and no quotient or DOUBLE feeds a filter, a key or
   a later job's arithmetic. A test runs every template on the same rows stored in two orders.

@@ -1,5 +1,7 @@
 # The PostgreSQL protocol
 
+**In short.** We implement the server's half ourselves, with virtual threads and blocking sockets.
+
 **Problem.** Analysts have psql, JDBC and psycopg2, and no maintained Java library serves their protocol. So we wrote the server's
 half, and took SCRAM's cryptography from `scram-common`, the library that pgJDBC itself uses. Only one design was built. The choices
 below were reasoned and then tested; the alternatives were not measured.
@@ -10,7 +12,7 @@ thread and a hand-over besides. Back-pressure then takes no code: a client that 
 is not fetched. `PostgresWireProtocolTest` reads nothing of an endless result and sees the fetching stop.
 
 A blocked thread cannot see its client go, and a job may run for an hour. So a second virtual thread reads ahead into a bounded
-`Inbox`, and closes the session at the end of the stream. A client that has sent more than 256 KB ahead of a running statement is
+`ClientMessageQueue`, and closes the session at the end of the stream. A client that has sent more than 256 KB ahead of a running statement is
 noticed only when that statement ends.
 
 ## Results
@@ -21,13 +23,13 @@ and keeps one format between the nodes.
 Describe of a SELECT's portal starts the job, and takes the fields from its reply. pgJDBC describes nearly every portal, so
 otherwise each query would be bound twice.
 
-Statements are bound anew at every run, and `CREATE OR REPLACE` may change a result's types, while pgJDBC has stopped asking and
-would read a DOUBLE's bits as a BIGINT. The gateway remembers what it last announced, and on a change raises the error on which the
-driver prepares again.
+Statements are bound anew at every run, and `CREATE OR REPLACE` may change a result's types, while pgJDBC has stopped asking for
+them and would read a DOUBLE's bits as a BIGINT. The gateway remembers what it last announced, and on a change raises the error on
+which the driver prepares again.
 
-## Strangers
-With one limit on all connections, anyone could lock users and cancellations out by connecting and saying nothing. So logins have a
-limit of their own, and the oldest makes way for the newest. Before the password no message may exceed 10 KB.
+## Clients that have not logged in
+With one limit on all connections, anyone could lock users and cancellations out by connecting and saying nothing. So logins have
+a limit of their own, and the oldest is closed to make room for the newest. Before the password no message may exceed 10 KB.
 
 Fuzzing damages one byte of a well-framed exchange, 5,000 times, with random binary parameters of every type; and the framing and
 the login 400 times. Any XX000 fails the test. A first run of 20,000 found nothing.
@@ -35,5 +37,5 @@ the login 400 times. Any XX000 fails the test. A first run of 20,000 found nothi
 TLS came later ([tls.md](tls.md)), and so did the limits for each user ([client-limits.md](client-limits.md)).
 
 ## Not there
-Binary COPY, `pg_catalog`, and PostgreSQL's spoiling of a transaction block after an error: each statement here is published on
+Binary COPY, `pg_catalog`, and PostgreSQL's aborting of a transaction block after an error: each statement here is published on
 its own.

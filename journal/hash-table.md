@@ -1,5 +1,7 @@
 # The hash table, and the joins and aggregates on it
 
+**In short.** Keys of any types are packed into a few words, so one table serves all joins and aggregates without generated code.
+
 One table design has to serve keys of any types and number, with no code generated per job, at DuckDB's speed.
 All figures are ns a row on one thread of a shared 32-core EPYC machine under a load of 10 to 20. Cases that miss the cache moved
 by up to 3x between runs of the same code, so read gaps under 1.5x as ties.
@@ -65,13 +67,13 @@ So hashing is level with DuckDB, and order is worth 5 to 6 times. A run before t
 (75 against 130, and 111 against 146), so do not read a win into those rows.
 
 ## Joins beyond memory (reasoned, and tested for correctness only)
-Hash and merge join differ only in how they find a probe row's candidates; `Matcher` does the rest for all six kinds. A build
-side that does not fit is split 32 ways, and again while that at least halves a part. What does not shrink is a hot key, and is
-joined a tableful at a time. A merge join hands such a key to the same code. To keep the probe's order, rows are numbered and
-the output sorted: merging the parts' outputs would be cheaper, but would hold a file open for every part. No part stays in
-memory while the others spill, so a build side just over the limit pays for writing all of both inputs.
+Hash and merge join differ only in how they find a probe row's candidates; `JoinOutputProducer` does the rest for all six kinds. A build side
+that does not fit is split 32 ways, and again while that at least halves a part. What does not shrink is a hot key, and is joined
+in portions that each fit the hash table. A merge join hands such a key to the same code. To keep the probe's order, rows are
+numbered and the output sorted: merging the parts' outputs would be cheaper, but would hold a file open for every part. No part
+stays in memory while the others spill, so a build side just over the limit pays for writing all of both inputs.
 
-## Do the tests bite?
+## Can the tests fail?
 Of eight faults planted by hand, the random tests let four through: a semi join that gave up on a row at a batch's end, segments
 reordered after a spill, and two broken bounds in the partial aggregate. All need thousands of rows in a particular shape. With
 three directed tests added, all eight fail.

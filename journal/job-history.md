@@ -1,8 +1,11 @@
 # Two days of jobs in a small heap
 
+**In short.** Two days of jobs are kept as compressed, immutable blocks in the catalog's heap.
+
 ## The problem
-The 90-second flood failed ONE_OUTCOME. Run again with its details kept, it had 27,622 breaches, and those that it listed were confirmed jobs
-missing from `system.jobs`: 98,329 refusals had gone through a history of 50,000. At the target rate the same would happen in 5.6 hours.
+The 90-second flood failed the check ONE_OUTCOME, which says that every job key has exactly one outcome. Run again with its
+details kept, it had 27,622 breaches, and those that it listed were confirmed jobs missing from `system.jobs`: 98,329 refusals had
+gone through a history of 50,000. At the target rate the same would happen in 5.6 hours.
 
 ## Why memory had not levelled off
 We sampled each process, and took histograms of the heaps. Workers stayed at 350 MB.
@@ -24,9 +27,10 @@ A block is 256 records in one zstd frame. Beside it lie each record's id and six
 a search decodes only what it finds, and outside the state machine's lock. Jobs of a night repeat each other's text, which is why blocks
 beat compressing records singly.
 
-There are four logs: recent jobs, older jobs, refusals and keys. Refusals push out only refusals. When recent jobs exceed 48 MB, the oldest
-are cut to 120 characters of text, so long statements cost detail before they cost rows. A key has a record of fixed size and does not
-depend on the history. Eviction goes by compressed size, which may differ between releases; only what is shown depends on it.
+There are four logs: recent jobs, older jobs, refusals and keys. Refusals push out only refusals. When recent jobs exceed 48 MB,
+the oldest are cut to 120 characters of text, so that long statements lose their text before any job is forgotten. A key has a
+record of fixed size and does not depend on the history. Eviction goes by compressed size, which may differ between releases; only
+what is shown depends on it.
 
 Filters on those tags, on ids and `ORDER BY id ... LIMIT` reach the catalog. Under any other `ORDER BY ... LIMIT` the coordinator
 keeps only the leading rows.
@@ -76,8 +80,8 @@ a thousand records from each of the three logs to keep a thousand in all.
 | Eight at once, with `LargeReadLimiter` | Six answered after 16 to 76 s and two were refused after 65 s; a job beside them took 0.3 s |
 
 Each statement was limited to 32 MB of rows, but as objects and as a message they take many times that, and eight may run at once.
-So a statement now needs the coordinator's one permit to hold more than 1 MB. A shared budget in bytes would let scans fail each other
-halfway. A read of system tables also did not notice a cancellation while it collected rows, and now does.
+So a statement now needs a permit to hold more than 1 MB, and each coordinator has only one. A shared budget in bytes would let
+scans fail each other halfway. A read of system tables also did not notice a cancellation while it collected rows, and now does.
 
 This is still slow for 600,000 rows, and much of the gain needs spare cores on the catalog's leader. A scan by the workers, of the
 compressed blocks themselves, would remove both that and the limits on size. It needs new messages, and has not been built.

@@ -1,5 +1,7 @@
 # What a job key stands for, and when it expires
 
+**In short.** A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
+
 ## Other data under the same key
 A review sent `INSERT ... VALUES ($1, $2)` twice under one key with other parameters. The second was acknowledged and dropped, and so was
 a COPY with other rows, because the catalog compared only the text. The same review found that parameters were kept whole in the catalog:
@@ -8,8 +10,9 @@ a hundred of 8 MB killed a member of 1 GB at every restart.
 The coordinator now sends a *fingerprint*: one digest of the text, and one of the parameters' values and the bytes of the COPY. That
 cures both, since the catalog no longer needs the data to compare it.
 
-- **Two digests, not one.** A COPY into a missing table fails before its rows arrive. With one digest, the repeat would be told that it
-  is another job, and not the first outcome. With two, a failure that saw no data answers for any data.
+- **Two digests, not one.** A COPY into a missing table fails before its rows arrive. With one digest, the repeat would be told
+  that it is another job, and not the first outcome. With two, a failure that happened before any data arrived is the outcome for
+  a repeat with any data.
 - **The reverse case** is a COPY that succeeded and whose table has been dropped. The repeat cannot be bound, but only its rows can show
   that it is a repeat, so it is asked for them.
 - **Values, not types.** A driver may declare a parameter's type on one connection and not on the next.
@@ -39,11 +42,12 @@ A leader whose clock ran 25 hours ahead for 15 s forgot all keys. The catalog's 
 | Count only the leader's monotonic time | Time stands still while the cluster is down, so a nightly job that reuses its key after a weekend would be dropped. |
 | Also ask the coordinator's clock | It is often the same machine. |
 | The median of the members' clocks | With one of three down there is no median. The lower of two is safe for expiry, but stamps the *end* of a job too early, and its key expires when that clock recovers. |
-| **Bounds that a majority vouches for** | Chosen. A key is kept from the upper bound at its job's end until the lower bound is a day later. |
+| **Upper and lower bounds on the time that a majority of clocks agree on** | Chosen. A key is kept from the upper bound at its job's end until the lower bound is a day later. |
 
-The leader asks the others once a second, in the background. All members of a local cluster share one clock, so each also compares its
-wall clock with its monotonic clock, and doubts a jump for a day. The state machine no longer keeps a time of its own. Workers' leases
-now use the monotonic clock, and a wait for an absent worker ends if its start seems to lie far in the future.
+The leader asks the others once a second, in the background. All members of a local cluster share one clock, so each also compares
+its wall clock with its monotonic clock, and distrusts the wall clock for a day after it jumps. The state machine no longer keeps
+a time of its own. Workers' leases now use the monotonic clock, and a wait for an absent worker ends if its start seems to lie far
+in the future.
 
 `bench faults` has the kind `skewed_clock`, by libfaketime. After each skew it repeats a job from before, and checks the catalog's time.
 26 skews of -25 hours to +400 days, on all three roles and under 7,839 jobs, broke no promise. That kind was not run against the old code.

@@ -1,5 +1,7 @@
 # The first runs on many machines
 
+**In short.** Compilers, calls and speculative tasks limited a hundred small workers, and each of them was reduced.
+
 Four workers share each one-core machine, with the data of the customer's night: scale 2.5 for 100 workers. So whatever the size of
 the cluster, a worker has 100 ms of processor time for a job, its check and its drop. Each line is one run of `bench arrivals
 --seconds 0` on 25 machines; [docs/scale.md](../docs/scale.md) describes them.
@@ -20,8 +22,8 @@ We expected the network or the coordinators to be the limit. Those were nearly i
 - **Busy workers seemed dead.** Turning the compiler off should have helped, but with more jobs at once the cluster did less. The
   heartbeat ran on a virtual thread, which on one core waits behind all the worker's other virtual threads, and each declaration cost
   recomputed work: 351 MB of exchanges were repeated. It now has threads of its own, which the kernel schedules fairly.
-- **Rivals fed the overload.** Once half of a stage had ended, every late task got a second attempt. When everyone is busy many are
-  late, so now only the last twentieth of a stage's calls, or its last four, can have one.
+- **Speculative tasks made the overload worse.** Once half of a stage had ended, every late task got a speculative copy. When
+  everyone is busy many are late, so now only the last twentieth of a stage's calls, or its last four, can have one.
 
 These landed together with better plans, so their parts of the gain are not known.
 

@@ -1,5 +1,7 @@
 # Measuring and testing on a slow network
 
+**In short.** Each worker gets a capped link in its own network namespace, and our byte counts are checked against the kernel's.
+
 **The problem.** On links of 100 Mbit/s the system collapsed, and no command or test could show it: the benchmark counted exchange
 bytes only, ran on an unlimited loopback, and needed DuckDB to know the answers. All runs below are single ones on a busy machine.
 
@@ -37,15 +39,16 @@ Each test was run against the code from before congestion was told from death, a
 | Eight jobs that reuse no layout, 8 workers, one link | scale 1, 16 Mbit/s | 7 of 8 failed, in 105 s |
 | **The same, as in `SlowNetworkTest`** | scale 0.5, 12 Mbit/s | **7 of 8 failed**; 115 tasks restarted |
 | `faults --kinds slow_link,packet_loss` | scale 0.02, 20 Mbit/s for up to 14 s | Passed: jobs waited it out |
-| The same | scale 0.2, 20 Mbit/s for up to 42 s | Passed, but two reads failed, which the checker did not hold against it. It does now. |
+| The same | scale 0.2, 20 Mbit/s for up to 42 s | Passed, but two reads failed, which the checker did not count as a failure. It does now. |
 | **The same, as in `NetworkFaultsTest`** | scale 0.2, 10 Mbit/s for up to 42 s | **One read failed**; 256 tasks restarted. A narrow catch. |
 
 The slow link of `bench faults` carries 32 other TCP streams, since a test's own tables are too small to keep it full. Packets are lost on
 arrival, because TCP learns at once of a packet that is dropped on its way out. 1% loss was not seen to fail anything by itself.
 
-A system could pass all of these by never suspecting anyone. `bench faults detection` therefore cuts one worker off from another in one
-direction on the congested link, and then kills one without letting a packet out. A small job must get around the cut in 30 s, and
-the death must be declared in 15 s. On the new code they took 11.6 s (5.9 s without the cut) and 9.2 s.
+A system could pass all of these by never suspecting any node of having failed. `bench faults detection` therefore cuts one worker
+off from another in one direction on the congested link, and then kills one without letting a packet out. A small job must get
+around the cut in 30 s, and the death must be declared in 15 s. On the new code they took 11.6 s (5.9 s without the cut) and 9.2
+s.
 
 ## What the test found later
 `SlowNetworkTest` passed when flow control came. After the block codec was changed, its bound on the kernel's bytes no longer held. Every job

@@ -1,5 +1,8 @@
 # Making the operators cheaper
 
+**In short.** Aggregates reuse their tables and use buckets for nearly distinct keys, because allocation cost more than joins and
+sorts.
+
 **How it was measured.** Four workers and the job runner in one process on four cores of a busy machine, one job at a time, with the
 processor time of every plan node and a sampling profile. The same work cost up to twice as much in one run as in another, so old and new
 ran at the same time, or alternately in one process, and only figures in one row compare. Each is the best of three to seven rounds
@@ -10,8 +13,9 @@ The guess was that joins and sorts would lead. Together they were under a tenth 
 allocated 9 of the 30 GB that the 40 jobs did at scale 3. That matters more than it seems: filling a fresh array took 1.9 ns a
 long, against 0.7 for one that is used again. Neither an uninitialized array (1.6-1.9) nor a young generation of 16 MB (1.8) helped.
 
-- **A segment's table is emptied, not made again**, for each batch. It holds the segment's number in place of its keys, so the ranges
-  that keys are packed by stay put. Batches were cut in three with every column copied; now a slice is lazy and a head is free.
+- **A segment's table is emptied, not made again**, for each batch. It holds the segment's number in place of its keys, so the
+  ranges by which keys are packed do not change. Batches were cut in three with every column copied; now a slice copies nothing
+  until it is read, and a batch's first rows are never copied.
 - **A run of rows that a join repeated is looked up once.** The selection that the join left in the batch shows this, so the keys
   are not even gathered.
 - **Keys that hardly repeat wait in 32 buckets**, and one small table serves each in turn.
@@ -25,10 +29,10 @@ long, against 0.7 for one that is used again. Neither an uninitialized array (1.
 | 0.6M to 0.1M | 35 | 82 |
 | 3.4M to 0.2M | 190 | 272 |
 
-So buckets are for many groups of few rows, and the rows decide, since estimates of groups were off by up to six times. The first
-8,192 must be three quarters distinct. A first limit of 96% missed the second line, whose keys are skewed. After that one bucket is a fair
-sample of all keys, and the others are given up when it has three rows to a key. The first version lost on
-four of these six lines by two to sixteen times: each block counted as full as soon as it was made.
+So buckets are for many groups of few rows, and are chosen from the rows seen at run time, since estimates of groups were off by
+up to six times. The first 8,192 must be three quarters distinct. A first limit of 96% missed the second line, whose keys are
+skewed. After that one bucket is a fair sample of all keys, and the buckets are abandoned if it has three rows for each key. The
+first version lost on four of these six lines by two to sixteen times: each block counted as full as soon as it was made.
 
 | All 40 jobs at scale 3 | Before | After |
 |---|---|---|
@@ -59,13 +63,13 @@ literal, joining or counting distinct long texts, which cross an exchange that D
 not there. Windows, sorts and joins along a stored order were 1.2 to 5 times ahead.
 
 ## A join that is sorted by its first keys only
-A merge join compared the other keys pair by pair, which is quadratic, so the optimizer had to choose a hash join for 13M readings and their
-trips. Now it hashes each stretch of the build side, and never compares pairs.
+A merge join compared the other keys pair by pair, which is quadratic, so the optimizer had to choose a hash join for 13M readings
+and their trips. Now it hashes each segment of the build side that has equal sorted keys, and never compares pairs.
 
 | That join alone | Memory to spare | 33 MB a worker |
 |---|---|---|
 | Hash join | 136 | 1,777, and 284 MB spilled |
-| Merge join with hashed stretches | 256 | 249 |
+| Merge join with hashed segments | 256 | 249 |
 
 Small tables were expected to win in memory too. They lose, so the optimizer takes them only where it expects a spill or many cache misses.
 
@@ -79,8 +83,8 @@ Just before that, on a real cluster of four `180m` workers, the 40 jobs at scale
 Spilling was not the largest cost there: the collector took 37% of the workers' time, on heaps of 70 MB.
 
 ## One large partition
-Hash tables are cut at every slice whatever their partitions, but an unpartitioned or range table may be one file, and was read by one task.
-Where rows are independent, a slot with over twice its share is now split by row groups among the cores of one worker. Grouping 6M rows by a
-small key then took 44 ms on four cores, for 150 of processor time. The stretches stay on one worker unless nothing is claimed of their
-distribution, since a later stage may rely on it. An aggregate, join or sort that the optimizer leaves on a single partition still runs on one core:
-threads within a task were not tried.
+Hash tables are cut at every slice whatever their partitions, but an unpartitioned or range table may be one file, and was read by
+one task. Where rows are independent, a task assignment with over twice its share of the rows is now split by row groups among the
+cores of one worker. Grouping 6M rows by a small key then took 44 ms on four cores, for 150 of processor time. The parts stay on
+one worker unless nothing is claimed of their distribution, since a later stage may rely on it. An aggregate, join or sort that
+the optimizer leaves on a single partition still runs on one core: threads within a task were not tried.

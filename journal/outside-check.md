@@ -1,9 +1,12 @@
 # An outside check of the promises
 
+**In short.** People who had not written the code checked the promises with clients of their own, and reviewed every changed fault
+test.
+
 The project's own tests share its authors' blind spots. This check listed the promises from the design, the interface and `docs/`,
-and held a real cluster to them with a client of its own, in Python, with PostgreSQL as the reference. It uses no code of the
-project. It was made up to 8abdbfd, and again at 472e12b, after the work on speed and on rights. The machine's load average was 35
-to 160, so times say little.
+and checked a real cluster against them with a client of its own, in Python, with PostgreSQL as the reference. It uses no code of
+the project. It was made up to 8abdbfd, and again at 472e12b, after the work on speed and on rights. The machine's load average
+was 35 to 160, so times say little.
 
 ## What is promised, and how it was checked
 | Promise | Check |
@@ -17,21 +20,21 @@ to 160, so times say little.
 | Three copies follow, and outlast two disks; drain | Awaited after each loss of a worker's disk. Two disks emptied at once. With every copy gone, a read fails. |
 | One outcome for a key | Keys sent again after broken connections, cancels and errors, long after, and to two coordinators at once |
 | Error codes; `system.jobs` | Nothing appears after a definite error or a last refusal. A job's row is there, on any coordinator, when it returns. |
-| Frugal | Every job against its own `naive_bytes`. Half of the random ones are run again under `naive`, and both figures held against that. |
+| Frugal | Every job against its own `naive_bytes`. Half of the random ones are run again under `naive`, and both figures are compared with that run. |
 | Honest under overload | 200 more clients against queues of four, under faults |
 | Planning under 3 s | Every job, with no allowance for pauses, and 27 statements written to be hard |
 | Rights | Twenty statements on what is another user's are refused, and the system tables hide it. A grant or a revoke holds at once on another coordinator, and after a blackout. A running write cannot publish after a REVOKE or a CANCEL JOB. A key belongs to its user. |
 | A bad disk catches up first | A majority of the catalog is started that lacks confirmed writes, and must not answer. Nor must three empty members. |
 
-The faults strike every role, up to four at once: kill, pause, an emptied or rolled-back folder, flipped bits, and four kinds of
-cut. Fifteen forgeries of a record, such as a lost batch or one byte over the bound, were each caught.
+Faults are injected into every role, up to four at once: kill, pause, an emptied or rolled-back folder, flipped bits, and four
+kinds of cut. Fifteen deliberately falsified records, such as a lost batch or one byte over the bound, were each caught.
 
 **Not checked:** real power cuts, full disks, skewed clocks, backup and restore, a key's 24 hours, fairness between users,
 admission by memory, the times given for repair, the scrub, `import` and `export`, the order of a night's jobs, the credentials of
 nodes, the Spark engine, and scale.
 
 ## Runs
-| Commit | Run | Faults | Jobs | Answers compared | Naive twins | Breaches |
+| Commit | Run | Faults | Jobs | Answers compared | Jobs run again under `naive` | Breaches |
 |---|---|--:|--:|--:|--:|---|
 | 624e291 | 4 workers, 3 coordinators, 3 members | 36 | 5,500 | 1,141 | 181 | none |
 | 79f81d3* | 6 workers on 3 machines, 5 members | 18 | 1,869 | 358 | 59 | none |
@@ -45,7 +48,8 @@ nodes, the Spark engine, and scale.
 | **472e12b** | Long partitions, rights, and more hard statements, in two runs | 2 | | 91 | 10 | planning: findings 6 and 7 |
 | **b1934cf** | After those two fixes: both kinds of job; 30 races | 7 | 1,439 | 400 | 38 | none |
 
-† With a fan of 2, for 64, and hot keys from 512 rows, so that so small a cluster may use relays and split hot keys.
+† With relay groups of 2 workers instead of 64, and hot keys from 512 rows, so that so small a cluster may use relays and split
+hot keys.
 
 \* Before a rebase. The single experiments first ran at 624e291 and 8e57fff, and the hard statements again at 79f81d3*.
 The check was wrong twice. It took the error for another statement under a used key, now documented, for a second outcome, and so
@@ -54,17 +58,17 @@ it did two users' jobs under one key. A slip of its own also ended the run of lo
 ## Findings
 No run gave a wrong answer or lost a confirmed write.
 
-1. **Cured: fourteen WITH queries that each join the last to itself killed the coordinator.** The plan checker copied a held plan's
-   facts for each reader, so they doubled at each step. It now keeps a summary, and the job is planned in 0.4 s.
+1. **Cured: fourteen WITH queries that each join the last to itself killed the coordinator.** The plan checker copied a shared
+   subplan's facts for each reader, so they doubled at each step. It now keeps a summary, and the job is planned in 0.4 s.
 2. **Cured: so did NOT IN nested 14 deep**, since its subquery was read twice. It is now computed once, and planned in 0.7 s.
 3. **Cured: the same, 8 and 9 deep, was planned for 3.4 and 7.9 s.** Now for 0.3 and 0.5 s. The slowest of the 27 took 1.5 s.
 4. **The flood failed at the queues that are shipped**; see (c) below. Its clients shared the nodes' four cores. On a quiet machine
    of 32 cores it passed three times of three at a4a6d93. That is the project's figure, which this check did not repeat;
    [on few cores](fault-testing.md#overload) it has still fallen short.
 5. **Cured: the launcher kept stale generated sources.** Since ff3e6a2 it builds from nothing.
-6. **Limited: a correlated NOT IN still doubles the plan at every level.** Nested 8 and 9 deep it was planned for 4.3 and 6.0 s. At 13
-   it was refused, but after 36 s, and a `statement_timeout` of 25 s did not end that. More than 7 levels are now refused, in about a
-   second. That is no cure: the queries are lawful, and two of them used to run. Planning as a whole still has no clock.
+6. **Limited: a correlated NOT IN still doubles the plan at every level.** Nested 8 and 9 deep it was planned for 4.3 and 6.0 s.
+   At 13 it was refused, but after 36 s, and a `statement_timeout` of 25 s did not end that. More than 7 levels are now refused,
+   in about a second. That is no cure: the queries are valid, and two of them used to run. Planning as a whole still has no clock.
 7. **Mostly cured: each EXISTS with two inequalities, used as a value, doubled the outer plan.** Nine in a select list were planned for
    3.6 s, ten outlasted that timeout on 60 rows, and twelve were refused. The second reading of the outer rows is now shared, so the plan
    grows with the square of their number. Twelve are planned in 1.5 s, and 25 random queries of the kind agree with PostgreSQL.
@@ -85,8 +89,8 @@ No run gave a wrong answer or lost a confirmed write.
 | | Is it as strict as before? |
 |---|---|
 | (g) A worker's `origin` file is no garbage | Yes. Only that one path is left out, at the top of a worker's folder. Every other byte counts. |
-| (h) The simulation creates its users first, as superusers | Yes. No check, rate or limit moved, though each seed now draws another story. It never refuses a right, so rights are not simulated. |
-| (i) `FaultsTest` reads jobs after the third, not the first | Yes. Two jobs that create users come first, and it still asks for exactly the same two rows. |
+| (h) The simulation creates its users first, as superusers | Yes. No check, rate or limit moved, though each seed now draws other events. It never refuses a right, so rights are not simulated. |
+| (i) `JobFaultToleranceTest` reads jobs after the third, not the first | Yes. Two jobs that create users come first, and it still asks for exactly the same two rows. |
 | (j) The simulation's transport, and its heartbeat's threads | Yes. Questions, answers and cancellations cross the same links at the same rates, and a question still arrives after its caller has died. Seeds 0 to 299 pass at 472e12b, with 56,674 messages lost, 9,718 late and 58,284 repeated. All eight of its planted bugs are caught, by seed 31 at the latest. The heartbeat's threads are virtual there, so it cannot show one that starves. |
 | (k) Nested NOT IN and self-joined WITH must now succeed | Yes. They go deeper than what was refused, and the first counts its scans. But the refusal that was left passed however long it took: finding 6. |
 
@@ -108,7 +112,8 @@ name racks: three catalog members, two coordinators, and six workers in racks of
 | The second copy is in another rack | The holders of each partition are read as soon as its job returns. |
 | A member recovers from write errors | Its writes fail for 9 s. It must then come back by itself. |
 
-Twelve forgeries of a record were tried. One passed, because the first six jobs on the capped link were not judged. Now they are, and all twelve are caught.
+Twelve deliberately falsified records were tried. One passed, because the first six jobs on the capped link were not judged. Now
+they are, and all twelve are caught.
 
 ### Runs
 | Commit | Scenario | Faults | Statements | Tables read whole | Keys used again | Third copies of computed rows, median and longest | Of outside rows, longest | Breaches |
@@ -130,9 +135,10 @@ Twelve forgeries of a record were tried. One passed, because the first six jobs 
 No run gave a wrong answer, lost a confirmed write, or gave a key two outcomes. Under faults a few statements failed with 58030, as
 documented: a query whose worker died while it delivered rows, or a COPY whose coordinator died.
 
-1. **Cured: on a full link, a job could be published with all its copies in one rack.** When the copy to the other rack is slow, the writer
-   also tries a spare. It was told which members share its rack, but not which spares do, so any spare counted as another rack. It struck one
-   partition in 746, so the clean runs since prove little by themselves. `TaskPlacementTest` fails without the cure.
+1. **Cured: on a full link, a job could be published with all its copies in one rack.** When the copy to the other rack is slow,
+   the writer also tries a spare worker outside the copyset. It was told which members of the copyset share its rack, but not
+   which spares do, so any spare counted as another rack. It affected one partition in 746, so the clean runs since prove little
+   by themselves. `TaskPlacementTest` fails without the cure.
 2. **Open: with 2% loss on a full link, `system.nodes` once showed a healthy catalog member as `down`**, in one look of 81. A member has two seconds
    to describe itself. No job depends on that state, but an operator's alarm might. The check first counted this as a death, and now looks only at
    workers and coordinators, which is what is promised.
@@ -149,11 +155,11 @@ was repeated but is not counted in `system.jobs`.
 | | Is it as strict as before? |
 |---|---|
 | The flood | Yes. `OverloadTestCommand`, `OverloadJobSubmitter` and `AdmissionOverloadTest` are unchanged. Only the way that their clients parse a URL is new. |
-| `FaultsTest`, from 13 faults to 15 | Yes. There are two new kinds, it still draws one of each, and no limit moved. But the seed now draws other victims and times, and in a long run each old kind is a quarter rarer, since there are 17 kinds for 13. |
+| `ClusterFaultInjectionTest`, from 13 faults to 15 | Yes. There are two new kinds, it still draws one of each, and no limit moved. But the seed now draws other victims and times, and in a long run each old kind is a quarter rarer, since there are 17 kinds for 13. |
 | Two members are never skewed at once | Yes. It restricts only a new kind. But nothing on real processes tries the documented case of no third clock to outvote a wrong one; `JobCommandProcessorTest` does, on the state machine. |
-| The rules of `bench faults` | Stricter. A slow or lossy link excuses no failed job or read and no death, and a fallback to the naive plan is a breach. The same holds for fallbacks in `MultiProcessTestCluster`, the simulation and the coordinator's `FaultsTest`, which allows only the one that it plants. |
+| The rules of `bench faults` | Stricter. A slow or lossy link excuses no failed job or read and no death, and a fallback to the naive plan is a breach. The same holds for fallbacks in `MultiProcessTestCluster`, the simulation and the coordinator's `JobFaultToleranceTest`, which allows only the one that it plants. |
 | The simulation | No check, rate or limit moved. All eight of its planted bugs are caught at e748b5c, one only after finding 4. But its new probe of a link answers at once and is never wrong, and nothing makes its links full, so it tries neither a false alarm nor a copy that waits. |
 | `JobCommandProcessorTest.keysOutliveTheBoundedHistory` | **No.** Its replacement built a catalog with an empty history by hand, so it would pass if eviction dropped keys too. It is back, with 510,000 jobs. One weakening stays, because the system changed: once a job has left the history, its key gives the same SQLSTATE but no longer the same message. |
-| `CatalogServerTest`, on strangers | **No.** It went from the catalog's client to one raw call, so it no longer showed that the client gives the reason. It now does both. |
-| `RpcTransportTest` | Nearly. It runs with and without TLS. A stranger now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its patience ends. |
-| `ClusterLifecycleTest`, `TaskRecoveryTest`, `UpkeepTest`, `SocketEngineTest`, `MembershipServiceTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |
+| `CatalogServerTest`, on callers with the wrong secrets | **No.** It went from the catalog's client to one raw call, so it no longer showed that the client gives the reason. It now does both. |
+| `RpcTransportTest` | Nearly. It runs with and without TLS. A caller with the wrong secrets now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its timeout. |
+| `ClusterLifecycleTest`, `TaskRecoveryTest`, `ReplicaMaintenanceTest`, `SocketEngineTest`, `MembershipServiceTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |

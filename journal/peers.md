@@ -1,4 +1,6 @@
-# Spark and DuckDB as contestants
+# Spark and DuckDB as the systems to compare with
+
+**In short.** The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.
 
 Stowage's targets are ratios to Spark and DuckDB, so a slow peer would be a false gain. This is how they are run, and what was
 tried to make them faster. **All timings before "On a quiet machine" are from a 32-core machine with a load average of 35 to 155 from other work**, with the
@@ -50,11 +52,11 @@ So Spark warms up on at least 400 jobs. The usual default, as many as are timed,
   would leave cores idle whenever a job is being planned or waits for an input (reasoned: the load hid it). The default is two
   tasks a core over the jobs at a time, times the square root of the scale. That growth is a guess; only scale 1 was tuned.
 - **A broadcast limit of 1 MB** ties with Spark's 10 MB in time and moves a fifth fewer bytes. It is kept because it is the harder
-  rival for our target on bytes.
+  comparison for our target on bytes.
 - The other settings tied, and stay at Spark's defaults.
 
 ## DuckDB
-One process on Parquet. It sorts its inputs as the layouts say, but is excused from sorting the one output that declares a layout.
+One process on Parquet. It sorts its inputs as the layouts say, but is not required to sort the one output that declares a layout.
 Freight at scale 1, three rounds of 120 jobs, all variants in turn in each round, load 115-135:
 
 | Change from 16 threads, 8 jobs at a time, sorted Snappy files | Processor seconds | Thousand jobs an hour |

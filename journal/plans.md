@@ -1,5 +1,7 @@
 # Reading the plans
 
+**In short.** Estimates and costs were corrected by comparing them with the measured rows and times of 62 queries.
+
 All 40 freight templates and TPC-H's 22 queries were run with four workers in one process, and each operator's estimate was set beside
 its rows and its own CPU time. The machine was busy: an unchanged plan took 365 ms in one run and 539 in the next. So versions
 were timed side by side on the same four cores. Counts of rows and bytes do not depend on load.
@@ -26,16 +28,16 @@ ran at the same time.
 | | 3,309 to 3,108 | 588 to 657 | 7,010 to 6,920 |
 | | 4,028 to 3,414 | 684 to 722 | 7,670 to 7,890 |
 
-The whole process, which was still compiling, shows no gain beyond the noise. Planning got dearer. One cause is that the checker
-needs several passes to find whose keys a plan relies on; re-plans now take one, which was not timed.
+The whole process, which was still compiling, shows no gain beyond the noise. Planning became more expensive. One cause is that
+the checker needs several passes to find whose keys a plan relies on; re-plans now take one, which was not timed.
 
 ## Wrong guesses, and what was left
 - Knowing the keys first made `trip_telemetry` worse: it hashed 13M readings to keep the order of 1.2M trips, because it still
   expected 13M groups. The estimate was at fault, not the costs. Set against the operators' times, the constants were within a
   factor of about two, but for full sorts, which they put three times too high. That was left, as it errs towards sorting less.
 - Charging only hash tables for cache misses turned about ten of the test plans into sorts or merges. Sorts miss the cache too.
-- **Narrower hash exchanges** for small jobs, down to one partition: 26.3, 20.9 and 16.7 CPU seconds for 80 jobs, against 27.6, 22.2
-  and 16.5. That is too little to give up outputs that lie with the other tables.
+- **Narrower hash exchanges** for small jobs, down to one partition: 26.3, 20.9 and 16.7 CPU seconds for 80 jobs, against 27.6,
+  22.2 and 16.5. That is too little to give up outputs that are co-located with the other tables.
 - **Aggregating below a join** was not built. Once dependent keys are free it would save about a tenth of two jobs, by their
   profiles. Below an exchange it would help `trip_loads`, but states that weigh less than their rows need not do so after a join has
   dropped some, so the byte bound would not hold by construction.

@@ -1,27 +1,32 @@
 # Jobs that kill their nodes
 
-One statement killed every worker in turn, because each retry ran on the next. A queued write did the same to coordinators. Memory is now
-bounded, and this is the second defence. From outside, such a job looks just like one that is unlucky, so the difficulty is to spare those.
+**In short.** A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
+
+One statement killed every worker in turn, because each retry ran on the next. A queued write did the same to coordinators. Memory
+is now bounded, and this is the second defence. From outside, such a job looks just like one that is unlucky, so the difficulty is
+not to fail the unlucky ones.
 
 ## Suspicion
-- **Counting all deaths under a job** would condemn every long job on a large cluster. Only *chains* count: a death under work that was
-  sent after the previous death under the same stage.
-- **A rack that is cut off** would make a chain, as a task is retried on one dead worker after another. So a retry is preceded by a ping,
-  and only the death of a worker that answered it counts. Jobs that meet no death send no ping.
-- **Coordinators:** the catalog counts a job's takeovers.
+- **Counting all deaths under a job** would fail every long job on a large cluster. Only *chains* count: a death under work that
+  was sent after the previous death under the same stage.
+- **A rack that is cut off** would make a chain, as a task is retried on one dead worker after another. So a retry is preceded by
+  a ping, and only the death of a worker that answered it counts. A job that sees no worker die sends no ping.
+- **For coordinators,** the catalog counts how often a job has been taken over.
 
 ## Isolation
-After two deaths a job runs only as the one suspect in the cluster. The catalog grants that, since suspects may be at different
-coordinators. Jobs that are not suspects go on beside it: emptying the cluster would let one job stop the night, which is what this
-should prevent. Those that died beside the culprit take their turns and succeed.
+After two deaths a job is a *suspect*, and only one suspect runs in the cluster at a time. The catalog decides which, since
+suspects may be at different coordinators. Jobs that are not suspects go on beside it: emptying the cluster would let one job stop
+the night, which is what this should prevent. Innocent jobs that became suspects together with the guilty one take their turns and
+succeed.
 
-## The verdict
-Our first version failed a job at its first death in isolation. The simulation rejected that: innocent jobs failed in 10 of 60 seeds, since
-faults come in bursts. Waiting for a calm cluster before the trial could wait for ever. So after a death in isolation the job gives up its
-turn, and gets a last try a minute later. Then 300 of 300 seeds passed, with the simulation's excuses unchanged. A culprit costs four
-deaths in turn, or four waves of them if it runs on many workers at once.
+## When a job is failed
+Our first version failed a job at its first death in isolation. The simulation rejected that: innocent jobs failed in 10 of 60
+seeds, since faults come in bursts. Waiting for a calm cluster before the isolated run could wait for ever. So after a death in
+isolation the job gives up its turn, and gets a last try a minute later. Then 300 of 300 seeds passed, with no change to the
+errors that the simulation accepts. A guilty job costs four deaths in turn, or four waves of them if it runs on many workers at
+once.
 
 ## What it does not stop
 - A client that keeps sending a statement which kills its coordinator during planning. A job is recorded only after it is planned.
-- A culprit that leaves no worker alive is refused with 53000, and may be sent again.
+- A guilty job that leaves no worker alive is refused with 53000, and may be sent again.
 - Reads of system tables are not jobs, and have only the limit on launches of a task.

@@ -1,4 +1,6 @@
-# Holding the SQL against a running PostgreSQL
+# Comparing the SQL with a running PostgreSQL
+
+**In short.** Functions and types were compared with a running PostgreSQL, and constants are folded by the workers' own kernels.
 
 ## The problem
 Queries must mean what they mean in PostgreSQL, but the binder and the kernels had been checked against DuckDB, which differs in

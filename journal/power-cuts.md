@@ -1,5 +1,7 @@
 # Power cuts on separate machines
 
+**In short.** Durability was checked on separate machines whose power cuts drop unsynced writes.
+
 Killing a process leaves its unsynced writes in the page cache, so one machine cannot show that "synced on two machines" is true.
 This run used six virtual machines of two cores each, whose power cuts drop unsynced writes, and a seventh for the clients. Every
 machine ran a worker, five a catalog member and two a coordinator, all started with `./stowage node` at commit 5ddd27d.
@@ -24,7 +26,8 @@ checker found nothing against any promise: 3,185 answers were right, and 6,042 c
 ended in an error because their coordinator or a worker went away while they ran. Disk use was not checked in this mode.
 
 With the destroyed machine still missing, every table was back at three copies. Its replacement started on an empty disk, with
-secrets that still had the right to found a cluster; its catalog member caught up to entry 35,113 in under 3 s before taking part.
+secrets that still had the permission to bootstrap a cluster; its catalog member caught up to entry 35,113 in under 3 s before
+taking part.
 
 ## Again, with shared syncs
 Small files have since come to travel and be synced together, over a new transport, so the same faults and seed were run at c0a4628.

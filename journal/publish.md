@@ -1,8 +1,10 @@
 # Publishing, and keeping the catalog small
 
+**In short.** One log entry switches a table and ends its job, and every command can safely be sent twice.
+
 ## The problem
 A job is done when one log entry switches its table and marks it done. That entry may be sent twice, or arrive late, after its
-sender has given up or been replaced. It must cost a trivial job well under 50 ms. And 30,000 tables of 600 files, 18 million
+sender has timed out or been replaced. It must cost a trivial job well under 50 ms. And 30,000 tables of 600 files, 18 million
 files, must fit a 4 GB heap and load in under a minute.
 
 Figures are from `CatalogBenchmark`, one run each, on a shared 32-core machine with a load average of about 16. The members and
@@ -14,8 +16,9 @@ These were reasoned, not compared by measurement.
 - **No cache of replies.** Ratis's lasts a minute and only for one client. Each command instead carries what makes a repeat
   recognisable: a token for Submit and for registrations, a rising turn for Begin, the attempt for Commit. `ReplayCheckingCatalog` sends
   every request of every state test twice, through the codec, and to a replica loaded from a snapshot, and compares the bytes.
-- **One counter** numbers attempts, table versions and incarnations. That made receipts unnecessary in the common case: if a
-  worker's incarnation is older than the attempt and still serves, no other incarnation can have signed for the file.
+- **One counter** numbers attempts, table versions and incarnations. So a commit usually need not say which incarnation of a
+  worker confirmed each file: if the worker's incarnation is older than the attempt and still serves, no other incarnation can
+  have confirmed it.
 - **Registering takes two commands.** With the inventory inside the registration, a late duplicate would start a new incarnation
   with an old list of files. Now the inventory names the incarnation that it was taken for.
 - **Replacing a table that the job read conflicts with any change to it.** Otherwise `CREATE OR REPLACE t AS SELECT ... FROM t`
@@ -33,14 +36,16 @@ These were reasoned, not compared by measurement.
 | Reading a table for planning | 1.2 / 2.3 | 6,821 | 2.1 / 7.6 |
 
 ## Ratis's linearizable reads are not
-I first set `read.option=LINEARIZABLE`, as planned. A test then stopped both followers and expected a read to fail. It was answered.
-Ratis 3.3.0 remembers the last commit index that a majority confirmed, and asks nobody again until that index moves. So a leader
-that is cut off answers from its own state until it notices. A stale verdict on garbage is harmless, but a stale read of a table
-would hide a job that had been reported done. `RaftReplica.currentState` now asks a majority for their terms before every read.
+We first set `read.option=LINEARIZABLE`, as planned. A test then stopped both followers and expected a read to fail. It was
+answered. Ratis 3.3.0 remembers the last commit index that a majority confirmed, and asks nobody again until that index moves. So
+a leader that is cut off answers from its own state until it notices. A stale answer about which files are dead is harmless, but a
+stale read of a table would hide a job that had been reported done. `RaftReplica.currentState` now asks a majority for their terms
+before every read.
 
 ## Memory
-The files of one attempt are six arrays of numbers and one of shared holder lists. An interval is two positions in a shared scheme.
-I did not measure keeping `DataFile` records as they come; by arithmetic they take over 300 bytes each, more than 5 GB in all.
+The files of one attempt are six arrays of numbers and one of shared holder lists. An interval is two positions in a shared
+scheme. We did not measure keeping `DataFile` records as they come; by arithmetic they take over 300 bytes each, more than 5 GB in
+all.
 
 | 30,000 tables of 600 files, one field each, 600 workers | All on the placement's slices | Each with its own 599 range bounds |
 |---|---|---|
@@ -64,5 +69,6 @@ The last row is a pass over every file. Six hundred of those would take minutes,
 as the catalog counts for it skips the pass. A whole machine of emptied workers still pays it once for each.
 
 ## Placement
-Levelling load by moving any seat to any lighter worker looked minimal, and was not. Adding a 21st worker moved 14 seats where 11
-were needed, because workers that had given up too many were then given others. Relieving the busiest first moves 11.
+Levelling load by moving any membership of a copyset to any less loaded worker looked minimal, and was not. Adding a 21st worker
+moved 14 memberships where 11 were needed, because workers that had given up too many were then given others. Relieving the
+busiest first moves 11.

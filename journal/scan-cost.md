@@ -1,5 +1,7 @@
 # What scans and writes cost in a running cluster
 
+**In short.** Scans reuse their arrays, and do not cache decoded pages.
+
 By async-profiler on four workers, scans took 17% of the task threads' time in the freight night at scale 3, and writes another 17%.
 In TPC-H at scale factor 1 scans took 54%, their filters included. Of a scan, about a quarter was unpacking deltas, a fifth reading
 and checksums, and an eighth allocating arrays. A write had no such peaks; its largest item, an eighth, was creating the file.
@@ -23,9 +25,10 @@ other operators slowed, presumably since they now fetched eight bytes a value fr
 tenth in TPC-H and nothing in the night, at the one scale where the data fits. A cache of small tables alone was not tried.
 
 ## Using a page's arrays again: kept
-If few of a page's rows pass, they are copied out at once, and the next page is decoded into the same array. In a loop of its own, a
-value takes 0.63 ns to decode into a used array and 0.90 into a new one. In the cluster scans fell by 5 to 6% against the other operators,
-which is within the noise. Those runs drew the line at a third of the rows; allocation was then still 15% of TPC-H's scans, so it is now at half.
+If few of a page's rows pass the filter, they are copied out at once, and the next page is decoded into the same array. In a loop
+of its own, a value takes 0.63 ns to decode into a used array and 0.90 into a new one. In the cluster scans fell by 5 to 6%
+against the other operators, which is within the noise. Those runs drew the line at a third of the rows; allocation was then still
+15% of TPC-H's scans, so it is now at half.
 
 ## Quicker unpacking: rejected
 Loops that take eight deltas from whole bytes decoded a value of up to 7 bits in 0.52 ns against 0.63, and one of 11 to 14 bits in 0.59 against 0.63;

@@ -1,5 +1,7 @@
 # Schemas for what the catalog stores and sends
 
+**In short.** The catalog's records are bound to protobuf messages by reflection, so no Java name is stored or sent.
+
 ## The problem
 The catalog wrote its log, snapshots and calls as Smile, under the names of Java classes and record components
 ([publish.md](publish.md) chose that to save writing fifty messages). A review tried two builds that were 90 minutes apart. Replacing

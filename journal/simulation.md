@@ -1,5 +1,7 @@
 # Simulating the cluster
 
+**In short.** Unmodified nodes run on one thread with simulated time, networks and disks, so that a seed repeats a whole run.
+
 ## The problem
 The faults that break a protocol are rare orders of ordinary events, and a test of real processes cannot repeat the one that failed.
 We wanted thousands of runs of the production logic, each decided by a seed. But that logic is plain blocking Java, with
@@ -10,42 +12,43 @@ Only the last was built. The others were set aside by reasoning.
 
 | | Why not |
 |---|---|
-| Pass a clock, an executor and a random source to everything | It changes every constructor, and the first forgotten `nanoTime` makes seeds unrepeatable without a sound. |
+| Pass a clock, an executor and a random source to everything | It changes every constructor, and the first forgotten `nanoTime` silently makes seeds unrepeatable. |
 | Production coordinators, and model workers that compute a digest of their inputs | A model needs its own account of every operator, and of syncing, copying and collecting, which is where the races are. |
 | **Run whole nodes as they are, and replace the JDK under them** | |
 
-A virtual thread can be given a scheduler, which the threads that it starts inherit. Each simulated process is such a scheduler, and
-feeds one queue of events. A crash drops its steps, and a pause holds them. `ShimmingClassLoader` redirects the calls for time, chance, disks
-and sockets as classes load, and fails a run that makes a timed call of `java.util.concurrent` for which it has no twin. The price is
-two private parts of the JDK, both in `VirtualThreadStepper`.
+A virtual thread can be given a scheduler, which the threads that it starts inherit. Each simulated process is such a scheduler,
+and feeds one queue of events. A crash drops its steps, and a pause holds them. `ShimmingClassLoader` redirects the calls for
+time, random numbers, disks and sockets as classes load, and fails a run that makes a timed call of `java.util.concurrent` for
+which it has no shim. The price is two private parts of the JDK, both in `VirtualThreadStepper`.
 
 | Runs as in production | Is replaced |
 |---|---|
 | `CoordinatorNode`: sessions, SQL, optimizer, admission, jobs, dispatch, takeover, membership, repair, scrub | The PostgreSQL gateway, by direct calls |
 | `WorkerNode`: operators on real rows, exchanges, Parquet files, copies, garbage | Its disk, by one in memory that loses what was not synced |
 | Protobuf, services and their callers, `RemoteCatalog` | Netty, by links that lose, delay and repeat |
-| `CatalogState`, its snapshots, `RejoinProtocol` and `Standing` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
+| `CatalogState`, its snapshots, `RejoinProtocol` and `RejoinStatus` | Ratis and the member around it, by a textbook Raft whose reads go through the log |
 
 ## A seed
-Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert,
-split, re-lay, join and count, under keys that they send again. About half of eighteen kinds of fault strike for up to 45 s. Any
-machine may lose its power, but only one ever loses synced files, and the catalog's bad disks stay within [its limits](../docs/catalog.md).
+Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert
+rows, split partitions, change layouts, join and count, under job keys that they send again. About half of eighteen kinds of fault
+are injected for up to 45 s. Any machine may lose its power, but only one ever loses synced files, and the catalog's bad disks
+stay within [its limits](../docs/catalog.md).
 
 - **Clients check** that each batch of rows is whole or absent in every answer, that confirmed ones are there and failed ones never,
   that a counter equals its confirmed increments, and that a key has one outcome.
-- **The auditor checks** each command against the disks: a published file was synced on two machines, no stale attempt publishes, no
-  listed or last copy is deleted, no copy is counted that does not exist, and no committed entry is lost.
+- **The invariant checker compares** each command with the disks: a published file was synced on two machines, no stale attempt
+  publishes, no listed or last copy is deleted, no copy is counted that does not exist, and no committed entry is lost.
 - **After the faults** every job ends, every file has three sound copies, and each disk holds exactly the files listed for it.
 
 It does not cover `COPY`, spilling, overload, the byte bound, skewed clocks or an orderly shutdown. Threads change only where they
 block, so it finds no data races.
 
 ## What it found
-Both were first suspected from reading, and both showed in the first 200 seeds. Each has a test in `FaultsTest`.
+Both were first suspected from reading, and both showed in the first 200 seeds. Each has a test in `JobFaultToleranceTest`.
 
-- **A copy that was not there** (7 seeds). A worker lists its files when it asks what is garbage, and was credited with those that
-  the catalog did not know it had. If that question came late, after the worker had deleted a surplus copy, the copy counted again,
-  and repair could give up a real one for it. The question now says how old its list is.
+- **A copy that was not there** (7 seeds). A worker lists its files when it asks which of them are dead, and was credited with
+  those that the catalog did not know it had. If that question came late, after the worker had deleted a surplus copy, the copy
+  counted again, and repair could give up a real one for it. The question now says how old its list is.
 - **A job queued for ever** (1 seed). A coordinator adopted a job, was itself declared dead, and adopted the job again under its new
   name. It took the old thread, which was about to be fenced, for the job's runner.
 
@@ -66,11 +69,11 @@ Then one seed in 2,600 was woken by a thread of the JVM's own, which resumes vir
 took it for a meeting with the collector's threads, and did not prove that. A step now waits such a monitor out, and a run in which
 two simulated threads meet at one fails with the stack.
 
-That left about one seed in 20 whose story was the same line for line, and whose trace changed with the JVM's identity hashes. The
+That left about one seed in 20 whose log was the same line for line, and whose trace changed with the JVM's identity hashes. The
 loader cannot order a `ConcurrentHashMap`, so we read every use of one. Two were walked in the order of such hashes: a renewal of
-leases listed its attempts so, and a worker fetched the rest of a broadcast so. Both now have an order of their own. The first fits
-the symptom; they were not tried apart. Seeds 0 to 399 then had the same 400 traces in four JVMs, and in two others that had run
-other seeds before each and counted their identity hashes up (`-XX:hashCode=3`).
+leases listed its attempts so, and a worker fetched the rest of a broadcast so. Both now have an order of their own. The first
+fits the symptom; they were not tried apart. Seeds 0 to 399 then had the same 400 traces in four JVMs, and in two others that had
+run other seeds before each and counted their identity hashes up (`-XX:hashCode=3`).
 
 ## Can it fail?
 The bugs are `scripts/planted/simulation-*.patch`. For this table each was compiled in front of the build, and run from seed 0.
@@ -84,14 +87,14 @@ The bugs are `scripts/planted/simulation-*.patch`. For this table each was compi
 | REPLACE ignores a change to the table that it read | **0 of 60** | 7 of 100 |
 | Begin verifies no layout | **0 of 60** | 9 of 100 |
 | Commit has no fence | not tried | 3 of 100 |
-| A takeover does not fence, though the heir's Begin does | **0 of 60**, then **0 of 250** | 26 of 100 |
+| A takeover does not fence, though the new owner's Begin does | **0 of 60**, then **0 of 250** | 26 of 100 |
 
-We had guessed that enough faults would make races. They did not: a job took 30 ms and its client then thought for up to seconds, so
-jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave no
-wrong answer in 100 seeds, and is caught only because the auditor now compares the versions itself. The last bug needs a commit to
-arrive between a takeover and the Begin that follows it, and chance never hit so narrow a gap. So one fault now aims at
-it (`DelayedCommitInjector`): it holds a commit back, kills its coordinator, and delivers the commit within 100 ms of the takeover. The other rows
-were counted before that fault was added.
+We had guessed that enough faults would make races. They did not: a job took 30 ms and its client then paused for up to seconds,
+so jobs seldom met. Now two runs in three have slow links, and each has a narrow mix of statements. An unverified Begin still gave
+no wrong answer in 100 seeds, and is caught only because the invariant checker now compares the versions itself. The last bug
+needs a commit to arrive between a takeover and the Begin that follows it, and chance never hit so narrow a gap. So one fault now
+aims at it (`DelayedCommitInjector`): it holds a commit back, kills its coordinator, and delivers the commit within 100 ms of the
+takeover. The other rows were counted before that fault was added.
 
 ## The recorded runs
 `scripts/simulate 0 10000 6`, on a 32-core machine with a load average of 60 to 125. The times include the build.
@@ -102,5 +105,4 @@ were counted before that fault was added.
 | 3bdec8d | As described above | **10,000** | 123,721 | 11,817 | 912 | 10 min 50 s | 415571257 |
 | 0c83213 | With origins, the aimed fault, stricter checks and the new transport; eight threads | **10,000** | 123,683 | 24,404 | 7,036 | under 17 min | 4060790876 |
 
-The auditor's check of layout versions came after the first two.
-`SimulationTest` runs the first 30 seeds, each twice.
+The invariant checker's test of layout versions came after the first two. `SimulationTest` runs the first 30 seeds, each twice.

@@ -1,8 +1,10 @@
 # Sorting and merging
 
+**In short.** Only the bits that vary in the keys are packed and radix-sorted, and merging uses the same sort.
+
 ## The problem
-Where a layout does not help, sorting decides the job, and DuckDB is the bar. Keys are of any types, there may be several, and no
-code is generated for them.
+Where a layout does not help, sorting decides the job, and DuckDB is the system to beat. Keys are of any types, there may be
+several, and no code is generated for them.
 
 Figures are nanoseconds per row on one core: `SortBenchmark`, 2M rows of five columns, every column gathered. The machine was shared
 and busy, and repeats of one benchmark differed by up to a factor of two. Each table comes from runs made side by side.
@@ -27,7 +29,7 @@ With a tenth of the memory that the rows take, the two-key sort costs 320 to 460
 With ten rows to a presorted segment it costs 36 to 48: segments inside a batch are sorted in place by the same code.
 
 ## Merging
-A round takes from each run the stretch up to the earliest end of any current batch. To order those rows:
+A round takes from each run its rows up to the earliest end of any current batch. To order those rows:
 
 | Runs | A heap of comparators | The radix sort again |
 |---|---|---|
@@ -44,5 +46,6 @@ proves to be one short batch sets no bound. This was reasoned, not measured.
 The first 100 by a DOUBLE cost 6 (DuckDB: 9): once there are enough candidates, a prefix comparison rejects most rows.
 
 The first three of each group are found without sorting, from the least prefixes that each group has seen: 12 for 500 groups, and
-33 for groups of ten rows. Candidates are held back and sifted again, because "the latest three" over rows that arrive in time order
-would otherwise all pass. Rows that tie in the first key's prefix are never dropped, so text that starts alike gains nothing.
+33 for groups of ten rows. Candidates are buffered and filtered again, because "the latest three" over rows that arrive in time
+order would otherwise all pass. Rows that tie in the first key's prefix are never dropped, so text that starts alike gains
+nothing.

@@ -1,5 +1,7 @@
 # A direct front end, and one general decorrelation
 
+**In short.** Queries are parsed by a small ANTLR grammar, and analyzed and decorrelated on our own plan by one general algorithm.
+
 ## The problem
 A review found six queries with wrong rows and nine with false errors, all between the text and the logical plan. Ten of the
 fifteen had a subquery. A query was respelled token by token, parsed by Calcite, masked so that Calcite saw no types, validated,
@@ -10,7 +12,7 @@ filter's conditions into a side that was still padded.
 ## Options
 | Option | Why, or why not |
 |---|---|
-| Mend each case | The list was a sample. Some cases could not be mended from outside: Calcite moves a subquery out of its CASE, and an argument out from under its FILTER, before we see the tree. |
+| Fix each case | The list was a sample. Some cases could not be fixed from outside: Calcite moves a subquery out of its CASE, and an argument out from under its FILTER, before we see the tree. |
 | Calcite's parser, with our own analysis | Keeps the respelling of tokens, through which every new piece of syntax must pass. Not tried. |
 | PostgreSQL's own parser, or a full ANTLR grammar of it | The first is native code in the coordinator. The second has many times the rules that we could bind. Not tried. |
 | **A small ANTLR grammar over our lexer, our own analysis, and decorrelation on our own plan** | Chosen |
@@ -23,16 +25,16 @@ never has to look over a whole subquery to tell `((SELECT 1) + 1)` from `((SELEC
 and a lateral join is an ordinary join whose right side reads its left. So the analyzer knows nothing of decorrelation, and the
 plan needed no new operator.
 
-**Decorrelation** has one rule for each operator (Neumann and Kemper, 2015). A part of a subquery is held as a plan without outer
-columns, plus conditions that pick one outer row's rows. The join with the domain, the distinct outer values, is made only when a
-condition cannot pass an operator, and what it leaves is again such a condition. So the plain semi, anti and left joins of the
-textbooks are the case in which no domain was ever needed, and not a second mechanism. It works from the outside in (Neumann, 2025):
-when it reaches a subquery, the plan around it is already free of outer columns and can be shared, so nesting is linear. Correlated
-NOT IN, which doubled the plan at each level and was refused beyond 7, now takes 16 operators a level.
+**Decorrelation** has one rule for each operator (Neumann and Kemper, 2015). A part of a subquery is represented as a plan without
+outer columns, plus conditions that pick one outer row's rows. The join with the domain, the distinct outer values, is made only
+when a condition cannot pass an operator, and what it leaves is again such a condition. So the plain semi, anti and left joins of
+the textbooks are the case in which no domain was ever needed, and not a second mechanism. It works from the outside in (Neumann,
+2025): when it reaches a subquery, the plan around it is already free of outer columns and can be shared, so nesting is linear.
+Correlated NOT IN, which doubled the plan at each level and was refused beyond 7, now takes 16 operators a level.
 
 **Guards.** A join evaluates a subquery for all rows, and its inner expressions for rows that no outer row selects. So before
 anything that can fail, a subquery is joined to the domain of just those outer rows that pass the CASE, COALESCE, AND or OR around
-it. The price is that the outer query is held and read twice, and it is paid only by subqueries that can fail.
+it. The price is that the outer query is materialized and read twice, and it is paid only by subqueries that can fail.
 
 ## Figures
 | | Before | After |
@@ -58,7 +60,7 @@ gave a false error, one an internal error in the plan checker, and three took ov
 | False 42803 for a subquery in `GROUPING SETS (((SELECT ...)))` | The extra parentheses counted as part of its text. |
 | NULL for `coalesce(2, 1)` under `ROLLUP (CAST(2 AS integer))` | The output had been folded to the key's value. A constant is now a key only where it is written as one. |
 | Wrong rows for `JOIN ... USING (x) GROUP BY GROUPING SETS ((x), (t.x))` | With sides of different types, PostgreSQL's merged column is not the narrower side's. |
-| Plans that took over 3 s | The optimizer's first pass had no bound: up to 133,000 recipes for 217 operators. After 20,000 in one search, or 40,000 in a job, it now takes the first recipe that works. In a trial with the job's bound at 60,000, two of the slowest plans were estimated 23% and 32% dearer for it. |
+| Plans that took over 3 s | The optimizer's first pass had no bound: up to 133,000 alternatives for 217 operators. After 20,000 in one search, or 40,000 in a job, it now takes the first alternative that works. In a trial with the job's bound at 60,000, two of the slowest plans were estimated 23% and 32% more expensive for it. |
 
 An overflow in a subquery's own columns is still not guarded by its correlation. That would need a domain, and so a second reading of
 the outer query, for every `sum(price * quantity)`.

@@ -1,5 +1,7 @@
 # TLS
 
+**In short.** Nodes use mutual TLS through BoringSSL with one shared certificate, and a challenge and response on loopback.
+
 ## The problem
 A caller's first frame was the cluster's credential, in clear text. Anyone who listened on the port of a dead node was given it within
 seconds, and could then fetch the catalog's backup. Clients had no encryption, and our own commands would have sent the password to a
@@ -57,8 +59,8 @@ whole cluster at once, and protects nothing while the authority's key lies in th
 
 ## Rotation
 New keys travel in the file and not over the cluster's connections: one rotates because the old keys may be known. The three steps
-(accept, show, forget) keep neighbouring steps compatible, and the middle one gives clients time to get the new authority.
-Cross-signing would save one step and lose that pause.
+(accept the new authority, present it, forget the old one) keep neighbouring steps compatible, and the middle one gives clients
+time to get the new authority. Cross-signing would save one step and lose that pause.
 
 Closing connections at a step would fail the calls on them, and a stage may run for an hour. So a caller puts new calls on a new
 connection and closes the old one when it is empty, and a listener refuses new calls from a peer whose authority has gone.
@@ -69,7 +71,7 @@ is not enough either: a listener on a dead node's port can relay it to a live no
 So the proofs cover the addresses of both ends of the socket. If the two nodes see different ones, they go on with TLS on the same
 connection, which also keeps honest proxies working.
 
-## A stranger is a node that is down
+## A process with the wrong credentials counts as a node that is down
 A refused credential used to be an error of its own, on which the catalog's client gave up at once. An intruder on one member's port
 could have failed jobs with that. Now it is a connection failure and a warning in the log. The price is that a worker with the wrong
 secrets waits and warns, where it used to exit.

@@ -1,5 +1,7 @@
 # Getting rows in and out
 
+**In short.** Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
+
 `import`, `export` and COPY are the first things anyone does, and all went through text: a `String` and a boxed value for each cell,
 mostly on one thread. The table is `ParquetBenchmarkTable` of the benchmarks at 10 million rows and eleven columns: 1.33 GB as CSV, 572 MB as
 DuckDB's Parquet.
@@ -21,11 +23,11 @@ The four cores are now nearly full, so more should help; that was not measured. 
 way up to the lines. A file imported and exported again had the same count and sum of row hashes in DuckDB.
 
 ## What changed
-- **Cells stay bytes.** Splitting looks for delimiters eight bytes at a time (`DelimiterFinder`), and `FastValueParser` reads what is written as
-  PostgreSQL writes it. Anything else, and so every error, still goes to `ValueTextFormat`; a test holds the two against each other on
-  200,000 damaged texts. Columns are parsed one by one, so after an error the cells are walked again in the input's order.
-- **A CSV file is judged once and sent as it is.** It used to be split twice, matched against up to six regular expressions for each
-  cell, boxed, and written out again. The client's CPU fell from 47-61 s to 7.
+- **Cells stay bytes.** Splitting looks for delimiters eight bytes at a time (`DelimiterFinder`), and `FastValueParser` reads what
+  is written as PostgreSQL writes it. Anything else, and so every error, still goes to `ValueTextFormat`; a test compares the two
+  on 200,000 damaged texts. Columns are parsed one by one, so after an error the cells are walked again in the input's order.
+- **A CSV file's types are inferred in one pass, and it is then sent as it is.** It used to be split twice, matched against up to
+  six regular expressions for each cell, boxed, and written out again. The client's CPU fell from 47-61 s to 7.
 - **Results have numbered pages**, so that four can be written at once. A page used to say where the next one starts. Counting a
   page's size by the byte bound's measure was a mistake, found by reading: NULLs weigh nothing there, but take four bytes here.
 
@@ -40,13 +42,13 @@ The plan was to keep one path, text, and make its kernels quick. Single runs, un
 | ... of which the coordinator | 25 | 15 | 15 | 7 |
 
 (The transport and the compilers' flags also changed between the first and the third column.) The coordinator had meanwhile been
-given only the quick compiler, under which word-at-a-time loops are slow, and it is one thread for each client anyway. So it must not
-touch values at all: a `ResultRowFormat` now tells the holder how to write its page. With that in place, sending the blocks that exchanges use
-was a few lines more. They are 58 bytes a row against 133, and nobody spells or parses a number.
+given only the quick compiler, under which word-at-a-time loops are slow, and it is one thread for each client anyway. So it must
+not touch values at all: a `ResultRowFormat` now tells the holder how to write its page. With that in place, sending the blocks
+that exchanges use was a few lines more. They are 58 bytes a row against 133, and no number is formatted or parsed.
 
-For `import` blocks gained less, and cost more: a client's block can hold a SMALLINT of a million, or broken UTF-8, so `ClientBlockReader` checks
-each column's least and greatest value, and its text. That is under 1% of the cluster's CPU. A block made in malice can still unfold to a
-gigabyte of text on a worker.
+For `import` blocks gained less, and cost more: a client's block can hold a SMALLINT of a million, or broken UTF-8, so
+`ClientBlockReader` checks each column's least and greatest value, and its text. That is under 1% of the cluster's CPU. A
+malicious block can still expand to a gigabyte of text on a worker.
 
 ## What is left
 The profile of a load is flat, and led by copies: the kernel's writes, LZ4 and `memcpy`. Rows are written three times (the spool, an

@@ -1,5 +1,7 @@
 # Calls between nodes
 
+**In short.** Nodes call each other through a small protocol of our own on Netty, which needs less processor time than gRPC.
+
 ## The problem
 On the freight night at scale 1, a worker spent more than half as much CPU on its virtual threads and I/O thread as on operators,
 and the coordinator and the catalog spent theirs on little else. The profiles were flat: HPACK, streams, interceptors, buffer
@@ -24,12 +26,13 @@ The catalog gained most, since Ratis's messages go the same way.
 
 ## What had to be built again
 - **Fairness between calls.** With whole messages in a row, 32 MB of rows would hold a ping up for 2.6 s at 100 Mbit/s, and a busy
-  worker would be taken for silent. So long frames go in pieces of 64 KB, and short ones between them. That also keeps the memory
-  outside the heap at a piece or two for each connection. This was reasoned, and a test holds it; it was not seen to fail first.
-- **The addressee.** A header used to say which worker a call was for. Now a worker's service has the worker's name, so a call to
-  an address that another node has taken over finds no method.
+  worker would be taken for silent. So long frames go in fragments of 64 KB, and short ones between them. That also keeps the
+  memory outside the heap at a fragment or two for each connection. This was reasoned, and a test checks it; it was not seen to
+  fail first.
+- **Addressing a particular worker.** A header used to say which worker a call was for. Now a worker's service has the worker's
+  name, so a call to an address that another node has taken over finds no method.
 - **The backup's stream** became pages of a file.
-- **The simulation's twin** replaces one method, which sends bytes, and lost a class.
+- **The simulation's shim** now replaces only one method, which sends bytes, and needs one class fewer.
 
 Blocking sockets on virtual threads would need no library at all. They were not tried: a caller must never block on a frozen peer,
 so each connection would need a writer thread besides its reader, which is more hand-offs than Netty's and not fewer.

@@ -1,7 +1,9 @@
 # Users and rights
 
+**In short.** The catalog checks rights within the three calls that a job already makes.
+
 **Problem.** The night is sent by 300 users, and there was only `admin`. Rights must hold against a REVOKE or a re-creation that
-races with a job, and must cost a job no round trip. The choices below were reasoned, not raced against each other; the one
+races with a job, and must cost a job no round trip. The choices below were reasoned, not measured against each other; the one
 measurement is at the end.
 
 **Where rights are checked.** A cache in each coordinator would need invalidating, and a check there can always be overtaken. A job
@@ -14,7 +16,7 @@ already makes three calls that see the catalog's state, so each does its part.
   therefore cannot hit another's that has taken its name.
 
 **A statement about rights is a job of one log entry.** CREATE USER is not idempotent, and a GRANT is only until a REVOKE comes
-between it and its late copy. A job's token already makes a repeat harmless, so `Enact` records the job, carries it out and ends it.
+between it and its late copy. A job's token already makes a repeat harmless, so `RunAccessCommand` records the job, carries it out and ends it.
 That also gives job keys and an audit trail. Sitting in the queue would have been wrong for CANCEL JOB, which is most wanted when
 the queue is full.
 
@@ -34,4 +36,5 @@ with and without them.
 
 **A wrong guess.** Accepting a ready-made verifier did not make psql's `\password` work: it first asks for `password_encryption`.
 
-**Left open.** A session goes by its user's name, so one that outlives a DROP USER gets the rights of a namesake created later.
+**Left open.** A session goes by its user's name, so one that outlives a DROP USER gets the rights of a user of the same name who
+is created later.

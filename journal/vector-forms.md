@@ -1,5 +1,7 @@
 # Vector forms and expression kernels
 
+**In short.** There are four physical forms of vector, with precompiled kernels that never see a NULL.
+
 Kernels are compiled ahead, so every physical form multiplies the loops that must be written, tested and warmed up on each worker.
 The question was how few forms would do without giving up the speed that typed columns are for.
 
@@ -21,9 +23,10 @@ The first costs every consumer of a long DECIMAL a check of the form, batch by b
 one alive, so whatever keeps a batch must `compact()` it.
 
 ## Kernels never see a NULL
-`StrictFunctionEvaluator` hands a kernel only the rows without NULL arguments and scatters the results back, so some seventy functions have no
-code for NULLs and cannot raise an error from one. For numbers it first lets the kernel run over the junk under the NULLs too, and
-stops doing so at the first error. That shortcut was reasoned, not measured: line items have no NULLs.
+`StrictFunctionEvaluator` hands a kernel only the rows without NULL arguments and scatters the results back, so some seventy
+functions have no code for NULLs and cannot raise an error from one. For numbers it first lets the kernel run over the arbitrary
+values stored under the NULLs too, and stops doing so at the first error. That shortcut was reasoned, not measured: line items
+have no NULLs.
 
 CASE, COALESCE, AND and OR work the same way: they narrow the batch and evaluate densely. A constant is a vector that is filled
 once and shared; only comparisons have a loop for a scalar, because only they are run over a selection. Five conjuncts, as in
@@ -34,7 +37,7 @@ Before and after are different runs. The "after" is the next run, in which an un
 
 | Kernel | Before | After | Change |
 |---|---|---|---|
-| The charge above | 10 | 3.6 | Bound the factors' bits instead of checking each product's high word; rescale the literal 1 once. Not measured apart. |
+| The DECIMAL expression above | 10 | 3.6 | Bound the factors' bits instead of checking each product's high word; rescale the literal 1 once. Not measured apart. |
 | `LIKE '%special%requests%'` | 53 | 17 | One `String.indexOf` over the whole buffer finds the few rows worth matching. |
 | Hash of 27-byte text | 29 | 16 | Read the tail as one word. The bits are the same, and now pinned by a test. |
 | SUBSTRING | 33 | 18 | Step over ASCII eight bytes at a time. |
@@ -46,7 +49,7 @@ routers now share it. Bounds that crowd into a few buckets fall back to the sear
 
 ## How it is checked
 Random expression trees over the exact, logical and conditional functions are compared with a row-at-a-time BigDecimal reference,
-errors included, on vectors of every shape with junk under the NULLs. It passed at once, which proves little, so four faults were
-planted: in long division, in the 128-bit overflow check, in a dictionary's NULL and in the reuse of a shared result. It caught
-all four. Text and calendar functions are compared with DuckDB. The table of PostgreSQL's edge cases was written by hand, and has
-not been run against a server.
+errors included, on vectors of every shape with arbitrary values under the NULLs. It passed at once, which proves little, so four
+faults were planted: in long division, in the 128-bit overflow check, in a dictionary's NULL and in the reuse of a shared result.
+It caught all four. Text and calendar functions are compared with DuckDB. The table of PostgreSQL's edge cases was written by
+hand, and has not been run against a server.

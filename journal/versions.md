@@ -1,5 +1,7 @@
 # Cluster versions
 
+**In short.** A version in the log, which the operator raises, keeps newer commands out until every node is upgraded.
+
 ## The problem
 [Schemas](schemas.md) let one release read another's bytes. They do not say when a new command may be written. If one enters the log while
 an old member runs, that member cannot apply it, and no node can be rolled back afterwards.
@@ -11,7 +13,7 @@ the rules. These choices were reasoned, and only the chosen side of each was bui
 | Question | Chosen | Instead of |
 |---|---|---|
 | Who raises the version | The operator, with one command | The catalog, once the last node is upgraded. That would end the chance of a rollback just when the new release first carries the whole load. |
-| What the gate looks at | An option on each new field of the schema, checked by the leader on the encoded command | A test in each feature's code. One forgotten test would stop every old member, and most additions are fields of old commands. |
+| How a command that needs a newer version is recognized (the *gate*) | An option on each new field of the schema, checked by the leader on the encoded command | A test in each feature's code. One forgotten test would stop every old member, and most additions are fields of old commands. |
 | A member meets what it does not know | Its process ends, and its folder is left alone | Skipping the entry, which diverges. Or starting over, as after a write error: each try would cost the others an election. |
 | What a connection checks | That the two ranges overlap | The version in force. Neither end may know it yet, and a node must reach the catalog to learn it. The catalog checks that at registration. |
 | The members' own releases | Asked by the command that finalizes | Recorded in the log. A member has no registration, and a record could be out of date just as well. One that is rolled back in the gap stops. |
@@ -25,10 +27,10 @@ The gate visits every value of a command, but only while an upgrade is unfinishe
 - The handshake first made a cycle between two packages, which only `ArchitectureTest` noticed.
 
 ## Testing without a previous release
-A test of upgrades needs two releases, and there is only one. Building a second from a patch in every run would take minutes, and the patch
-would rot. So by default the harness holds this build back by one version: the node announces the older range, and its parser treats
-every newer field as unknown. A leak in the gate therefore stops the old members, as it would in earnest. This cannot find a change that
-nobody marked. `--upgrade-from` takes another checkout, and can.
+A test of upgrades needs two releases, and there is only one. Building a second from a patch in every run would take minutes, and
+the patch would soon stop applying. So by default the harness holds this build back by one version: the node announces the older
+range, and its parser treats every newer field as unknown. A leak in the gate therefore stops the old members, as it would in a
+real upgrade. This cannot find a change that nobody marked. `--upgrade-from` takes another checkout, and can.
 
 Version 2 is a real feature, the users' limits, so a client can try the gate. After every step the harness sends such a statement through
 each coordinator, and it must fail until the upgrade is finalized. The recorded log of version 1 was written before that feature existed.

@@ -1,5 +1,7 @@
 # Warming up
 
+**In short.** Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
+
 **Problem.** A night at scale 1 is over before the JVM has settled. By CPU time per thread, compilers took 100 of the 280 seconds of
 the first 200 jobs, and much of the rest ran in profiling code. Eight processes each compile the same methods, and C2 had not
 finished after 600 jobs.
@@ -52,17 +54,17 @@ The JDK's cache holds linked classes and, for hot methods, their profiles. It ho
 | *Another run:* no cache | 2.7 | 22.5 | 32.4 |
 | **Trained on a public library's tables** | 1.7 | 16.9 | 27.6 |
 
-The training (`cli.training`) shares no table or job with a benchmark, and keeps the whole gain. The profiles were thought to be the
-reason. They are the lesser one: a cache trained without any cost only 6% more. What counts is that the JVM knows which methods are merely
-lukewarm, and leaves them out of the profiling tier.
+The training (`cli.training`) shares no table or job with a benchmark, and keeps the whole gain. The profiles were thought to be
+the reason. They are the lesser one: a cache trained without any cost only 6% more. What counts is that the JVM knows which
+methods are called only moderately often, and leaves them out of the profiling tier.
 
 The price is about 40 s more for each build (70 s in all on two cores), and 250 MB. Training in the background was not tried: it would disturb the first
 jobs, and make speed depend on timing. A JVM ignores a cache that does not fit: tried with another object layout, and expected
 with another JDK or a heap of over 32 GB. A build that is copied elsewhere keeps its caches, on JDK 25.0.3 even if its dates change.
 The training may fail without failing the build, so `ClusterLifecycleTest` checks that nodes really map their caches.
 
-`AOTCompileEagerly` and `SkipTier2IfPossible` changed nothing but the start, from 1.6 to 2.6-3.0. A rehearsal of small jobs
-at each start brought the first 40 from about 17 to 10.5, but itself cost 8. It was left out: every restart would pay, and loading the
+`AOTCompileEagerly` and `SkipTier2IfPossible` changed nothing but the start, from 1.6 to 2.6-3.0. Running some small jobs at each
+start brought the first 40 from about 17 to 10.5, but itself cost 8. It was left out: every restart would pay, and loading the
 tables does part of it anyway.
 
 ## The collector
@@ -73,10 +75,10 @@ tables does part of it anyway.
 | Young generation of 400 MB | 26.8 | 42.3 | 40.1 | 6.9 | 1,012 |
 | Two threads for the collector and for virtual threads | 27.0 | 43.1 | 39.1 | 6.7 | 1,950 |
 
-A young generation that fits the caches was a wrong guess: at 128 MB the collector took 18 s for 3, because hash tables and held pieces
-were promoted. At scale 3 and a heap of 7 GB, the full third took 79 for 160 jobs and one of 1 GB 84. G1 with 3 GB took 88, and its barriers made
-operators 8% slower. Huge pages made operators 7-17% faster once warm, but memory is dear to touch for the first time on this
-virtual machine, so over the first 200 jobs they only break even.
+A young generation that fits the caches was a wrong guess: at 128 MB the collector took 18 s for 3, because hash tables and task
+outputs were promoted. At scale 3 and a heap of 7 GB, the full third took 79 for 160 jobs and one of 1 GB 84. G1 with 3 GB took
+88, and its barriers made operators 8% slower. Huge pages made operators 7-17% faster once warm, but memory is expensive to touch
+for the first time on this virtual machine, so over the first 200 jobs they only break even.
 
 Workers of one core have other settings since [worker-cpu.md](worker-cpu.md).
 

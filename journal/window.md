@@ -1,14 +1,16 @@
 # Window functions
 
+**In short.** One paged implementation serves partitions of any size, at a constant cost for each row of a sliding frame.
+
 ## The problem
 Input comes grouped and sorted. It may be millions of partitions of ten rows, where any set-up per partition would dominate, or one
 partition larger than memory. Frames may be of any width, and SUM of DOUBLE must be exact.
 
-## One way for both sizes
+## One implementation for small and large partitions
 Buffering a partition at a time would need a second implementation of every function for partitions on disk, so it was not built.
-Rows are numbered, and kept in pages that spill. A whole page is answered at once from arrays that say where each row's partition,
-peers and frame start and end. Each function reads ahead only as far as it must and names the earliest row that it still needs.
-Ranks, running totals, LAG and FIRST_VALUE so run over an endless partition without spilling.
+Rows are numbered, and kept in pages that spill. The results for a whole page are computed at once from arrays that say where each
+row's partition, peers and frame start and end. Each function reads ahead only as far as it must and names the earliest row that
+it still needs. Ranks, running totals, LAG and FIRST_VALUE so run over an endless partition without spilling.
 
 ## Sliding frames
 The aggregates' accumulators can combine but not subtract. A segment tree would need the partition in memory, and a queue of two

@@ -1,5 +1,7 @@
 # The workers' processor time on large partitions
 
+**In short.** Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
+
 **Problem.** On machines of one core, the night was bound by the workers' processors even behind links of 100 Mbit/s.
 
 **How it was measured.** Two one-core workers of `1600m` ran one round of 40 freight jobs at scale 6, seed 1, the same jobs that were
@@ -28,7 +30,7 @@ The machine grew quieter during the last run, so the second pair flatters the ne
 These are before the compression for slow links, which had found some of the same redundancy. The gain after it was not measured.
 
 ## The collector: 11% of the time
-Seven tenths of it was `memcpy`. On one core a job's hash tables and held pieces live for seconds, so they were copied from one
+Seven tenths of it was `memcpy`. On one core a job's hash tables and task outputs live for seconds, so they were copied from one
 survivor space to the other at every collection. Samples in the collector, for one round; only figures in a row compare:
 
 | Round | This option | That option |
@@ -57,7 +59,8 @@ Now 12% and 5.5%, of a smaller whole. The changes were made together, and not ti
   Extracting the bits that vary in each word would be quicker, and was rejected by reasoning: it leaves six bits of a hexadecimal digit,
   and a stream that zstd cannot shrink.
 
-Held rows that overflow are still encoded twice. Holding them raw costs a copy by the collector, which is about as dear.
+Materialized rows that overflow memory are still encoded twice. Keeping them unencoded costs a copy by the garbage collector,
+which is about as expensive.
 
 ## Smaller items
 | | Share before | After | What changed |

@@ -1,5 +1,7 @@
 # A write that fails once
 
+**In short.** After a failed write, a member restarts Raft and rejoins as if its process had restarted.
+
 ## The problem
 A catalog member whose log write had failed once stayed broken and reported `up`. Two such members stopped the cluster.
 
@@ -29,9 +31,10 @@ a term, a vote or a received snapshot end the run of Ratis too, since it changes
 into place when it is closed, even if the write failed. The member then found an empty file, took its log for damaged and set it aside. Another member's
 log had really been damaged in the same second, so two of three were blank, and the catalog rightly refused to start.
 
-An empty file is now written again with term 0 and no vote, and the log is kept. [Rejoining](rejoin.md) voids all earlier terms and votes at every
-start, and the epochs that it needs are promised in our own file. Restoring the term from memory would not survive a kill. The simulation does not
-model a member that forgets only its term, so this rests on that argument and on one test in `CatalogServerTest`.
+An empty file is now written again with term 0 and no vote, and the log is kept. [Rejoining](rejoin.md) invalidates all earlier
+terms and votes at every start, and the epochs that it needs are promised in our own file. Restoring the term from memory would
+not survive a kill. The simulation does not model a member that forgets only its term, so this rests on that argument and on one
+test in `CatalogServerTest`.
 
 A review found no way for this to lose a write with three or five members. But a lone member could elect itself in term 1 before it has rejoined,
 so it still refuses to start on an empty file. It writes that file only when it starts, just after it has found its disk writable.
@@ -52,5 +55,5 @@ They needed no change. A worker declines the task, which runs elsewhere, and rem
 of a COPY. Both stay `up`, because they still serve reads, and a worker that left would start repairs for nothing. A worker whose disk
 never recovers shows only as retries.
 
-`bench faults --kinds write_errors --faults 18 --workers 4`, on a busy machine: 5,289 jobs, all confirmed, with 904 retries. One episode
-struck two of the three members at once.
+`bench faults --kinds write_errors --faults 18 --workers 4`, on a busy machine: 5,289 jobs, all confirmed, with 904 retries. One
+episode affected two of the three members at once.

@@ -104,12 +104,12 @@ public final class BenchmarkCommand {
 
   @Command(
       description =
-          "Repartitioned joins and aggregates, with and without a hot key. Use --concurrency 1.",
+          "Repartitioned joins, aggregates and windows, with and without a hot key. Use --concurrency 1.",
       showDefaultValues = true)
   int skew(
       @Option(
               names = "--jobs",
-              defaultValue = "50",
+              defaultValue = "90",
               paramLabel = "N",
               description = "Jobs to time.")
           int jobs,

@@ -37,7 +37,15 @@ public record SkewedKeyWorkload(double scale) implements Workload {
               "aggregate",
               "SELECT %1$s AS account, count(*) AS calls, min(seconds) AS shortest, max(seconds) AS longest FROM calls GROUP BY %1$s",
               "distinct",
-              "SELECT %1$s AS account, count(DISTINCT callee) AS callees FROM calls GROUP BY %1$s"));
+              "SELECT %1$s AS account, count(DISTINCT callee) AS callees FROM calls GROUP BY %1$s",
+              "window_rank",
+              "SELECT call_id, rank() OVER (PARTITION BY %s ORDER BY seconds DESC) AS place FROM calls",
+              "window_running",
+              "SELECT call_id, sum(seconds) OVER (PARTITION BY %s ORDER BY call_id) AS seconds_so_far FROM calls",
+              "window_whole",
+              "SELECT call_id, seconds, sum(seconds) OVER (PARTITION BY %s) AS total_seconds FROM calls",
+              "window_top",
+              "SELECT * FROM (SELECT call_id, %1$s AS account, row_number() OVER (PARTITION BY %1$s ORDER BY seconds DESC, call_id) AS place FROM calls) AS ranked WHERE place <= 2"));
 
   @Override
   public List<WorkloadTable> tables() {
@@ -98,7 +106,7 @@ public record SkewedKeyWorkload(double scale) implements Workload {
         lines.add(
             String.format(
                 Locale.ROOT,
-                "%-12s skewed / even = %.2f",
+                "%-14s skewed / even = %.2f",
                 query,
                 skewed.elapsedMs().p50() / even.elapsedMs().p50()));
       }

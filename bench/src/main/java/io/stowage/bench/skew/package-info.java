@@ -1,5 +1,6 @@
 /**
- * Joins and aggregates that must repartition, each over an even key and over one with a hot value.
+ * Joins, aggregates and windows that must repartition, each over an even key and over one with a
+ * hot value.
  */
 @NullMarked
 package io.stowage.bench.skew;

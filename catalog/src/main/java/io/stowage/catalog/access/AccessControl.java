@@ -156,7 +156,9 @@ public final class AccessControl {
   }
 
   private Optional<CatalogUser> find(UserIdentity principal) {
-    return find(principal.name()).filter(user -> user.since() == principal.since());
+    return principal.equals(UserIdentity.SYSTEM)
+        ? Optional.of(CatalogUser.SYSTEM)
+        : find(principal.name()).filter(user -> user.since() == principal.since());
   }
 
   private boolean meets(CatalogUser user, RequiredPrivilege required) {

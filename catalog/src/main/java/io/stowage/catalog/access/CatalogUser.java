@@ -28,6 +28,10 @@ public record CatalogUser(
   static final CatalogUser ADMIN =
       new CatalogUser(BuiltInUsers.ADMIN, Optional.empty(), true, 0, List.of());
 
+  /** It is not stored among the users, so nobody can log in as it, alter it or grant to it. */
+  static final CatalogUser SYSTEM =
+      new CatalogUser(BuiltInUsers.SYSTEM, Optional.empty(), true, 0, List.of());
+
   public UserIdentity principal() {
     return new UserIdentity(name, since);
   }

@@ -9,6 +9,7 @@ import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
+import io.stowage.coordinator.engine.LowPriorityExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -30,6 +31,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 
 /** The services that all jobs of one coordinator share. */
 record CoordinatorContext(
@@ -41,6 +43,7 @@ record CoordinatorContext(
     BatchedJobRequests batchedRequests,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
+    BooleanSupplier hasUserJobs,
     Duration patience) {
   JobCatalogClient newJobClient(JobSubmission submission) {
     return new JobCatalogClient(submission, catalog, batchedRequests, clusterView);
@@ -80,6 +83,11 @@ record CoordinatorContext(
                 .call(new CatalogQuery.ReadUser(user.name()))
                 .map(found -> found.limit(UserLimit.MAX_TEMP_BYTES))
                 .orElse(0L));
+  }
+
+  ExecutionEngine engineFor(JobSettings settings) {
+    ExecutionEngine engine = engine(settings.engine());
+    return settings.isMaintenance() ? LowPriorityExecution.engine(engine, hasUserJobs) : engine;
   }
 
   ExecutionEngine engine(String engine) {

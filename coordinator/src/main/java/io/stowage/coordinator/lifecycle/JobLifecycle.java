@@ -143,11 +143,13 @@ final class JobLifecycle {
       // Record the job before it waits for workers: its key may have an outcome already.
       return new AttemptOutcome.Recorded(jobClient.submit().orElseThrow(() -> e));
     }
+    // A claim by maintenance could make a user's job wait. Its operators spill like any others.
+    long memoryEstimate = request.jobSettings().isMaintenance() ? 0 : planned.memoryEstimate();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
     try (MemoryAdmission.MemoryClaim memory =
         jobClient.hasBegun()
-            ? context.memoryAdmission().claimWithoutWaiting(planned.memoryEstimate())
-            : context.memoryAdmission().claim(planned.memoryEstimate())) {
+            ? context.memoryAdmission().claimWithoutWaiting(memoryEstimate)
+            : context.memoryAdmission().claim(memoryEstimate)) {
       if (!memory.isGranted()) {
         Optional<JobRecord> first = jobClient.submit();
         if (first.isPresent()) {
@@ -171,7 +173,7 @@ final class JobLifecycle {
     var _ = context.clusterView().topology(begun.topologyVersion());
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
-        TempQuotaExecution.engine(context.engine(request.jobSettings().engine()), () -> quota);
+        TempQuotaExecution.engine(context.engineFor(request.jobSettings()), () -> quota);
     AttemptContext attemptContext =
         context.attemptContext(
             poisonDetector.watching(engine, context.clusterView()::topology),

@@ -29,6 +29,7 @@ import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.LargeReadLimiter;
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -63,7 +64,13 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   private final AdmissionQueue queue;
   private final AdmissionQueue lookups =
       new AdmissionQueue(MOST_LOOKUPS, MOST_WAITING_LOOKUPS, System::nanoTime);
+
+  /** Maintenance limits itself, and takes no turn from users. So nothing ever waits in this. */
+  private final AdmissionQueue maintenance =
+      new AdmissionQueue(Integer.MAX_VALUE, 0, System::nanoTime);
+
   private final JobRecovery recovery;
+  private volatile boolean hasUserJobsElsewhere;
 
   /** The keys of {@code engines} are the names that {@code SET engine} takes. */
   public JobService(
@@ -84,6 +91,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new BatchedJobRequests(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
+            this::hasUserJobs,
             options.patience());
     this.spools = options.spools();
     this.tempSpace = new TempSpaceTracker(DiskCapacity.bytesOf(spools));
@@ -108,6 +116,20 @@ public final class JobService implements StatementExecutor, AutoCloseable {
     context.memoryAdmission().resize(capacity);
     recovery.adoptOrphans();
     context.cancelledJobs().tick();
+    if (!maintenance.isIdle()) {
+      hasUserJobsElsewhere =
+          topology.liveCoordinators().size() > 1
+              && catalog.call(new CatalogQuery.CountJobs()).values().stream()
+                  .flatMap(byUser -> byUser.keySet().stream())
+                  .anyMatch(user -> !user.equals(BuiltInUsers.SYSTEM));
+    }
+  }
+
+  /**
+   * Whether users have unfinished jobs. Other coordinators are asked about only during maintenance.
+   */
+  public boolean hasUserJobs() {
+    return !queue.isIdle() || hasUserJobsElsewhere;
   }
 
   @Override
@@ -191,7 +213,8 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         lifecycle -> {
           AdmissionQueue.Ticket ticket;
           try {
-            ticket = queue.enter(request.jobSettings().user().name());
+            JobSettings settings = request.jobSettings();
+            ticket = (settings.isMaintenance() ? maintenance : queue).enter(settings.user().name());
           } catch (StowageException refusal) {
             return lifecycle.fail(refusal);
           }

@@ -59,6 +59,13 @@ public final class ClusterView implements WorkerDirectory {
     return known().topology();
   }
 
+  /** Whether no live coordinator has served for longer. That one does the background work. */
+  public boolean isLongestServing() {
+    KnownState state = known();
+    return state.topology().coordinators().stream()
+        .noneMatch(other -> other.alive() && other.id().incarnation() < state.self().incarnation());
+  }
+
   @Override
   public Optional<NodeAddress> addressOf(WorkerId id) {
     return topology()

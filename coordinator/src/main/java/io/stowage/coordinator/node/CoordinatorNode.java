@@ -4,6 +4,8 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.maintenance.MaintenancePlanner;
+import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.coordinator.membership.WorkerConfirmedCatalog;
 import io.stowage.coordinator.repair.RepairSettings;
@@ -21,7 +23,9 @@ import io.stowage.protocol.origin.CatalogOriginFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -42,10 +46,10 @@ public final class CoordinatorNode implements AutoCloseable {
 
   /** The services that can start only once the catalog has answered. */
   private record RunningServices(
-      JobService jobs, PeriodicTask ticker, ReplicaMaintenance replicaMaintenance) {
+      JobService jobs, List<PeriodicTask> tasks, ReplicaMaintenance replicaMaintenance) {
     void close() {
+      tasks.forEach(PeriodicTask::close);
       jobs.close();
-      ticker.close();
       replicaMaintenance.close();
     }
   }
@@ -140,21 +144,35 @@ public final class CoordinatorNode implements AutoCloseable {
                 config.maxQueued(),
                 config.data().resolve("spools"),
                 JobServiceOptions.DEFAULT_PATIENCE));
+    List<PeriodicTask> tasks = new ArrayList<>();
+    tasks.add(
+        new PeriodicTask(
+            "taking over jobs",
+            () -> {
+              jobs.tick();
+              return TICK;
+            }));
+    MaintenanceRunner maintenance =
+        new MaintenanceRunner(
+            catalog, membership.view(), jobs, () -> Duration.ofNanos(System.nanoTime()));
+    maintenancePlanners()
+        .forEach(
+            (name, planner) -> tasks.add(new PeriodicTask(name, () -> maintenance.step(planner))));
     RunningServices started =
         new RunningServices(
             jobs,
-            new PeriodicTask(
-                "taking over jobs",
-                () -> {
-                  jobs.tick();
-                  return TICK;
-                }),
+            tasks,
             new ReplicaMaintenance(catalog, membership, RepairSettings.of(config.copyDeadline())));
-    started.ticker().start();
+    tasks.forEach(PeriodicTask::start);
     warm.join();
     if (!running.complete(started)) {
       started.close();
     }
+  }
+
+  /** The kinds of background work, by the names that the log uses for them. */
+  private Map<String, MaintenancePlanner> maintenancePlanners() {
+    return Map.of();
   }
 
   /** Its unfinished jobs are left for another coordinator to take over. */

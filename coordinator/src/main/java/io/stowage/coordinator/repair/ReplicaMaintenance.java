@@ -1,7 +1,6 @@
 package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.protocol.link.PeriodicTask;
@@ -47,18 +46,13 @@ public final class ReplicaMaintenance implements AutoCloseable {
         name,
         () -> {
           ClusterTopology topology = membership.topology();
-          if (!isSenior(membership.self(), topology)) {
+          if (!membership.view().isLongestServing()) {
             offDuty.run();
             return OFF_DUTY;
           }
           long start = System.nanoTime();
           return step.apply(topology).minusNanos(System.nanoTime() - start);
         });
-  }
-
-  private static boolean isSenior(CoordinatorId self, ClusterTopology topology) {
-    return topology.coordinators().stream()
-        .noneMatch(other -> other.alive() && other.id().incarnation() < self.incarnation());
   }
 
   @Override

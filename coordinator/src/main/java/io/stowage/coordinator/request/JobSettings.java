@@ -14,6 +14,15 @@ public record JobSettings(
     String engine) {
   public static final String NATIVE = "native";
 
+  public static JobSettings defaultsFor(UserIdentity user) {
+    return new JobSettings(user, Optional.empty(), PlannerMode.AWARE, true, NATIVE);
+  }
+
+  /** Whether the system runs the job for itself, at low priority. */
+  public boolean isMaintenance() {
+    return user.equals(UserIdentity.SYSTEM);
+  }
+
   public OptimizerSettings optimizerSettings() {
     return OptimizerSettings.DEFAULT.with(planner).withBroadcast(broadcast);
   }

@@ -3,6 +3,7 @@ package io.stowage.coordinator.lifecycle;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.codec.CatalogRequestCodec;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -65,6 +66,13 @@ class UserAdministrationTest extends InMemoryClusterTestBase {
             "BEGIN; CREATE USER x; ROLLBACK", "0A000")
         .forEach((sql, state) -> assertThat(admin.error(sql)).as(sql).startsWith(state));
     assertThat(admin.run("TABLE system.grants")).isEmpty();
+  }
+
+  @Test
+  void nobodyCanBecomeTheSystemUser() {
+    assertThat(admin.error("CREATE USER system PASSWORD 'x'")).startsWith("42939");
+    assertThat(admin.error("ALTER USER system PASSWORD 'x'")).startsWith("42704");
+    assertThat(cluster.catalog().call(new CatalogQuery.ReadUser(BuiltInUsers.SYSTEM))).isEmpty();
   }
 
   @Test

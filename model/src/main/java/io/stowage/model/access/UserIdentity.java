@@ -7,4 +7,6 @@ package io.stowage.model.access;
  */
 public record UserIdentity(String name, long since) {
   public static final UserIdentity ADMIN = new UserIdentity(BuiltInUsers.ADMIN, 0);
+
+  public static final UserIdentity SYSTEM = new UserIdentity(BuiltInUsers.SYSTEM, 0);
 }

@@ -1,10 +1,12 @@
 package io.stowage.sql.statement;
 
 import io.stowage.model.access.AccessCommand;
+import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.sql.lexer.MaskedPassword;
 import io.stowage.sql.lexer.PasswordHashing;
 import io.stowage.sql.lexer.SqlToken;
@@ -65,6 +67,12 @@ final class AccessCommandParser {
 
   private AccessCommand createUser() {
     AccessCommand.AlterUser given = options(user());
+    // The catalog cannot refuse this itself: it must replay older logs, in which the name was free.
+    if (given.name().equals(BuiltInUsers.SYSTEM)) {
+      throw new StowageException(
+          SqlState.RESERVED_NAME,
+          "the name \"system\" is reserved for background jobs; choose another");
+    }
     return new AccessCommand.CreateUser(
         given.name(), given.password(), given.superuser().orElse(false), given.limits());
   }

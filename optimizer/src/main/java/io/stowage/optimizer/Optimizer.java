@@ -62,7 +62,8 @@ public final class Optimizer {
   private OptimizerSettings settingsForJoinOrder() {
     PlannerMode planner =
         settings.planner() == PlannerMode.NAIVE ? PlannerMode.AWARE : settings.planner();
-    return new OptimizerSettings(planner, true, true, settings.widths(), settings.budget());
+    return new OptimizerSettings(
+        planner, true, settings.secondLayouts(), true, settings.widths(), settings.budget());
   }
 
   private PlanningPass.Outcome withJoinsAsWritten(

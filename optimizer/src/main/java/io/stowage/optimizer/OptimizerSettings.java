@@ -5,6 +5,7 @@ import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 /**
  * How to plan one job.
  *
+ * @param secondLayouts whether the aware planner may read second layouts
  * @param trustContents whether the plan may rely on the tables' contents, such as unique keys. Any
  *     write to those tables then makes the plan stale.
  * @param budget how many alternatives the search may cost for a large job
@@ -12,29 +13,36 @@ import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 public record OptimizerSettings(
     PlannerMode planner,
     boolean broadcast,
+    boolean secondLayouts,
     boolean trustContents,
     ExchangeWidthPolicy widths,
     long budget) {
   public static final OptimizerSettings DEFAULT =
-      new OptimizerSettings(PlannerMode.AWARE, true, true, ExchangeWidthPolicy.DEFAULT, 10_000);
+      new OptimizerSettings(
+          PlannerMode.AWARE, true, true, true, ExchangeWidthPolicy.DEFAULT, 10_000);
 
   public OptimizerSettings with(PlannerMode other) {
-    return new OptimizerSettings(other, broadcast, trustContents, widths, budget);
+    return new OptimizerSettings(other, broadcast, secondLayouts, trustContents, widths, budget);
   }
 
   public OptimizerSettings with(ExchangeWidthPolicy other) {
-    return new OptimizerSettings(planner, broadcast, trustContents, other, budget);
+    return new OptimizerSettings(planner, broadcast, secondLayouts, trustContents, other, budget);
   }
 
   public OptimizerSettings withBroadcast(boolean allowed) {
-    return new OptimizerSettings(planner, allowed, trustContents, widths, budget);
+    return new OptimizerSettings(planner, allowed, secondLayouts, trustContents, widths, budget);
+  }
+
+  public OptimizerSettings withSecondLayouts(boolean allowed) {
+    return new OptimizerSettings(planner, broadcast, allowed, trustContents, widths, budget);
   }
 
   public OptimizerSettings withBudget(long alternatives) {
-    return new OptimizerSettings(planner, broadcast, trustContents, widths, alternatives);
+    return new OptimizerSettings(
+        planner, broadcast, secondLayouts, trustContents, widths, alternatives);
   }
 
   public OptimizerSettings distrustingContents() {
-    return new OptimizerSettings(planner, broadcast, false, widths, budget);
+    return new OptimizerSettings(planner, broadcast, secondLayouts, false, widths, budget);
   }
 }

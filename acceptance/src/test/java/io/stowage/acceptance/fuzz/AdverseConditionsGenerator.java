@@ -41,7 +41,7 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
     long budget = random.percent(10) ? random.between(1, 300) : OptimizerSettings.DEFAULT.budget();
     return new JobRunConditions(
         pinned,
-        new OptimizerSettings(PlannerMode.AWARE, true, random.percent(90), widths, budget),
+        new OptimizerSettings(PlannerMode.AWARE, true, true, random.percent(90), widths, budget),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),
             256 << 20,

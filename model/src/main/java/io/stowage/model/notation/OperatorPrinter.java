@@ -41,6 +41,7 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.function.Function;
 
@@ -96,7 +97,14 @@ final class OperatorPrinter {
   }
 
   private String scan(Scan scan) {
-    return "Scan " + scan.table() + columns(scan.columns()) + where(scan.filter());
+    String part =
+        switch (scan.part()) {
+          case TablePart.Whole _ -> "";
+          case TablePart.InLayout(String layout) -> " layout " + layout;
+          case TablePart.Remainder(String layout) -> " remainder of " + layout;
+          case TablePart.OmittedKeys(String layout) -> " keys omitted by " + layout;
+        };
+    return "Scan " + scan.table() + part + columns(scan.columns()) + where(scan.filter());
   }
 
   private String assignment(Assignment assignment) {

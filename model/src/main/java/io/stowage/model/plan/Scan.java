@@ -2,6 +2,9 @@ package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Optional;
 
@@ -10,12 +13,43 @@ import java.util.Optional;
  *
  * @param fields for each of {@code columns}, the position of the field that it reads; no repeats
  * @param filter over {@code columns}
+ * @param part the whole table, unless the optimizer has chosen to read a second layout
  */
-public record Scan(String table, List<Column> columns, List<Integer> fields, Expr filter)
+public record Scan(
+    String table, List<Column> columns, List<Integer> fields, Expr filter, TablePart part)
     implements LogicalOperator {
   public Scan {
     columns = List.copyOf(columns);
     fields = List.copyOf(fields);
+  }
+
+  /** A scan of a whole table. */
+  public Scan(String table, List<Column> columns, List<Integer> fields, Expr filter) {
+    this(table, columns, fields, filter, TablePart.WHOLE);
+  }
+
+  public Scan withFilter(Expr other) {
+    return new Scan(table, columns, fields, other, part);
+  }
+
+  public Scan withPart(TablePart other) {
+    return new Scan(table, columns, fields, filter, other);
+  }
+
+  /**
+   * This scan, as a whole scan of the table that {@link io.stowage.model.table.TableManifest#part}
+   * makes of its part. Workers are sent this form, so they need not know about second layouts.
+   */
+  public Scan asStored(Table scanned) {
+    if (!(part instanceof TablePart.InLayout(String name))) {
+      return withPart(TablePart.WHOLE);
+    }
+    SecondLayout layout = scanned.secondLayout(name);
+    return new Scan(
+        layout.asTable(scanned).name(),
+        columns,
+        fields.stream().map(layout.fields()::indexOf).toList(),
+        filter);
   }
 
   /** The column that reads a field, if one does. */

@@ -1,7 +1,10 @@
 package io.stowage.model.table;
 
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.Layout;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * One version of a table, as much of it as planning needs.
@@ -10,6 +13,7 @@ import java.util.List;
  * @param dataVersion changes with the rows; never reused
  * @param uniqueKeys sets of field positions in which no two rows agree, NULLs counting as equal.
  *     Like the statistics, they hold for this data version only.
+ * @param secondLayouts those that are complete enough to be read
  */
 public record Table(
     String name,
@@ -18,14 +22,54 @@ public record Table(
     long layoutVersion,
     long dataVersion,
     List<List<Integer>> uniqueKeys,
-    TableStatistics statistics) {
+    TableStatistics statistics,
+    List<SecondLayout> secondLayouts) {
   public Table {
+    secondLayouts = List.copyOf(secondLayouts);
     fields = List.copyOf(fields);
     uniqueKeys = List.copyOf(uniqueKeys);
   }
 
+  /** A table without second layouts. */
+  public Table(
+      String name,
+      List<Field> fields,
+      Layout layout,
+      long layoutVersion,
+      long dataVersion,
+      List<List<Integer>> uniqueKeys,
+      TableStatistics statistics) {
+    this(name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, List.of());
+  }
+
   /** This version as if it had another layout. */
   public Table with(Layout other) {
-    return new Table(name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics);
+    return new Table(
+        name, fields, other, layoutVersion, dataVersion, uniqueKeys, statistics, secondLayouts);
+  }
+
+  public Table withSecondLayouts(List<SecondLayout> others) {
+    return new Table(
+        name, fields, layout, layoutVersion, dataVersion, uniqueKeys, statistics, others);
+  }
+
+  public Optional<SecondLayout> findSecondLayout(String layoutName) {
+    return secondLayouts.stream().filter(second -> second.name().equals(layoutName)).findFirst();
+  }
+
+  public SecondLayout secondLayout(String layoutName) {
+    return findSecondLayout(layoutName)
+        .orElseThrow(
+            () ->
+                new StowageException(
+                    SqlState.UNDEFINED_OBJECT,
+                    "table \"%s\" has no layout \"%s\"".formatted(name, layoutName)));
+  }
+
+  /** How the files of one part are partitioned and sorted, in terms of this table's fields. */
+  public Layout layoutOf(TablePart part) {
+    return part instanceof TablePart.InLayout(String second)
+        ? secondLayout(second).layoutInTable()
+        : layout;
   }
 }

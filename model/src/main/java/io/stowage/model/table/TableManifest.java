@@ -1,10 +1,73 @@
 package io.stowage.model.table;
 
+import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Predicate;
 
-/** One version of a table with all its files, in partition order and then oldest first. */
-public record TableManifest(Table table, List<DataFile> files) {
+/**
+ * One version of a table with all its files, in partition order and then oldest first.
+ *
+ * @param layouts the files of those second layouts that the job reads, by name
+ */
+public record TableManifest(Table table, List<DataFile> files, Map<String, LayoutFiles> layouts) {
   public TableManifest {
     files = List.copyOf(files);
+    layouts = Map.copyOf(layouts);
+  }
+
+  public TableManifest(Table table, List<DataFile> files) {
+    this(table, files, Map.of());
+  }
+
+  /**
+   * The files of one second layout.
+   *
+   * @param files its own, in partition order and then oldest first
+   * @param remainder the table's files that it does not cover
+   */
+  public record LayoutFiles(List<DataFile> files, Set<FileId> remainder) {
+    public LayoutFiles {
+      files = List.copyOf(files);
+      remainder = Set.copyOf(remainder);
+    }
+  }
+
+  /** One part, described as a table of its own. */
+  public TableManifest part(TablePart part) {
+    return switch (part) {
+      case TablePart.Whole _ -> this;
+      case TablePart.InLayout(String name) ->
+          new TableManifest(table.secondLayout(name).asTable(table), filesOf(name).files());
+      case TablePart.Remainder(String name) -> subset(filesOf(name).remainder()::contains);
+      case TablePart.OmittedKeys(String name) ->
+          subset(Predicate.not(filesOf(name).remainder()::contains));
+    };
+  }
+
+  private LayoutFiles filesOf(String layout) {
+    return Objects.requireNonNull(
+        layouts.get(layout),
+        () -> "layout \"%s\" of table \"%s\" was not pinned".formatted(layout, table.name()));
+  }
+
+  /** Some of the table's files. Their rows are counted, but nothing is known of their fields. */
+  private TableManifest subset(Predicate<FileId> included) {
+    List<DataFile> kept = files.stream().filter(file -> included.test(file.id())).toList();
+    long rows = kept.stream().mapToLong(DataFile::rows).sum();
+    List<FieldStatistics> unknown =
+        Collections.nCopies(table.fields().size(), FieldStatistics.EMPTY);
+    return new TableManifest(
+        new Table(
+            table.name(),
+            table.fields(),
+            table.layout(),
+            table.layoutVersion(),
+            table.dataVersion(),
+            table.uniqueKeys(),
+            new TableStatistics(rows, rows, kept.size(), unknown)),
+        kept);
   }
 }

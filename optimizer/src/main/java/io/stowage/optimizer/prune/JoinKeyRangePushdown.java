@@ -131,7 +131,7 @@ public final class JoinKeyRangePushdown {
     if (moved && node.operator() instanceof TableScan(Scan scan, List<RoutingInterval> wanted)) {
       Expr filter =
           Expr.and(Stream.concat(scan.filter().conjuncts().stream(), tests.stream()).toList());
-      Scan narrower = new Scan(scan.table(), scan.columns(), scan.fields(), filter);
+      Scan narrower = scan.withFilter(filter);
       return new PhysicalPlan(
           new TableScan(narrower, wanted), List.of(), node.delivered(), node.estimate());
     }

@@ -35,6 +35,7 @@ import io.stowage.model.plan.TopNPerGroup;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.type.SortDirection;
 import java.util.List;
 import java.util.Optional;
@@ -127,6 +128,10 @@ final class PlanEncoder {
 
   private PlanProto.TableScan.Builder tableScan(TableScan operator) {
     Scan scan = operator.scan();
+    if (!scan.part().equals(TablePart.WHOLE)) {
+      throw new IllegalArgumentException(
+          "workers must be sent Scan.asStored, not a scan of a part");
+    }
     return PlanProto.TableScan.newBuilder()
         .setTable(scan.table())
         .addAllColumns(terms.columns(scan.columns()))

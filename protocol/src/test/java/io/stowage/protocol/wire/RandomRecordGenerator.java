@@ -5,6 +5,7 @@ import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.ImmutableBytes;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
@@ -76,6 +77,8 @@ final class RandomRecordGenerator {
           case "OptionalInt" -> random.ints(random.nextInt(2), 0, 3).findFirst();
           case "ImmutableBytes" -> ImmutableBytes.copyOf(new byte[] {(byte) random.nextInt()});
           case "DataType" -> pick(List.of(DataType.TEXT, DataType.BYTES, DataType.decimal(20, 3)));
+          // The coordinator resolves parts before it sends a scan.
+          case "TablePart" -> TablePart.WHOLE;
           case "Scheme" -> scheme();
           case "Partitioned" -> type == TablePartitioning.Partitioned.class ? spread() : null;
           default -> null;

@@ -1,0 +1,146 @@
+package io.stowage.model.table;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/**
+ * Some columns of a table, stored a second time under another partitioning and order. It is derived
+ * data: it may lag behind INSERTs, and it may leave out keys that are too frequent for one
+ * partition. {@link TablePart} says how the table's rows are then divided.
+ *
+ * @param fields the positions in the table of the fields that it stores, in the order of its files
+ * @param layout in terms of its own fields, not the table's
+ * @param version changes with its rows; never reused
+ * @param statistics of its own files and fields
+ * @param omittedKeys values of its first partition key, perhaps NULL, whose rows it does not store
+ * @param remainderRows the rows of the table's files that it does not cover, in the data version of
+ *     the {@link Table} that lists it
+ * @param remainderFiles the number of those files
+ * @param automatic whether the system chose it, and so may drop it
+ */
+public record SecondLayout(
+    String name,
+    List<Integer> fields,
+    Layout layout,
+    long version,
+    TableStatistics statistics,
+    List<Value> omittedKeys,
+    long remainderRows,
+    int remainderFiles,
+    boolean automatic) {
+  /** A key is omitted if it alone has the rows of this many average slices. */
+  private static final int HOT_KEY_SLICES = 2;
+
+  public SecondLayout {
+    fields = List.copyOf(fields);
+    omittedKeys = List.copyOf(omittedKeys);
+  }
+
+  /**
+   * The values of a single partition key that would overload their slice. At 600 slices these are
+   * the values, NULL included, that have more than a third of a percent of the rows.
+   */
+  public static List<Value> keysToOmit(FieldStatistics key, long rows, int slices) {
+    double tooMany = Math.max(1, (double) HOT_KEY_SLICES * rows / slices);
+    return Stream.concat(
+            Stream.of(new FieldStatistics.HeavyValue(Value.NULL, key.nulls())),
+            key.heavy().stream())
+        .filter(heavy -> heavy.rows() > tooMany)
+        .map(FieldStatistics.HeavyValue::value)
+        .distinct()
+        .toList();
+  }
+
+  /** The name under which a layout's files are written and read. No table has a dot in its name. */
+  public static String storedName(String table, String layout) {
+    return table + "." + layout;
+  }
+
+  /** Whether the table has files that it does not cover. */
+  public boolean lags() {
+    return remainderFiles > 0;
+  }
+
+  /** Its layout in terms of the table's fields. */
+  public Layout layoutInTable() {
+    TablePartitioning partitioning =
+        layout.partitioning() instanceof TablePartitioning.Partitioned own
+            ? new TablePartitioning.Partitioned(
+                own.scheme(), own.keys().stream().map(fields::get).toList(), own.slices())
+            : layout.partitioning();
+    return new Layout(
+        partitioning,
+        layout.order().stream()
+            .map(key -> new SortField(fields.get(key.field()), key.direction()))
+            .toList());
+  }
+
+  /** The position in the table of its first partition key. It must be partitioned. */
+  public int firstKeyField() {
+    return fields.get(((TablePartitioning.Partitioned) layout.partitioning()).keys().getFirst());
+  }
+
+  /** The condition on its first partition key that selects the rows which it omits. */
+  public Expr omits(Column key) {
+    List<Expr> tests = new ArrayList<>();
+    if (omittedKeys.contains(Value.NULL)) {
+      tests.add(FunctionCall.predicate(ScalarFunction.IS_NULL, key));
+    }
+    isHotValue(key).ifPresent(tests::add);
+    return anyOf(tests);
+  }
+
+  /** The condition on its first partition key that selects the rows which it stores. */
+  public Expr stores(Column key) {
+    Optional<Expr> isOrdinary =
+        isHotValue(key).map(isHot -> FunctionCall.predicate(ScalarFunction.NOT, isHot));
+    if (omittedKeys.contains(Value.NULL)) {
+      return isOrdinary.orElse(FunctionCall.predicate(ScalarFunction.IS_NOT_NULL, key));
+    }
+    Expr isNull = FunctionCall.predicate(ScalarFunction.IS_NULL, key);
+    return isOrdinary.map(test -> anyOf(List.of(isNull, test))).orElse(Literal.TRUE);
+  }
+
+  /** Its files, described as a table of their own, which is how workers read them. */
+  public Table asTable(Table table) {
+    return new Table(
+        storedName(table.name(), name),
+        fields.stream().map(table.fields()::get).toList(),
+        layout,
+        version,
+        version,
+        List.of(),
+        statistics);
+  }
+
+  /** A test for the omitted keys other than NULL. It is NULL, and so fails, for a NULL key. */
+  private Optional<Expr> isHotValue(Column key) {
+    List<Expr> arguments = new ArrayList<>(List.of(key));
+    omittedKeys.stream()
+        .filter(value -> !value.equals(Value.NULL))
+        .forEach(value -> arguments.add(new Literal(value, key.type())));
+    return arguments.size() == 1
+        ? Optional.empty()
+        : Optional.of(new FunctionCall(ScalarFunction.IN, arguments, DataType.BOOLEAN));
+  }
+
+  private static Expr anyOf(List<Expr> tests) {
+    return switch (tests.size()) {
+      case 0 -> Literal.FALSE;
+      case 1 -> tests.getFirst();
+      default -> new FunctionCall(ScalarFunction.OR, tests, DataType.BOOLEAN);
+    };
+  }
+}

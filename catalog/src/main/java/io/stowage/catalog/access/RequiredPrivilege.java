@@ -21,7 +21,14 @@ public record RequiredPrivilege(String table, Right right) {
         switch (change) {
           case TableChange.Create _ -> Right.NONE;
           case TableChange.Append _ -> Right.INSERT;
-          case TableChange.Replace _, TableChange.Rewrite _, TableChange.Drop _ -> Right.OWNERSHIP;
+          case TableChange.Replace _,
+              TableChange.Rewrite _,
+              TableChange.Drop _,
+              TableChange.Compact _,
+              TableChange.BuildLayout _,
+              TableChange.ExtendLayout _,
+              TableChange.DropLayout _ ->
+              Right.OWNERSHIP;
         });
   }
 }

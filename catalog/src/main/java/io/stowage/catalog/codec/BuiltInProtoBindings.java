@@ -7,13 +7,16 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.wire.LayoutMessageCodec;
 import io.stowage.protocol.wire.ModelProto;
 import io.stowage.protocol.wire.TableMessageCodec;
+import io.stowage.protocol.wire.ValueMessageCodec;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,6 +60,12 @@ final class BuiltInProtoBindings {
         ModelProto.FieldStatistics.class,
         TableMessageCodec::encode,
         TableMessageCodec::decode);
+    add(
+        SecondLayout.class,
+        ModelProto.SecondLayout.class,
+        TableMessageCodec::encode,
+        TableMessageCodec::decode);
+    add(Value.class, ModelProto.Value.class, ValueMessageCodec::encode, ValueMessageCodec::decode);
     add(
         Layout.class,
         ModelProto.Layout.class,

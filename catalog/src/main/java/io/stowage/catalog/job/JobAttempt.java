@@ -17,9 +17,15 @@ public record JobAttempt(
     int turn,
     long begunAt,
     Optional<String> target,
-    List<PinnedInput> inputs) {
+    List<PinnedInput> inputs,
+    JobPurpose purpose) {
   public JobAttempt {
     inputs = List.copyOf(inputs);
+  }
+
+  /** Whether it has pinned the table that it writes. */
+  public boolean readsTarget() {
+    return inputs.stream().anyMatch(input -> target.equals(Optional.of(input.table())));
   }
 
   /** One version of a table. */

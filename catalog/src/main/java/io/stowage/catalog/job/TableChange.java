@@ -5,9 +5,12 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.Value;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 
 /**
  * The change that a commit makes to the attempt's target table. The catalog assigns the new
@@ -29,18 +32,28 @@ public sealed interface TableChange {
           new Append(old.layoutVersion(), old.layout(), old.uniqueKeys(), old.statistics(), files);
       case Rewrite old ->
           new Rewrite(old.layoutVersion(), old.dataVersion(), old.layout(), old.kept(), files);
-      case Drop drop -> drop;
+      case Compact old -> new Compact(old.secondLayout(), old.replaced(), files);
+      case BuildLayout old ->
+          new BuildLayout(
+              old.name(),
+              old.replaces(),
+              old.fields(),
+              old.omittedKeys(),
+              old.automatic(),
+              old.contents().withFiles(files));
+      case ExtendLayout old -> new ExtendLayout(old.name(), (Append) old.rows().withFiles(files));
+      case Drop _, DropLayout _ -> this;
     };
   }
 
-  /** The layout that the target has after the change, or empty if it is dropped. */
+  /** The layout that the change gives to its target, or adds rows to the target in. */
   default Optional<Layout> targetLayout() {
     return switch (this) {
       case Create(TableContents contents) -> Optional.of(contents.layout());
       case Replace(TableContents contents) -> Optional.of(contents.layout());
       case Append append -> Optional.of(append.layout());
       case Rewrite rewrite -> Optional.of(rewrite.layout());
-      case Drop _ -> Optional.empty();
+      case Drop _, Compact _, BuildLayout _, ExtendLayout _, DropLayout _ -> Optional.empty();
     };
   }
 
@@ -111,6 +124,62 @@ public sealed interface TableChange {
 
   /** Drops the target, which must exist. */
   record Drop() implements TableChange {
+    @Override
+    public List<DataFile> files() {
+      return List.of();
+    }
+  }
+
+  /**
+   * Replaces some files by others with the same rows. No version that a plan can rely on changes,
+   * and INSERTs may have been published meanwhile. The attempt must have pinned the target.
+   *
+   * @param secondLayout the layout whose files these are, or empty for the table's own
+   * @param replaced files that each second layout of the table covers either all or none of
+   */
+  record Compact(Optional<String> secondLayout, List<FileId> replaced, List<DataFile> files)
+      implements TableChange {
+    /** The part of the table whose files are replaced. */
+    public TablePart part() {
+      return secondLayout.<TablePart>map(TablePart.InLayout::new).orElse(TablePart.WHOLE);
+    }
+  }
+
+  /**
+   * Stores a second layout that covers all files of the target as the attempt pinned it.
+   *
+   * @param replaces the version of the layout that has this name, or empty if there must be none
+   * @param fields as in {@link SecondLayout}, as are {@code omittedKeys} and {@code automatic}
+   * @param contents the layout's files, described as a table of their own
+   */
+  record BuildLayout(
+      String name,
+      OptionalLong replaces,
+      List<Integer> fields,
+      List<Value> omittedKeys,
+      boolean automatic,
+      TableContents contents)
+      implements TableChange {
+    @Override
+    public List<DataFile> files() {
+      return contents.files();
+    }
+  }
+
+  /**
+   * Adds to a second layout the rows of the remainder that it had when the attempt pinned it.
+   *
+   * @param rows the new files. Their layout version is the version of the second layout.
+   */
+  record ExtendLayout(String name, Append rows) implements TableChange {
+    @Override
+    public List<DataFile> files() {
+      return rows.files();
+    }
+  }
+
+  /** Drops a second layout of the target, which must have it. */
+  record DropLayout(String name) implements TableChange {
     @Override
     public List<DataFile> files() {
       return List.of();

@@ -12,7 +12,8 @@ public sealed interface BeginReply {
   /**
    * The assumptions hold, and the inputs are pinned until the attempt ends.
    *
-   * @param inputs by table name. Holders include workers that do not serve just now.
+   * @param inputs by table name, each with the second layouts that the assumptions name. Holders
+   *     include workers that do not serve just now.
    * @param target as it is now, if it exists
    * @param topologyVersion a cached topology older than this should be read again
    * @param maxTempBytes the limit of the job's user

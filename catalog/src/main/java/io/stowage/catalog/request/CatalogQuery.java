@@ -12,6 +12,7 @@ import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.layout.Layout;
@@ -28,7 +29,10 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
   /** The most rows that one page of a listing has, whatever limit was asked for. */
   int MAX_PAGE = 1000;
 
-  /** Tables for planning, without their files. Rejected unless the user has all that is needed. */
+  /**
+   * Tables for planning, without their files, and with only those second layouts that can be read.
+   * Rejected unless the user has all that is needed.
+   */
   record ReadTables(UserIdentity user, List<RequiredPrivilege> needs)
       implements CatalogQuery<ReadTablesReply> {}
 
@@ -55,6 +59,13 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
 
   /** The partitions that have files, and the last one. None if there is no such table. */
   record ListPartitions(String table) implements CatalogQuery<List<PartitionSummary>> {}
+
+  /**
+   * The second layouts of one table, or of all tables, whether or not they can be read. They are in
+   * the order of their tables' names, and then of their own. It needs cluster version 3.
+   */
+  record ListSecondLayouts(Optional<String> table)
+      implements CatalogQuery<List<SecondLayoutSummary>> {}
 
   /** Finds a job that is unfinished or still in the history. */
   record ReadJob(long id) implements CatalogQuery<Optional<JobRecord>> {}

@@ -10,6 +10,7 @@ import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
 import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
@@ -63,7 +64,7 @@ public final class CatalogState {
   private final GarbageHintLog garbageHints;
 
   private volatile CatalogOriginState originState;
-  private @Nullable ReplicaRepairFinder survey;
+  private @Nullable ReplicaRepairFinder repairFinder;
 
   public CatalogState() {
     this(CatalogImage.EMPTY);
@@ -154,7 +155,11 @@ public final class CatalogState {
       case NodeCommand.ReportInventory inventory -> admit(inventory, now);
       case NodeCommand.DeclareWorkerDead dead -> nodes.declareDead(dead, now);
       case NodeCommand.Drain drain -> nodes.drain(drain, now);
-      case NodeCommand.Rebalance rebalance -> nodes.rebalance(rebalance, now);
+      case NodeCommand.Rebalance rebalance -> {
+        long version = nodes.rebalance(rebalance, now);
+        replicas.emptyLostLayouts();
+        yield version;
+      }
       case NodeCommand.RegisterCoordinator register -> {
         originState = originState.founded(new CatalogOrigin(now, register.token()));
         yield nodes.register(register);
@@ -176,11 +181,12 @@ public final class CatalogState {
   private synchronized Supplier<?> prepare(CatalogQuery<?> query) {
     return switch (query) {
       case CatalogQuery.ReadTables(UserIdentity user, List<RequiredPrivilege> needs) ->
-          ready(tablesFor(user, needs));
+          tablesFor(user, needs);
       case CatalogQuery.ReadManifest(String name) -> manifest(name);
       case CatalogQuery.ListManifests(String after) -> manifests(after);
       case CatalogQuery.ListTables(String after, int limit) -> summaries(after, limit);
       case CatalogQuery.ListPartitions(String name) -> partitions(name);
+      case CatalogQuery.ListSecondLayouts(Optional<String> table) -> secondLayouts(table);
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout) -> alike(layout);
       case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);
@@ -203,15 +209,25 @@ public final class CatalogState {
     };
   }
 
-  private ReadTablesReply tablesFor(UserIdentity user, List<RequiredPrivilege> needs) {
+  private Supplier<ReadTablesReply> tablesFor(UserIdentity user, List<RequiredPrivilege> needs) {
     accessControl.require(user, needs);
-    return new ReadTablesReply(
-        needs.stream()
-            .map(RequiredPrivilege::table)
-            .distinct()
-            .flatMap(name -> tables.table(name).stream())
-            .toList(),
-        nodes.version());
+    List<TableVersionSet> found =
+        needs.stream().map(RequiredPrivilege::table).distinct().map(tables::versionsOf).toList();
+    ClusterTopology topology = nodes.topology();
+    return () ->
+        new ReadTablesReply(
+            found.stream().flatMap(table -> table.forPlanning(topology).stream()).toList(),
+            topology.version());
+  }
+
+  private Supplier<List<SecondLayoutSummary>> secondLayouts(Optional<String> table) {
+    List<TableVersionSet> found =
+        table.map(name -> List.of(tables.versionsOf(name))).orElseGet(tables::withSecondLayouts);
+    ClusterTopology topology = nodes.topology();
+    return () ->
+        found.stream()
+            .flatMap(each -> TableSummaryBuilder.secondLayouts(each, topology).stream())
+            .toList();
   }
 
   private Supplier<Optional<TableManifest>> manifest(String name) {
@@ -226,7 +242,7 @@ public final class CatalogState {
       for (int files = 0; page.size() < candidates.size() && files < FILES_PER_PAGE; ) {
         TableVersionSet next = candidates.get(page.size());
         page.add(next.manifest(next.current().orElseThrow()));
-        files += page.getLast().files().size();
+        files += (int) page.getLast().allFiles().count();
       }
       return page;
     };
@@ -284,10 +300,10 @@ public final class CatalogState {
   }
 
   private Supplier<ReplicaRepairList> repairs(int limit) {
-    if (survey == null || survey.topologyVersion() != nodes.version()) {
-      survey = new ReplicaRepairFinder(nodes.topology());
+    if (repairFinder == null || repairFinder.topologyVersion() != nodes.version()) {
+      repairFinder = new ReplicaRepairFinder(nodes.topology());
     }
-    ReplicaRepairFinder current = survey;
+    ReplicaRepairFinder current = repairFinder;
     List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
     BiPredicate<WorkerId, FileId> barred = replicas.barred();
     long asOf = sequence.last();

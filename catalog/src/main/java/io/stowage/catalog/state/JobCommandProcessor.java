@@ -8,6 +8,7 @@ import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobFailure;
 import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobOutcome;
+import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
@@ -19,6 +20,7 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.time.CatalogTime;
@@ -30,6 +32,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.table.WorkerId;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
@@ -190,7 +193,7 @@ final class JobCommandProcessor {
       return new BeginReply.Superseded(job);
     }
     if (live.isPresent() && live.get().turn() == command.turn()) {
-      return begun(job, live.get());
+      return begun(job, live.get(), command.readWriteSet());
     }
     var _ = accessControl.requireUser(job.submission().principal());
     JobReadWriteSet readWriteSet = command.readWriteSet();
@@ -225,20 +228,23 @@ final class JobCommandProcessor {
             command.turn(),
             now.millis(),
             readWriteSet.target(),
-            inputs);
+            inputs,
+            readWriteSet.purpose());
     open(attempt);
     live.ifPresent(this::close);
     jobStore.update(job.running(attempt));
-    return begun(job, attempt);
+    return begun(job, attempt, readWriteSet);
   }
 
-  private BeginReply begun(JobRecord job, JobAttempt attempt) {
+  private BeginReply begun(JobRecord job, JobAttempt attempt, JobReadWriteSet readWriteSet) {
     Map<String, TableManifest> inputs = new TreeMap<>();
-    attempt
-        .inputs()
-        .forEach(
-            input ->
-                inputs.put(input.table(), tables.manifest(input.table(), input.dataVersion())));
+    for (JobAttempt.PinnedInput input : attempt.inputs()) {
+      String table = input.table();
+      inputs.put(
+          table,
+          tables.pinnedManifest(
+              table, attempt.number(), layout -> readWriteSet.readsLayout(table, layout)));
+    }
     return new BeginReply.Begun(
         attempt.number(),
         inputs,
@@ -268,7 +274,7 @@ final class JobCommandProcessor {
     }
     String target = attempt.target().get();
     Optional<String> conflict =
-        TableChangeApplier.conflict(command.change(), tables.table(target), attempt);
+        new CommitConflictDetector(tables, attempt).conflict(command.change());
     if (conflict.isPresent()) {
       return new CommitReply.Conflict(conflict.get());
     }
@@ -277,14 +283,13 @@ final class JobCommandProcessor {
           "the right to change table \"%s\" was lost".formatted(target));
     }
     quotas.requireRoom(job.submission().user(), target, command.change());
-    Optional<JobRecord> olderJob =
+    Optional<JobRecord> awaited =
         jobStore.unfinished().stream()
-            .takeWhile(other -> other.id() < job.id())
-            .filter(other -> isRetrying(other, target))
+            .filter(other -> mustWaitFor(other, job, attempt))
             .findFirst();
-    // The older job may be a suspect that waits for this one to end.
-    if (olderJob.isPresent() && !job.crashHistory().isolated()) {
-      return new CommitReply.Deferred(olderJob.get().id());
+    // The awaited job may be a suspect that waits for this one to end.
+    if (awaited.isPresent() && !job.crashHistory().isolated()) {
+      return new CommitReply.Deferred(awaited.get().id());
     }
     TableChange change =
         command
@@ -293,32 +298,42 @@ final class JobCommandProcessor {
                 command.change().files().stream()
                     .map(file -> withValidReceipts(file, command))
                     .toList());
+    long required = requiredMachines(change);
     List<FileId> unsafe =
         change.files().stream()
-            .filter(file -> machines(file) < Copyset.SAFE_COPIES)
+            .filter(file -> machines(file.holders()) < required)
             .map(DataFile::id)
             .toList();
     if (!unsafe.isEmpty()) {
       return new CommitReply.TooFewReplicas(unsafe);
     }
     Optional<TableManifest> next =
-        TableChangeApplier.next(
-            target, () -> tables.manifest(target).orElseThrow(), change, sequence.last() + 1);
-    sequence.next();
+        TableChangeApplier.next(tables, attempt, change, sequence.last() + 1);
+    long version = sequence.next();
     nodes.fixPlacement();
     accessControl.recordChange(job.submission().user(), target, command.change());
-    next.ifPresentOrElse(
-        manifest -> tables.publish(manifest.table(), attempt.number(), manifest.files()),
-        () -> tables.drop(target));
+    next.ifPresentOrElse(manifest -> tables.publish(manifest, version), () -> tables.drop(target));
     return new CommitReply.Published(
         end(job, JobState.DONE, Optional.empty(), command.metrics(), now));
   }
 
-  private static boolean isRetrying(JobRecord job, String target) {
-    return job.liveAttempt()
-        .filter(attempt -> attempt.turn() > 0)
-        .flatMap(JobAttempt::target)
-        .filter(target::equals)
+  /**
+   * Whether a commit is deferred for another job that writes the same table. A compaction waits for
+   * any job that it could force to start again. Every job waits for an older, ordinary job that has
+   * had to start again already.
+   */
+  private static boolean mustWaitFor(JobRecord other, JobRecord job, JobAttempt attempt) {
+    return other
+        .liveAttempt()
+        .filter(rival -> rival.target().equals(attempt.target()))
+        .filter(
+            rival ->
+                (attempt.purpose() == JobPurpose.COMPACTION
+                        && rival.purpose() != JobPurpose.COMPACTION
+                        && rival.readsTarget())
+                    || (other.id() < job.id()
+                        && rival.turn() > 0
+                        && rival.purpose() == JobPurpose.ORDINARY))
         .isPresent();
   }
 
@@ -338,11 +353,20 @@ final class JobCommandProcessor {
             || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
   }
 
-  private long machines(DataFile file) {
-    return file.holders().stream()
-        .map(holder -> nodes.worker(holder).spec().machine())
-        .distinct()
-        .count();
+  /** A compaction must not leave a table's rows on fewer machines than they were on before. */
+  private long requiredMachines(TableChange change) {
+    long before =
+        change instanceof TableChange.Compact compact && compact.secondLayout().isEmpty()
+            ? compact.replaced().stream()
+                .mapToLong(file -> machines(tables.holders(file).orElseThrow()))
+                .max()
+                .orElse(0)
+            : 0;
+    return Math.clamp(before, Copyset.SAFE_COPIES, Copyset.COPIES);
+  }
+
+  private long machines(List<WorkerId> holders) {
+    return holders.stream().map(holder -> nodes.worker(holder).spec().machine()).distinct().count();
   }
 
   private JobRecord finish(JobCommand.Finish command, CatalogTime now) {
@@ -435,7 +459,7 @@ final class JobCommandProcessor {
 
   private void open(JobAttempt attempt) {
     liveAttempts.put(attempt.number(), attempt);
-    attempt.inputs().forEach(input -> tables.pin(input.dataVersion()));
+    attempt.inputs().forEach(input -> tables.pin(input.table(), attempt.number()));
   }
 
   private void close(JobAttempt attempt) {
@@ -443,6 +467,6 @@ final class JobCommandProcessor {
     if (attempt.target().isPresent() && !tables.hasFilesOf(attempt.number())) {
       garbageHints.add(attempt.number());
     }
-    attempt.inputs().forEach(input -> tables.unpin(input.table(), input.dataVersion()));
+    attempt.inputs().forEach(input -> tables.unpin(input.table(), attempt.number()));
   }
 }

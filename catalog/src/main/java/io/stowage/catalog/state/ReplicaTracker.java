@@ -22,7 +22,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -82,7 +81,7 @@ final class ReplicaTracker {
     return switch (command) {
       case ReplicaCommand.AddReplicas(List<ReplicaReport> copies) -> add(validReports(copies));
       case ReplicaCommand.DropDamagedReplicas(List<ReplicaReport> copies) ->
-          validReports(copies).mapToInt(each -> drop(each, this::anyServes)).sum();
+          dropDamaged(validReports(copies));
       case ReplicaCommand.DropSurplusReplicas(List<ReplicaReport> copies) ->
           validReports(copies)
               .filter(each -> revokedOn(each.worker()).size() < MAX_REVOKED)
@@ -105,8 +104,11 @@ final class ReplicaTracker {
     revokedOn(worker).keySet().retainAll(present);
     present.removeIf(revokedOn(worker)::containsKey);
     tables.changeHolders(present, (_, holders) -> with(List.of(worker), holders));
-    tables.changeHolders(
-        tables.missingFrom(worker, present), (_, holders) -> without(worker, holders));
+    List<FileId> missing = tables.missingFrom(worker, present);
+    tables.changeHolders(missing, (_, holders) -> without(worker, holders));
+    if (missing.stream().anyMatch(tables::isInSecondLayout)) {
+      emptyLostLayouts();
+    }
   }
 
   GarbageFileList garbage(WorkerId worker, List<FileId> files, List<Long> suspects) {
@@ -198,13 +200,13 @@ final class ReplicaTracker {
     return holders.isPresent() && !holders.get().contains(worker);
   }
 
-  private int drop(ReplicaReport replicaReport, Predicate<List<WorkerId>> suffice) {
+  private int drop(ReplicaReport replicaReport, BiPredicate<FileId, List<WorkerId>> suffice) {
     List<FileId> dropped =
         tables.changeHolders(
             replicaReport.files(),
-            (_, holders) -> {
+            (file, holders) -> {
               List<WorkerId> others = without(replicaReport.worker(), holders);
-              return suffice.test(others) ? others : holders;
+              return suffice.test(file, others) ? others : holders;
             });
     if (!dropped.isEmpty()) {
       long at = sequence.next();
@@ -213,22 +215,41 @@ final class ReplicaTracker {
     return dropped.size();
   }
 
-  /**
-   * A damaged replica is kept unless another holder serves. An absent holder may never return, and
-   * a replica that was unreadable once may be readable later.
-   */
-  private boolean anyServes(List<WorkerId> holders) {
-    return holders.stream().anyMatch(nodes.topology()::serves);
+  private int dropDamaged(Stream<ReplicaReport> reports) {
+    int dropped = reports.mapToInt(report -> drop(report, this::canDoWithoutDamaged)).sum();
+    if (dropped > 0) {
+      emptyLostLayouts();
+    }
+    return dropped;
   }
 
-  private boolean isFullSet(List<WorkerId> holders) {
+  /**
+   * A damaged replica of a table's file is kept unless another holder serves. An absent holder may
+   * never return, and a replica that was unreadable once may be readable later. A second layout can
+   * simply be built again.
+   */
+  private boolean canDoWithoutDamaged(FileId file, List<WorkerId> others) {
+    return others.stream().anyMatch(nodes.topology()::serves) || tables.isInSecondLayout(file);
+  }
+
+  /** Empties the second layouts that have a file on no worker that serves or is waited for. */
+  void emptyLostLayouts() {
+    ClusterTopology topology = nodes.topology();
+    Set<WorkerId> placed = topology.placement().members();
+    tables.emptyLostLayouts(
+        worker -> topology.serves(worker) || placed.contains(worker), sequence::next);
+  }
+
+  private boolean isFullSet(FileId file, List<WorkerId> holders) {
     ClusterTopology topology = nodes.topology();
     int width =
         topology.placement().homes().stream()
             .findFirst()
             .map(home -> home.members().size())
             .orElse(Copyset.COPIES);
-    return topology.liveMachines(holders).size() >= Math.max(Copyset.SAFE_COPIES, width);
+    int wanted =
+        tables.isInSecondLayout(file) ? Copyset.SAFE_COPIES : Math.max(Copyset.SAFE_COPIES, width);
+    return topology.liveMachines(holders).size() >= wanted;
   }
 
   private int confirmDiscarded(ReplicaReport replicaReport) {

@@ -44,7 +44,7 @@ record UserQuotaChecker(
 
   /**
    * Throws if a change would take the table's owner beyond the limit. One that adds no rows, or
-   * makes the table no larger, is always allowed.
+   * makes the table no larger, is always allowed, and so is the refresh of a second layout.
    */
   void requireRoom(String writer, String table, TableChange change) {
     String name = tables.table(table).isPresent() ? accessControl.ownerOf(table) : writer;
@@ -57,7 +57,14 @@ record UserQuotaChecker(
         switch (change) {
           case TableChange.Create _, TableChange.Append _ -> written;
           case TableChange.Replace _ -> written - tables.bytes(table);
-          case TableChange.Rewrite _, TableChange.Drop _ -> 0;
+          case TableChange.BuildLayout build ->
+              build.automatic() || build.replaces().isPresent() ? 0 : written;
+          case TableChange.Rewrite _,
+              TableChange.Drop _,
+              TableChange.Compact _,
+              TableChange.ExtendLayout _,
+              TableChange.DropLayout _ ->
+              0;
         };
     if (growth > 0 && growth > limit - accessControl.ownedBy(name).mapToLong(tables::bytes).sum()) {
       throw new StowageException(

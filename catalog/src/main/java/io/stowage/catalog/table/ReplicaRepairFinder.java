@@ -4,10 +4,13 @@ import com.google.common.collect.MapMaker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReplicaRepairList;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -50,6 +53,13 @@ public final class ReplicaRepairFinder {
     }
   }
 
+  /**
+   * The files of a table, or of one of its second layouts.
+   *
+   * @param derived whether they could be built again from the table, so that two replicas suffice
+   */
+  private record FilesToKeep(String table, StoredFileSet files, Layout layout, boolean derived) {}
+
   private final ClusterTopology topology;
   private final Set<WorkerId> placed;
   private final Map<WorkerId, Copyset> homesOfWorkers;
@@ -75,7 +85,7 @@ public final class ReplicaRepairFinder {
    */
   public List<ReplicaRepairList.FileRepair> find(
       List<TableVersionSet> versionSets, int limit, BiPredicate<WorkerId, FileId> barred) {
-    record Ranked(TableVersionSet lineage, Urgency urgency) {}
+    record Ranked(TableVersionSet versionSet, Urgency urgency) {}
     if (needs.size() > MOST_NEEDS) {
       needs.clear();
     }
@@ -101,7 +111,7 @@ public final class ReplicaRepairFinder {
           && (limit == 0 || Urgency.of(found.getLast()).compareTo(next.urgency()) <= 0)) {
         break;
       }
-      repairs(next.lineage()).stream()
+      repairs(next.versionSet()).stream()
           .flatMap(repair -> without(barred, repair).stream())
           .forEach(found::add);
       found.sort(Comparator.comparing(Urgency::of));
@@ -135,35 +145,57 @@ public final class ReplicaRepairFinder {
     List<ReplicaRepairList.FileRepair> repairs = new ArrayList<>();
     List<TableVersion> newer = new ArrayList<>();
     for (TableVersion version : versionSet.versions()) {
-      version
-          .members()
-          .forEach(
-              (attempt, positions) -> {
-                AttemptFileGroup group = versionSet.group(attempt);
-                positions.stream()
-                    .filter(i -> newer.stream().noneMatch(other -> other.has(attempt, i)))
-                    .forEach(
-                        i -> {
-                          Optional<List<WorkerId>> home =
-                              home(version.table().layout().partitioning(), group, i);
-                          RepairNeed need =
-                              needs.computeIfAbsent(
-                                  List.of(group.holders(i), home),
-                                  _ -> need(group.holders(i), home));
-                          if (need.any()) {
-                            repairs.add(
-                                new ReplicaRepairList.FileRepair(
-                                    version.table().name(),
-                                    group.file(i).heldBy(need.sources()),
-                                    need.copies(),
-                                    need.targets(),
-                                    need.surplus()));
-                          }
-                        });
-              });
+      for (FilesToKeep kept : filesToKeep(version)) {
+        kept.files()
+            .<Optional<ReplicaRepairList.FileRepair>>map(
+                versionSet::group,
+                (group, index) ->
+                    newer.stream().anyMatch(other -> other.has(group.attempt, index))
+                        ? Optional.empty()
+                        : repair(kept, group, index))
+            .forEach(repair -> repair.ifPresent(repairs::add));
+      }
       newer.add(version);
     }
     return repairs;
+  }
+
+  private static List<FilesToKeep> filesToKeep(TableVersion version) {
+    Table table = version.table();
+    List<FilesToKeep> all = new ArrayList<>();
+    all.add(new FilesToKeep(table.name(), version.files(), table.layout(), false));
+    for (SecondLayout layout : table.secondLayouts()) {
+      all.add(
+          new FilesToKeep(table.name(), version.filesOf(layout).files(), layout.layout(), true));
+    }
+    return all;
+  }
+
+  private Optional<ReplicaRepairList.FileRepair> repair(
+      FilesToKeep kept, AttemptFileGroup group, int index) {
+    List<WorkerId> holders = group.holders(index);
+    Optional<List<WorkerId>> home = home(kept.layout().partitioning(), group, index);
+    RepairNeed need =
+        needs.computeIfAbsent(
+            List.of(holders, home, kept.derived()),
+            _ -> {
+              List<WorkerId> copyset = home.orElseGet(() -> homeAround(holders));
+              return need(holders, kept.derived() ? firstTwoThatServe(copyset) : copyset);
+            });
+    return need.any()
+        ? Optional.of(
+            new ReplicaRepairList.FileRepair(
+                kept.table(),
+                group.file(index).heldBy(need.sources()),
+                need.copies(),
+                need.targets(),
+                need.surplus()))
+        : Optional.empty();
+  }
+
+  /** These are the members of a copyset that tasks are sent to. */
+  private List<WorkerId> firstTwoThatServe(List<WorkerId> copyset) {
+    return copyset.stream().filter(topology::serves).limit(Copyset.SAFE_COPIES).toList();
   }
 
   /** Returns the workers that should hold the file, or empty if it may be anywhere. */
@@ -180,8 +212,7 @@ public final class ReplicaRepairFinder {
     };
   }
 
-  private RepairNeed need(List<WorkerId> holders, Optional<List<WorkerId>> fixedHome) {
-    List<WorkerId> home = fixedHome.orElseGet(() -> homeAround(holders));
+  private RepairNeed need(List<WorkerId> holders, List<WorkerId> home) {
     List<WorkerId> sources = holders.stream().filter(topology::serves).toList();
     List<WorkerId> targets =
         new ArrayList<>(

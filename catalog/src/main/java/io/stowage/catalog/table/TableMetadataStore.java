@@ -1,14 +1,16 @@
 package io.stowage.catalog.table;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Maps;
 import com.google.common.collect.Multiset;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,12 +19,15 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Stores the tables, the pins on their versions, and the holders of their files. A file is
@@ -65,62 +70,116 @@ public final class TableMetadataStore {
     return versionsOf(name).current().map(versionsOf(name)::manifest);
   }
 
-  /** The size of one copy of a table's files; 0 if there is no such table. */
+  /**
+   * The size of one replica of a table's files, and of the second layouts that its users have
+   * added. It is 0 if there is no such table.
+   */
   public long bytes(String name) {
+    return table(name).isEmpty() ? 0 : sizes.computeIfAbsent(name, this::countBytes);
+  }
+
+  private long countBytes(String name) {
     TableVersionSet versionSet = versionsOf(name);
-    return versionSet
-        .current()
-        .map(
-            version ->
-                sizes.computeIfAbsent(
-                    name, _ -> versionSet.files(version).mapToLong(DataFile::size).sum()))
-        .orElse(0L);
+    TableVersion version = versionSet.current().orElseThrow();
+    Stream<StoredFileSet> layouts =
+        version.table().secondLayouts().stream()
+            .filter(layout -> !layout.automatic())
+            .map(layout -> version.filesOf(layout).files());
+    return Stream.concat(Stream.of(version.files()), layouts)
+        .flatMap(versionSet::files)
+        .mapToLong(DataFile::size)
+        .sum();
   }
 
-  /** Returns the manifest of a version that is current or pinned. */
-  public TableManifest manifest(String name, long version) {
-    TableVersionSet versionSet = versionsOf(name);
-    return versionSet.manifest(
-        versionSet.versions().stream()
-            .filter(each -> each.number() == version)
-            .findAny()
-            .orElseThrow());
+  /** Returns the version of a table that an attempt has pinned, with all its second layouts. */
+  public TableManifest pinnedManifest(String name, long attempt) {
+    return pinnedManifest(name, attempt, _ -> true);
   }
 
-  public void pin(long version) {
-    pins.add(version);
+  /** Likewise, with only the second layouts whose names are {@code wanted}. */
+  public TableManifest pinnedManifest(String name, long attempt, Predicate<String> wanted) {
+    return versionsOf(name).manifest(versionsOf(name).pinnedBy(attempt), wanted);
   }
 
-  public void unpin(String name, long version) {
-    pins.remove(version);
+  /** Keeps the version that was current when the attempt began, with its second layouts. */
+  public void pin(String name, long attempt) {
+    pins.add(versionsOf(name).pinnedBy(attempt).number());
+  }
+
+  public void unpin(String name, long attempt) {
+    pins.remove(versionsOf(name).pinnedBy(attempt).number());
     store(name, versionsOf(name).pruned(this::isPinned));
   }
 
   /**
-   * Makes a new version current.
+   * Makes a new version current. Each of its files is either in the present version, or was written
+   * by the attempt that is being committed.
    *
-   * @param files some of the present version's, and those that {@code attempt} wrote
+   * @param number a number from the catalog's sequence that nothing else has
    */
-  public void publish(Table table, long attempt, List<DataFile> files) {
+  public void publish(TableManifest manifest, long number) {
+    Table table = manifest.table();
     sizes.remove(table.name());
-    TableVersionSet versionSet = versionsOf(table.name());
-    List<DataFile> written = files.stream().filter(file -> file.id().attempt() == attempt).toList();
-    if (!written.isEmpty()) {
-      versionSet =
-          versionSet.with(
-              List.of(AttemptFileGroup.of(attempt, table.layout().partitioning(), written)));
+    List<AttemptFileGroup> written = new ArrayList<>(newGroups(manifest));
+    for (SecondLayout layout : table.secondLayouts()) {
+      written.addAll(newGroups(manifest.part(new TablePart.InLayout(layout.name()))));
     }
-    SortedMap<Long, BitSet> members = new TreeMap<>();
-    for (DataFile file : files) {
-      members
-          .computeIfAbsent(file.id().attempt(), _ -> new BitSet())
-          .set(versionSet.group(file.id().attempt()).indexOf(file.id()));
+    TableVersionSet versionSet = versionsOf(table.name()).with(written);
+    Function<List<DataFile>, StoredFileSet> asSet =
+        files -> StoredFileSet.of(files.stream().map(DataFile::id), versionSet::group);
+    Map<String, TableVersion.LayoutFileSets> layouts =
+        Maps.transformValues(
+            manifest.layouts(),
+            layout ->
+                new TableVersion.LayoutFileSets(
+                    asSet.apply(layout.files()),
+                    StoredFileSet.of(layout.remainder().stream(), versionSet::group)));
+    TableVersion version = new TableVersion(table, number, asSet.apply(manifest.files()), layouts);
+    store(table.name(), versionSet.succeededBy(Optional.of(version)).pruned(this::isPinned));
+  }
+
+  private List<AttemptFileGroup> newGroups(TableManifest manifest) {
+    List<DataFile> written =
+        manifest.files().stream().filter(file -> !hasFilesOf(file.id().attempt())).toList();
+    return written.isEmpty()
+        ? List.of()
+        : List.of(
+            AttemptFileGroup.of(
+                written.getFirst().id().attempt(),
+                manifest.table().layout().partitioning(),
+                written));
+  }
+
+  /**
+   * Empties each second layout that has lost a file for good, so that the rest of its files are
+   * deleted and a refresh builds it again.
+   *
+   * @param mayServe whether a worker serves, or is still expected to come back
+   * @param sequence gives the new versions their numbers
+   */
+  public void emptyLostLayouts(Predicate<WorkerId> mayServe, LongSupplier sequence) {
+    for (TableVersionSet versionSet : withSecondLayouts()) {
+      TableVersion version = versionSet.current().orElseThrow();
+      for (SecondLayout layout : version.table().secondLayouts()) {
+        if (!versionSet.isHeld(version, layout, mayServe)) {
+          long number = sequence.getAsLong();
+          TableManifest current = manifest(version.table().name()).orElseThrow();
+          publish(SecondLayoutChanges.emptied(current, layout, number), number);
+        }
+      }
     }
-    store(
-        table.name(),
-        versionSet
-            .succeededBy(Optional.of(new TableVersion(table, members)))
-            .pruned(this::isPinned));
+  }
+
+  /** The tables whose current version has second layouts, in the order of their names. */
+  public List<TableVersionSet> withSecondLayouts() {
+    return versionSets.values().stream()
+        .filter(set -> set.current().filter(version -> !version.layouts().isEmpty()).isPresent())
+        .toList();
+  }
+
+  /** Whether a file is live, and belongs to a second layout. */
+  public boolean isInSecondLayout(FileId file) {
+    return tableOf(file).filter(name -> versionsOf(name).isInSecondLayout(file)).isPresent();
   }
 
   public void drop(String name) {

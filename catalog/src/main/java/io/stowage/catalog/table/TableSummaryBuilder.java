@@ -3,9 +3,11 @@ package io.stowage.catalog.table;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.PartitionSummary;
+import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
@@ -13,14 +15,16 @@ import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
-/** Builds the rows of {@code system.tables} and {@code system.partitions}. */
+/**
+ * Builds the rows of {@code system.tables}, {@code system.layouts} and {@code system.partitions}.
+ */
 public final class TableSummaryBuilder {
   private TableSummaryBuilder() {}
 
   public static TableSummary table(
       TableVersionSet versionSet, String owner, ClusterTopology topology) {
     TableVersion version = versionSet.current().orElseThrow();
-    List<DataFile> files = versionSet.files(version).toList();
+    List<DataFile> files = versionSet.files(version.files()).toList();
     int wanted = topology.spares(List.of(), Copyset.COPIES).size();
     Map<List<WorkerId>, Long> bytesByHolders =
         files.stream()
@@ -35,6 +39,34 @@ public final class TableSummaryBuilder {
     }
     return new TableSummary(
         version.table(), owner, files.stream().mapToLong(DataFile::size).sum(), minCopies, pending);
+  }
+
+  public static List<SecondLayoutSummary> secondLayouts(
+      TableVersionSet versionSet, ClusterTopology topology) {
+    return versionSet.current().stream()
+        .flatMap(
+            version ->
+                version.table().secondLayouts().stream()
+                    .map(layout -> secondLayout(versionSet, version, layout, topology)))
+        .toList();
+  }
+
+  private static SecondLayoutSummary secondLayout(
+      TableVersionSet versionSet,
+      TableVersion version,
+      SecondLayout layout,
+      ClusterTopology topology) {
+    StoredFileSet files = version.filesOf(layout).files();
+    return new SecondLayoutSummary(
+        version.table().name(),
+        layout.fields().stream().map(version.table().fields()::get).toList(),
+        layout,
+        versionSet.files(files).mapToLong(DataFile::size).sum(),
+        versionSet
+            .holderLists(files)
+            .mapToInt(holders -> topology.liveMachines(holders).size())
+            .min()
+            .orElse(Copyset.SAFE_COPIES));
   }
 
   public static List<PartitionSummary> partitions(

@@ -1,34 +1,71 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
-import java.util.BitSet;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Objects;
 import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
-/**
- * One version of a table, identified by its data version.
- *
- * @param members for each attempt, the positions in its {@link AttemptFileGroup} of this version's
- *     files. It must not be modified afterwards.
- */
-public record TableVersion(Table table, SortedMap<Long, BitSet> members) {
-  public TableVersion {
-    table =
-        new Table(
-            table.name(),
-            table.fields(),
-            MetadataInterner.layout(table.layout()),
-            table.layoutVersion(),
-            table.dataVersion(),
-            table.uniqueKeys(),
-            table.statistics());
+/** One state of a table, with its own files and those of its second layouts. It is immutable. */
+public final class TableVersion {
+  /**
+   * The files of one second layout.
+   *
+   * @param remainder the table's own files whose rows the layout does not cover
+   */
+  record LayoutFileSets(StoredFileSet files, StoredFileSet remainder) {}
+
+  private final Table table;
+  private final long number;
+  private final StoredFileSet files;
+  private final SortedMap<String, LayoutFileSets> layouts;
+
+  TableVersion(Table table, long number, StoredFileSet files, Map<String, LayoutFileSets> layouts) {
+    this.table = table.with(MetadataInterner.layout(table.layout()));
+    this.number = number;
+    this.files = files;
+    this.layouts = layouts.isEmpty() ? Collections.emptySortedMap() : new TreeMap<>(layouts);
   }
 
-  public long number() {
-    return table.dataVersion();
+  /** The table, with all its second layouts, whether or not they can be read just now. */
+  public Table table() {
+    return table;
+  }
+
+  /**
+   * When it was published, in the catalog's sequence. This is the table's data version, unless a
+   * compaction or a change of a second layout has come since the rows last changed.
+   */
+  long number() {
+    return number;
+  }
+
+  StoredFileSet files() {
+    return files;
+  }
+
+  SortedMap<String, LayoutFileSets> layouts() {
+    return layouts;
+  }
+
+  LayoutFileSets filesOf(SecondLayout layout) {
+    return Objects.requireNonNull(layouts.get(layout.name()));
+  }
+
+  /** The table's own files, and then those of each second layout. */
+  Stream<StoredFileSet> allFiles() {
+    return Stream.concat(Stream.of(files), layouts.values().stream().map(LayoutFileSets::files));
   }
 
   boolean has(long attempt, int index) {
-    BitSet positions = members.get(attempt);
-    return positions != null && index >= 0 && positions.get(index);
+    return files.contains(attempt, index) || hasInSecondLayout(attempt, index);
+  }
+
+  boolean hasInSecondLayout(long attempt, int index) {
+    return !layouts.isEmpty()
+        && layouts.values().stream().anyMatch(layout -> layout.files().contains(attempt, index));
   }
 }

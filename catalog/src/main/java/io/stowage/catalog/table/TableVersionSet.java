@@ -1,8 +1,12 @@
 package io.stowage.catalog.table;
 
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import java.util.BitSet;
@@ -14,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -47,20 +52,80 @@ public final class TableVersionSet {
     return Stream.concat(current.stream(), retired.stream()).toList();
   }
 
-  /** A version's files, oldest first. */
-  public Stream<DataFile> files(TableVersion version) {
-    return version.members().entrySet().stream()
-        .flatMap(members -> members.getValue().stream().mapToObj(group(members.getKey())::file));
+  /** Returns the version that was current when this attempt began. The attempt must pin it. */
+  TableVersion pinnedBy(long attempt) {
+    return versions().stream()
+        .filter(version -> version.number() < attempt)
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** These files, oldest first. */
+  Stream<DataFile> files(StoredFileSet files) {
+    return files.map(this::group, AttemptFileGroup::file);
+  }
+
+  /** The distinct lists of workers that hold these files. */
+  Stream<List<WorkerId>> holderLists(StoredFileSet files) {
+    return files.map(this::group, AttemptFileGroup::holders).distinct();
+  }
+
+  /** The current table, with only those second layouts that a new job could read. */
+  public Optional<Table> forPlanning(ClusterTopology topology) {
+    return current.map(
+        version ->
+            version
+                .table()
+                .withSecondLayouts(
+                    version.table().secondLayouts().stream()
+                        .filter(
+                            layout ->
+                                layout.remainderFiles() < version.table().statistics().files())
+                        .filter(layout -> isHeld(version, layout, topology::serves))
+                        .toList()));
+  }
+
+  /** Whether each file of a second layout has a holder that counts. */
+  boolean isHeld(TableVersion version, SecondLayout layout, Predicate<WorkerId> counts) {
+    return holderLists(version.filesOf(layout).files())
+        .allMatch(holders -> holders.stream().anyMatch(counts));
   }
 
   public TableManifest manifest(TableVersion version) {
+    return manifest(version, _ -> true);
+  }
+
+  /** A version's files, and those of the second layouts whose names are {@code wanted}. */
+  TableManifest manifest(TableVersion version, Predicate<String> wanted) {
+    Table table = version.table();
+    List<SecondLayout> layouts =
+        table.secondLayouts().stream().filter(layout -> wanted.test(layout.name())).toList();
+    Map<String, TableManifest.LayoutFiles> layoutFiles = new HashMap<>();
+    for (SecondLayout layout : layouts) {
+      TableVersion.LayoutFileSets stored = version.filesOf(layout);
+      layoutFiles.put(
+          layout.name(),
+          new TableManifest.LayoutFiles(
+              inPartitionOrder(stored.files(), layout.layout()),
+              stored
+                  .remainder()
+                  .map(this::group, AttemptFileGroup::id)
+                  .collect(Collectors.toSet())));
+    }
+    return new TableManifest(
+        table.withSecondLayouts(layouts),
+        inPartitionOrder(version.files(), table.layout()),
+        layoutFiles);
+  }
+
+  private List<DataFile> inPartitionOrder(StoredFileSet files, Layout layout) {
     Comparator<DataFile> order =
-        version.table().layout().partitioning() instanceof TablePartitioning.Partitioned partitioned
+        layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
             ? Comparator.comparing(
                 file -> file.interval().from().orElse(null),
                 Comparator.nullsFirst(partitioned.scheme().routing()::compare))
             : Comparator.comparingInt(DataFile::partition);
-    return new TableManifest(version.table(), files(version).sorted(order).toList());
+    return files(files).sorted(order).toList();
   }
 
   AttemptFileGroup group(long attempt) {
@@ -90,6 +155,13 @@ public final class TableVersionSet {
         || retired.stream().anyMatch(version -> version.has(attempt, index));
   }
 
+  /** Whether a file of one of this table's attempts belongs to a second layout. */
+  boolean isInSecondLayout(FileId file) {
+    int index = group(file.attempt()).indexOf(file);
+    return versions().stream()
+        .anyMatch(version -> version.hasInSecondLayout(file.attempt(), index));
+  }
+
   /** Retires the current version in favour of the next, if any. */
   TableVersionSet succeededBy(Optional<TableVersion> next) {
     return new TableVersionSet(next, versions(), groups);
@@ -109,10 +181,11 @@ public final class TableVersionSet {
     }
     Map<Long, BitSet> needed = new HashMap<>();
     Stream.concat(current.stream(), kept.stream())
+        .flatMap(TableVersion::allFiles)
         .forEach(
-            version ->
-                version
-                    .members()
+            files ->
+                files
+                    .positions()
                     .forEach(
                         (attempt, positions) ->
                             needed.computeIfAbsent(attempt, _ -> new BitSet()).or(positions)));

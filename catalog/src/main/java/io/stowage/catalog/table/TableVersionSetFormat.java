@@ -1,8 +1,10 @@
 package io.stowage.catalog.table;
 
+import com.google.common.collect.Maps;
 import com.google.protobuf.ByteString;
 import io.stowage.catalog.codec.ImageProto;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.wire.LayoutMessageCodec;
 import io.stowage.protocol.wire.TableMessageCodec;
@@ -13,7 +15,6 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 
@@ -46,22 +47,34 @@ public final class TableVersionSetFormat {
     private static ImageProto.TableVersionSet.TableVersion version(TableVersion version) {
       var message =
           ImageProto.TableVersionSet.TableVersion.newBuilder()
-              .setTable(TableMessageCodec.encode(version.table()));
+              .setTable(TableMessageCodec.encode(version.table()))
+              .putAllMembers(bits(version.files()));
+      if (version.number() != version.table().dataVersion()) {
+        message.setNumber(version.number());
+      }
       version
-          .members()
+          .layouts()
           .forEach(
-              (attempt, bits) ->
-                  message.putMembers(attempt, ByteString.copyFrom(bits.toByteArray())));
+              (name, layout) ->
+                  message
+                      .addLayoutsBuilder()
+                      .setName(name)
+                      .putAllFiles(bits(layout.files()))
+                      .putAllRemainder(bits(layout.remainder())));
       return message.build();
     }
 
+    private static Map<Long, ByteString> bits(StoredFileSet files) {
+      return Maps.transformValues(
+          files.positions(), bits -> ByteString.copyFrom(bits.toByteArray()));
+    }
+
     private ImageProto.TableVersionSet.AttemptFileGroup group(
-        AttemptFileGroup group, ImageProto.TableVersionSet.Builder lineage) {
-      Consumer<Scheme> addScheme =
-          scheme -> lineage.addNewSchemes(LayoutMessageCodec.encode(scheme));
+        AttemptFileGroup group, ImageProto.TableVersionSet.Builder table) {
+      Consumer<Scheme> addScheme = scheme -> table.addNewSchemes(LayoutMessageCodec.encode(scheme));
       Consumer<List<WorkerId>> addHolders =
           holders ->
-              lineage
+              table
                   .addNewHoldersBuilder()
                   .addAllWorkers(holders.stream().map(WorkerId::name).toList());
       var message =
@@ -114,11 +127,24 @@ public final class TableVersionSetFormat {
     }
 
     private static TableVersion version(ImageProto.TableVersionSet.TableVersion message) {
-      SortedMap<Long, BitSet> members = new TreeMap<>();
-      message
-          .getMembersMap()
-          .forEach((attempt, bits) -> members.put(attempt, BitSet.valueOf(bits.toByteArray())));
-      return new TableVersion(TableMessageCodec.decode(message.getTable()), members);
+      Table table = TableMessageCodec.decode(message.getTable());
+      Map<String, TableVersion.LayoutFileSets> layouts = new HashMap<>();
+      for (var layout : message.getLayoutsList()) {
+        layouts.put(
+            layout.getName(),
+            new TableVersion.LayoutFileSets(
+                files(layout.getFilesMap()), files(layout.getRemainderMap())));
+      }
+      return new TableVersion(
+          table,
+          message.hasNumber() ? message.getNumber() : table.dataVersion(),
+          files(message.getMembersMap()),
+          layouts);
+    }
+
+    private static StoredFileSet files(Map<Long, ByteString> bits) {
+      return new StoredFileSet(
+          new TreeMap<>(Maps.transformValues(bits, bytes -> BitSet.valueOf(bytes.toByteArray()))));
     }
 
     private AttemptFileGroup group(ImageProto.TableVersionSet.AttemptFileGroup message) {

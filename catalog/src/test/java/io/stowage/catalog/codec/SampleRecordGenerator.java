@@ -13,6 +13,7 @@ import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.RecordComponent;
@@ -39,16 +40,23 @@ public final class SampleRecordGenerator {
   /** The model's values check their components, and the protocol's own tests cover them. */
   private static final Map<Class<?>, Object> FIXED =
       Map.of(
-          Layout.class, LAYOUT,
-          Field.class, CatalogTestDriver.FIELDS.getFirst(),
-          FieldStatistics.class, CatalogTestDriver.statistics(1, 2).getFirst(),
+          Layout.class,
+          LAYOUT,
+          Value.class,
+          new Value.Whole(8),
+          Field.class,
+          CatalogTestDriver.FIELDS.getFirst(),
+          FieldStatistics.class,
+          CatalogTestDriver.statistics(1, 2).getFirst(),
           Table.class,
-              new Table(
-                  "t", CatalogTestDriver.FIELDS, LAYOUT, 1, 2, List.of(), TableStatistics.empty(1)),
+          new Table(
+              "t", CatalogTestDriver.FIELDS, LAYOUT, 1, 2, List.of(), TableStatistics.empty(1)),
           DataFile.class,
-              new DataFile(new FileId(1, 2, 3), RoutingInterval.ALL, 0, 4, 5, 6, List.of()),
-          NodeAddress.class, new NodeAddress("::1", 7000),
-          UUID.class, new UUID(1, 2));
+          new DataFile(new FileId(1, 2, 3), RoutingInterval.ALL, 0, 4, 5, 6, List.of()),
+          NodeAddress.class,
+          new NodeAddress("::1", 7000),
+          UUID.class,
+          new UUID(1, 2));
 
   private int next;
 

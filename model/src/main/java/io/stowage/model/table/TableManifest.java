@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One version of a table with all its files, in partition order and then oldest first.
@@ -33,6 +34,13 @@ public record TableManifest(Table table, List<DataFile> files, Map<String, Layou
       files = List.copyOf(files);
       remainder = Set.copyOf(remainder);
     }
+  }
+
+  /** The table's own files, and then those of its second layouts. */
+  public Stream<DataFile> allFiles() {
+    Stream<DataFile> inLayouts =
+        table.secondLayouts().stream().flatMap(layout -> filesOf(layout.name()).files().stream());
+    return Stream.concat(files.stream(), inLayouts);
   }
 
   /** One part, described as a table of its own. */

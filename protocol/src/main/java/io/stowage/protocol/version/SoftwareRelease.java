@@ -14,8 +14,11 @@ import io.stowage.model.error.StowageException;
  * @param build names the program for people; nothing is decided by it
  */
 public record SoftwareRelease(String build, int oldestVersion, int newestVersion) {
+  /** The cluster version that added second layouts and compaction. */
+  public static final int SECOND_LAYOUTS_VERSION = 3;
+
   private static final int OLDEST_VERSION = 1;
-  private static final int NEWEST_VERSION = 2;
+  private static final int NEWEST_VERSION = 3;
 
   /**
    * This process's. Tests of upgrades lower {@code stowage.version.newest}, which makes a node

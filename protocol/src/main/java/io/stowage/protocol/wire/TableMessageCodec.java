@@ -7,13 +7,17 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Tables, their statistics and their files, to and from messages. */
 public final class TableMessageCodec {
@@ -99,6 +103,7 @@ public final class TableMessageCodec {
                 table.uniqueKeys(),
                 key -> ModelProto.UniqueKey.newBuilder().addAllFields(key).build()))
         .setStatistics(encode(table.statistics()))
+        .addAllSecondLayouts(each(table.secondLayouts(), TableMessageCodec::encode))
         .build();
   }
 
@@ -110,7 +115,35 @@ public final class TableMessageCodec {
         message.getLayoutVersion(),
         message.getDataVersion(),
         each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())),
-        decode(message.getStatistics()));
+        decode(message.getStatistics()),
+        each(message.getSecondLayoutsList(), TableMessageCodec::decode));
+  }
+
+  public static ModelProto.SecondLayout encode(SecondLayout layout) {
+    return ModelProto.SecondLayout.newBuilder()
+        .setName(layout.name())
+        .addAllFields(layout.fields())
+        .setLayout(LayoutMessageCodec.encode(layout.layout()))
+        .setVersion(layout.version())
+        .setStatistics(encode(layout.statistics()))
+        .addAllOmittedKeys(each(layout.omittedKeys(), ValueMessageCodec::encode))
+        .setRemainderRows(layout.remainderRows())
+        .setRemainderFiles(layout.remainderFiles())
+        .setAutomatic(layout.automatic())
+        .build();
+  }
+
+  public static SecondLayout decode(ModelProto.SecondLayout message) {
+    return new SecondLayout(
+        message.getName(),
+        message.getFieldsList(),
+        LayoutMessageCodec.decode(message.getLayout()),
+        message.getVersion(),
+        decode(message.getStatistics()),
+        each(message.getOmittedKeysList(), ValueMessageCodec::decode),
+        message.getRemainderRows(),
+        message.getRemainderFiles(),
+        message.getAutomatic());
   }
 
   public static ModelProto.FileId encode(FileId id) {
@@ -149,14 +182,33 @@ public final class TableMessageCodec {
   }
 
   public static ModelProto.TableManifest encode(TableManifest manifest) {
-    return ModelProto.TableManifest.newBuilder()
-        .setTable(encode(manifest.table()))
-        .addAllFiles(each(manifest.files(), TableMessageCodec::encode))
-        .build();
+    var message =
+        ModelProto.TableManifest.newBuilder()
+            .setTable(encode(manifest.table()))
+            .addAllFiles(each(manifest.files(), TableMessageCodec::encode));
+    manifest.layouts().forEach((name, layout) -> message.putLayouts(name, encode(layout)));
+    return message.build();
   }
 
   public static TableManifest decode(ModelProto.TableManifest message) {
+    Map<String, TableManifest.LayoutFiles> layouts = new HashMap<>();
+    message.getLayoutsMap().forEach((name, layout) -> layouts.put(name, decode(layout)));
     return new TableManifest(
-        decode(message.getTable()), each(message.getFilesList(), TableMessageCodec::decode));
+        decode(message.getTable()),
+        each(message.getFilesList(), TableMessageCodec::decode),
+        layouts);
+  }
+
+  private static ModelProto.TableManifest.LayoutFiles encode(TableManifest.LayoutFiles layout) {
+    return ModelProto.TableManifest.LayoutFiles.newBuilder()
+        .addAllFiles(each(layout.files(), TableMessageCodec::encode))
+        .addAllRemainder(each(List.copyOf(layout.remainder()), TableMessageCodec::encode))
+        .build();
+  }
+
+  private static TableManifest.LayoutFiles decode(ModelProto.TableManifest.LayoutFiles message) {
+    return new TableManifest.LayoutFiles(
+        each(message.getFilesList(), TableMessageCodec::decode),
+        Set.copyOf(each(message.getRemainderList(), TableMessageCodec::decode)));
   }
 }

@@ -1,0 +1,104 @@
+package io.stowage.catalog.table;
+
+import io.stowage.catalog.job.JobAttempt;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
+import java.util.Optional;
+import java.util.OptionalLong;
+
+/**
+ * Decides whether a change can still be applied, after whatever other jobs have done to its target
+ * since the attempt began.
+ */
+public final class CommitConflictDetector {
+  private final TableMetadataStore tables;
+  private final JobAttempt attempt;
+  private final String name;
+
+  /** The attempt must have a target. */
+  public CommitConflictDetector(TableMetadataStore tables, JobAttempt attempt) {
+    this.tables = tables;
+    this.attempt = attempt;
+    this.name = attempt.target().orElseThrow();
+  }
+
+  /** Returns the reason why the change cannot be applied, if there is one. */
+  public Optional<String> conflict(TableChange change) {
+    Optional<Table> current = tables.table(name);
+    boolean applies =
+        current
+            .map(table -> appliesTo(table, change))
+            .orElseGet(
+                () ->
+                    change instanceof TableChange.Create
+                        || (change instanceof TableChange.Replace && !attempt.readsTarget()));
+    String event =
+        current.isEmpty()
+            ? "dropped"
+            : change instanceof TableChange.Create ? "created" : "changed";
+    return applies
+        ? Optional.empty()
+        : Optional.of("table \"%s\" was %s by another job".formatted(name, event));
+  }
+
+  private boolean appliesTo(Table table, TableChange change) {
+    return switch (change) {
+      case TableChange.Create _ -> false;
+      case TableChange.Replace _ ->
+          !attempt.readsTarget() || pinnedTable().dataVersion() == table.dataVersion();
+      case TableChange.Append append -> table.layoutVersion() == append.layoutVersion();
+      case TableChange.Rewrite rewrite ->
+          table.layoutVersion() == rewrite.layoutVersion()
+              && table.dataVersion() == rewrite.dataVersion()
+              && (!attempt.readsTarget() || stillHas(TablePart.WHOLE));
+      case TableChange.Drop _ -> true;
+      case TableChange.Compact compact -> hasSameLayout(table) && canCompact(table, compact);
+      case TableChange.BuildLayout build ->
+          hasSameLayout(table)
+              && versionOf(table, build.name()).equals(build.replaces())
+              && stillHas(TablePart.WHOLE);
+      case TableChange.ExtendLayout extend ->
+          versionOf(table, extend.name()).equals(OptionalLong.of(extend.rows().layoutVersion()))
+              && stillHas(new TablePart.Remainder(extend.name()));
+      case TableChange.DropLayout drop -> table.findSecondLayout(drop.name()).isPresent();
+    };
+  }
+
+  private boolean canCompact(Table table, TableChange.Compact compact) {
+    if (compact.secondLayout().filter(layout -> versionOf(table, layout).isEmpty()).isPresent()) {
+      return false;
+    }
+    TableManifest current = current();
+    return SecondLayoutChanges.ids(current.part(compact.part()).files())
+            .containsAll(compact.replaced())
+        && current.layouts().values().stream()
+            .noneMatch(layout -> SecondLayoutChanges.mixes(compact.replaced(), layout.remainder()));
+  }
+
+  /** Whether every file that the attempt read of this part is still in it. */
+  private boolean stillHas(TablePart part) {
+    return SecondLayoutChanges.ids(current().part(part).files())
+        .containsAll(
+            SecondLayoutChanges.ids(
+                tables.pinnedManifest(name, attempt.number()).part(part).files()));
+  }
+
+  private boolean hasSameLayout(Table table) {
+    return pinnedTable().layoutVersion() == table.layoutVersion();
+  }
+
+  private Table pinnedTable() {
+    return tables.versionsOf(name).pinnedBy(attempt.number()).table();
+  }
+
+  private TableManifest current() {
+    return tables.manifest(name).orElseThrow();
+  }
+
+  private static OptionalLong versionOf(Table table, String layout) {
+    return table.findSecondLayout(layout).stream().mapToLong(SecondLayout::version).findAny();
+  }
+}

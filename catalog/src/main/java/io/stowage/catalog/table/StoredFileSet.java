@@ -1,0 +1,43 @@
+package io.stowage.catalog.table;
+
+import io.stowage.model.table.FileId;
+import java.util.BitSet;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.function.BiFunction;
+import java.util.function.LongFunction;
+import java.util.stream.Stream;
+
+/**
+ * A set of one table's files, at one bit for each file.
+ *
+ * @param positions for each attempt, the positions of the files in its {@link AttemptFileGroup}. It
+ *     must not be modified afterwards.
+ */
+record StoredFileSet(SortedMap<Long, BitSet> positions) {
+  static StoredFileSet of(Stream<FileId> files, LongFunction<AttemptFileGroup> groups) {
+    SortedMap<Long, BitSet> positions = new TreeMap<>();
+    files.forEach(
+        file ->
+            positions
+                .computeIfAbsent(file.attempt(), _ -> new BitSet())
+                .set(groups.apply(file.attempt()).indexOf(file)));
+    return new StoredFileSet(positions);
+  }
+
+  boolean contains(long attempt, int index) {
+    BitSet ofAttempt = positions.get(attempt);
+    return ofAttempt != null && index >= 0 && ofAttempt.get(index);
+  }
+
+  /** Returns one value for each file, oldest first, made from its group and its position there. */
+  <T> Stream<T> map(
+      LongFunction<AttemptFileGroup> groups, BiFunction<AttemptFileGroup, Integer, T> mapping) {
+    return positions.entrySet().stream()
+        .flatMap(
+            ofAttempt -> {
+              AttemptFileGroup group = groups.apply(ofAttempt.getKey());
+              return ofAttempt.getValue().stream().mapToObj(index -> mapping.apply(group, index));
+            });
+  }
+}

@@ -66,6 +66,8 @@ final class JobRetryLoop {
         if (!outage.pauseUnlessExhausted(cancellation)) {
           throw e;
         }
+        // What is missing may be a file of a second layout, and no job waits for one of those.
+        settings = settings.withSecondLayouts(false);
         metrics.retried();
       } catch (StowageException e) {
         if (e.state() != SqlState.INTERNAL_ERROR) {

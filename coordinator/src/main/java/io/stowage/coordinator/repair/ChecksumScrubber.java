@@ -87,7 +87,7 @@ public final class ChecksumScrubber {
       return false;
     }
     table = next.getLast().table().name();
-    for (DataFile file : next.stream().flatMap(each -> each.files().stream()).toList()) {
+    for (DataFile file : next.stream().flatMap(TableManifest::allFiles).toList()) {
       DataFile bare = file.heldBy(List.of());
       file.holders()
           .forEach(holder -> unread.computeIfAbsent(holder, _ -> new ArrayDeque<>()).add(bare));

@@ -19,7 +19,10 @@ public record CommandTag(String command, OptionalLong rows) {
           counting("COPY", rows);
       case SqlStatement.CreateTable _ -> plain("CREATE TABLE");
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
-      case SqlStatement.SetLayout _, SqlStatement.SplitPartition _ -> plain("ALTER TABLE");
+      case SqlStatement.SetLayout _,
+          SqlStatement.SplitPartition _,
+          SqlStatement.ChangeSecondLayout _ ->
+          plain("ALTER TABLE");
       case SqlStatement.Administer administer -> plain(commandOf(administer.decree()));
       case SqlStatement.Explain _ -> plain("EXPLAIN");
       case SqlStatement.SetSetting _ -> plain("SET");

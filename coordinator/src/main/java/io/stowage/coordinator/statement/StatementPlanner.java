@@ -58,6 +58,8 @@ public final class StatementPlanner {
           new PartitionSplitter(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())
               .planStatement();
+      case SqlStatement.ChangeSecondLayout change ->
+          new SecondLayoutStatementPlanner(catalog, snapshot, settings, targets).plan(change);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
           new CopyFromPlanner(snapshot, settings, targets, statement).plan(input.orElseThrow());
       case SqlStatement.Administer _,

@@ -111,7 +111,10 @@ record TargetTableChanges(Catalog catalog, PlanningSnapshot snapshot) {
     };
   }
 
-  private TablePartitioning placed(TablePartitioning partitioning) {
+  /**
+   * The same partitioning, with the slices of existing tables if its range bounds nest with theirs.
+   */
+  TablePartitioning placed(TablePartitioning partitioning) {
     if (partitioning instanceof TablePartitioning.Partitioned own
         && own.scheme().routing() instanceof Routing.Range
         && !own.scheme().bounds().isEmpty()) {

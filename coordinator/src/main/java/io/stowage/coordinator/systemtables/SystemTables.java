@@ -29,6 +29,7 @@ public final class SystemTables {
               ClusterSystemTables.TABLES,
               ClusterSystemTables.PARTITIONS,
               ClusterSystemTables.NODES,
+              SecondLayoutsSystemTable.TABLE,
               AccessSystemTables.USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));

@@ -13,6 +13,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.WriteDestination;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.WorkerId;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +84,12 @@ public final class TaskPlacement {
       Predicate<WorkerId> usable,
       boolean recomputable) {
     boolean replicated = write.layout().partitioning() instanceof TablePartitioning.Replicated;
-    ReplicaChooser replicaChooser = new ReplicaChooser(writer, usable, recomputable && !replicated);
+    ReplicaChooser replicaChooser =
+        new ReplicaChooser(
+            writer,
+            usable,
+            recomputable && !replicated,
+            SecondLayout.isStoredName(write.write().table()));
     return switch (write.layout().partitioning()) {
       case TablePartitioning.Partitioned spread -> {
         RoutingInterval own = assignments.get(index).interval();
@@ -138,7 +144,12 @@ public final class TaskPlacement {
     private final Predicate<WorkerId> usable;
     private final boolean thirdMayWait;
 
-    ReplicaChooser(WorkerId writer, Predicate<WorkerId> usable, boolean thirdMayWait) {
+    /** Whether the files are those of a second layout, which get no third replica. */
+    private final boolean derived;
+
+    ReplicaChooser(
+        WorkerId writer, Predicate<WorkerId> usable, boolean thirdMayWait, boolean derived) {
+      this.derived = derived;
       this.thirdMayWait = thirdMayWait;
       this.writer = writer;
       this.usable = usable;
@@ -160,6 +171,10 @@ public final class TaskPlacement {
         throw new WorkersUnavailableException(
             SqlState.INSUFFICIENT_RESOURCES,
             "an output needs copies on two machines, but only one can be reached; start another and try again");
+      }
+      if (derived && copies.size() > 1) {
+        spares = Stream.concat(copies.stream().skip(1), spares.stream()).toList();
+        copies = copies.subList(0, 1);
       }
       List<WorkerId> writersRack =
           Stream.concat(copies.stream(), spares.stream()).filter(this::sharesRack).toList();

@@ -68,6 +68,17 @@ public record SecondLayout(
     return table + "." + layout;
   }
 
+  /** Whether this is the {@link #storedName} of a second layout, and not the name of a table. */
+  public static boolean isStoredName(String name) {
+    return name.contains(".");
+  }
+
+  /** The same layout, with these as its omitted keys. */
+  public SecondLayout omitting(List<Value> keys) {
+    return new SecondLayout(
+        name, fields, layout, version, statistics, keys, remainderRows, remainderFiles, automatic);
+  }
+
   /** Whether the table has files that it does not cover. */
   public boolean lags() {
     return remainderFiles > 0;

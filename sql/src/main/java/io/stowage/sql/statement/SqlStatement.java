@@ -76,6 +76,26 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
 
+  /** A statement about one second layout of a table. */
+  sealed interface ChangeSecondLayout extends SqlStatement {
+    String table();
+
+    /** The name of the layout. */
+    String name();
+  }
+
+  /** ALTER TABLE ... ADD LAYOUT; without {@code columns}, of all of them. */
+  record AddLayout(
+      String text, String table, String name, List<SqlToken> columns, LayoutClauses layout)
+      implements ChangeSecondLayout {}
+
+  /** ALTER TABLE ... REFRESH LAYOUT. */
+  record RefreshLayout(String text, String table, String name) implements ChangeSecondLayout {}
+
+  /** ALTER TABLE ... DROP LAYOUT. */
+  record DropLayout(String text, String table, String name, boolean ifExists)
+      implements ChangeSecondLayout {}
+
   /** EXPLAIN [ANALYZE]. */
   record Explain(String text, boolean analyze, Planned statement) implements SqlStatement {}
 
@@ -118,6 +138,7 @@ public sealed interface SqlStatement {
       case DropTable drop -> Optional.of(drop.table());
       case SetLayout alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
+      case ChangeSecondLayout alter -> Optional.of(alter.table());
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
       case Administer _, Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
@@ -133,6 +154,7 @@ public sealed interface SqlStatement {
       case CopyOut copy -> copy.query().tables();
       case SetLayout alter -> Set.of(alter.table());
       case SplitPartition alter -> Set.of(alter.table());
+      case ChangeSecondLayout alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();

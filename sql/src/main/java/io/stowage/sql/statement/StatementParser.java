@@ -199,18 +199,35 @@ public final class StatementParser {
       return new SqlStatement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
+    if (tokens.accept("add", "layout")) {
+      return new SqlStatement.AddLayout(
+          text, table, tokens.name().value(), columns(), requiredLayout());
+    }
+    if (tokens.accept("refresh", "layout")) {
+      return new SqlStatement.RefreshLayout(text, table, tokens.name().value());
+    }
+    if (tokens.accept("drop", "layout")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return new SqlStatement.DropLayout(text, table, tokens.name().value(), ifExists);
+    }
     if (tokens.accept("owner", "to")) {
       return new SqlStatement.Administer(
           text, new AccessCommand.SetOwner(table, tokens.name().value()), Optional.empty());
     }
     if (!tokens.accept("set")) {
-      throw tokens.peek().syntaxError("SET, SPLIT PARTITION or OWNER TO");
+      throw tokens
+          .peek()
+          .syntaxError("SET, SPLIT PARTITION, ADD LAYOUT, REFRESH LAYOUT, DROP LAYOUT or OWNER TO");
     }
+    return new SqlStatement.SetLayout(text, table, requiredLayout());
+  }
+
+  private LayoutClauses requiredLayout() {
     LayoutClauses layout = layout();
     if (layout.equals(LayoutClauses.NONE)) {
       throw tokens.peek().syntaxError("a layout");
     }
-    return new SqlStatement.SetLayout(text, table, layout);
+    return layout;
   }
 
   private SqlStatement explain() {

@@ -1,0 +1,266 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.job.JobPurpose;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.TableVersionAssumption;
+import io.stowage.model.type.Value;
+import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.SecondLayoutDefinition;
+import io.stowage.sql.statement.SqlStatement;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+
+/**
+ * Plans ALTER TABLE ... ADD LAYOUT, REFRESH LAYOUT and DROP LAYOUT.
+ *
+ * <p>A build or a refresh is a write with a declared layout, so it has a naive twin like any other.
+ * It relies on the table's layout version but not on its data version: rows that are inserted while
+ * it runs become the layout's remainder.
+ */
+record SecondLayoutStatementPlanner(
+    Catalog catalog,
+    PlanningSnapshot snapshot,
+    OptimizerSettings settings,
+    TargetTableChanges targets) {
+
+  PlannedStatement plan(SqlStatement.ChangeSecondLayout statement) {
+    requireClusterVersion();
+    Table table = snapshot.tables().get(statement.table());
+    // The snapshot lists only the layouts that can be read, so the catalog is asked for all of
+    // them.
+    Table withAll =
+        table.withSecondLayouts(
+            catalog.call(new CatalogQuery.ListSecondLayouts(Optional.of(table.name()))).stream()
+                .map(SecondLayoutSummary::layout)
+                .toList());
+    return switch (statement) {
+      case SqlStatement.AddLayout add -> add(add, withAll);
+      case SqlStatement.RefreshLayout refresh ->
+          refresh(withAll, withAll.secondLayout(refresh.name()));
+      case SqlStatement.DropLayout drop -> drop(drop, withAll);
+    };
+  }
+
+  private PlannedStatement add(SqlStatement.AddLayout add, Table table) {
+    if (table.findSecondLayout(add.name()).isPresent()) {
+      throw new StowageException(
+          SqlState.DUPLICATE_OBJECT,
+          "table \"%s\" already has a layout \"%s\"; drop it, or choose another name"
+              .formatted(table.name(), add.name()));
+    }
+    SecondLayoutDefinition definition = SecondLayoutDefinition.bind(add, table, snapshot.cluster());
+    SecondLayout empty =
+        new SecondLayout(
+            add.name(),
+            definition.fields(),
+            new Layout(
+                targets.placed(definition.layout().partitioning()), definition.layout().order()),
+            0,
+            TableStatistics.empty(definition.fields().size()),
+            List.of(),
+            table.statistics().rows(),
+            table.statistics().files(),
+            snapshot.user().equals(UserIdentity.SYSTEM));
+    return writing(
+        table, empty, Map.of(), context -> build(empty, OptionalLong.empty(), context, table));
+  }
+
+  private PlannedStatement refresh(Table table, SecondLayout layout) {
+    if (!layout.lags()) {
+      return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
+    }
+    return writing(
+        table,
+        layout,
+        Map.of(layout.name(), layout.version()),
+        context ->
+            needsRebuild(context.input(table.name()).table(), layout.name())
+                ? build(layout, OptionalLong.of(layout.version()), context, table)
+                : extend(layout, context, table));
+  }
+
+  private static PlannedStatement drop(SqlStatement.DropLayout drop, Table table) {
+    if (drop.ifExists() && table.findSecondLayout(drop.name()).isEmpty()) {
+      return PlannedStatement.withKnownResult(Optional.empty(), AttemptResult.NOTHING);
+    }
+    return PlannedStatement.withKnownResult(
+        drop.writes(),
+        AttemptResult.of(new TableChange.DropLayout(table.secondLayout(drop.name()).name())));
+  }
+
+  private PlannedStatement writing(
+      Table table,
+      SecondLayout layout,
+      Map<String, Long> layoutVersions,
+      PlannedStatement.Body body) {
+    snapshot.requireTwoMachines(table.name());
+    var assumption =
+        new TableVersionAssumption(
+            table.name(), table.layoutVersion(), OptionalLong.empty(), layoutVersions);
+    return new PlannedStatement(
+        JobReadWriteSet.forMaintenance(assumption, JobPurpose.SECOND_LAYOUT),
+        remainderBytes(table, layout) / snapshot.cluster().workers(),
+        body);
+  }
+
+  /** Whether the layout covers nothing, or a key has become too frequent since it was built. */
+  private boolean needsRebuild(Table table, String name) {
+    SecondLayout layout = table.secondLayout(name);
+    return layout.remainderFiles() == table.statistics().files()
+        || !layout.omittedKeys().containsAll(keysToOmit(table, layout));
+  }
+
+  private AttemptResult build(
+      SecondLayout layout, OptionalLong replaces, AttemptContext context, Table table)
+      throws InterruptedException {
+    TableManifest source = context.input(table.name());
+    SecondLayout built = layout.omitting(keysToOmit(source.table(), layout));
+    return AttemptResult.of(
+        new TableChange.BuildLayout(
+            built.name(),
+            replaces,
+            built.fields(),
+            built.omittedKeys(),
+            built.automatic(),
+            write(source, built, context)));
+  }
+
+  private AttemptResult extend(SecondLayout layout, AttemptContext context, Table table)
+      throws InterruptedException {
+    TableManifest remainder =
+        context.input(table.name()).part(new TablePart.Remainder(layout.name()));
+    TableChange.TableContents written = write(remainder, layout, context);
+    return AttemptResult.of(
+        new TableChange.ExtendLayout(
+            layout.name(),
+            new TableChange.Append(
+                layout.version(),
+                written.layout(),
+                List.of(),
+                written.statistics(),
+                written.files())));
+  }
+
+  /** Writes the rows of {@code source} that the layout stores, into new files of that layout. */
+  private TableChange.TableContents write(
+      TableManifest source, SecondLayout layout, AttemptContext context)
+      throws InterruptedException {
+    Table table = source.table();
+    Table stored = layout.asTable(table);
+    List<Field> fields = stored.fields();
+    if (source.files().isEmpty()) {
+      return TableChange.TableContents.empty(fields, layout.layout());
+    }
+    List<Column> columns =
+        IntStream.range(0, fields.size())
+            .mapToObj(i -> new Column(i + 1, fields.get(i).name(), fields.get(i).type()))
+            .toList();
+    Expr filter =
+        layout.omittedKeys().isEmpty()
+            ? Literal.TRUE
+            : layout.stores(columns.get(layout.fields().indexOf(layout.firstKeyField())));
+    LogicalQuery query =
+        LogicalQuery.of(
+            LogicalPlan.of(
+                new LogicalWrite(
+                    stored.name(),
+                    fields,
+                    columns,
+                    Optional.of(layout.layout().partitioning()),
+                    layout.layout().order(),
+                    List.of()),
+                LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter))));
+    RunnablePlan plan =
+        context
+            .metrics()
+            .planning(
+                () ->
+                    snapshot
+                        .with(table)
+                        .plan(query, settings.distrustingContents().withSecondLayouts(false)));
+    TableChange.TableContents written =
+        ((PlanOutput.Files) context.run(plan, source, 0).output()).contents();
+    // The files may be sorted further than the layout is. Without files, no range bounds are
+    // chosen.
+    return written.files().isEmpty()
+        ? TableChange.TableContents.empty(fields, layout.layout())
+        : new TableChange.TableContents(
+            fields,
+            new Layout(written.layout().partitioning(), layout.layout().order()),
+            List.of(),
+            written.statistics(),
+            written.files());
+  }
+
+  /**
+   * The values of the first partition key whose rows would pile up in one slice. With several keys
+   * that can happen only if each of them has such a value.
+   */
+  private List<Value> keysToOmit(Table table, SecondLayout layout) {
+    if (!(layout.layoutInTable().partitioning()
+        instanceof TablePartitioning.Partitioned partitioned)) {
+      return List.of();
+    }
+    TableStatistics statistics = table.statistics();
+    List<List<Value>> hot =
+        partitioned.keys().stream()
+            .map(
+                key ->
+                    SecondLayout.keysToOmit(
+                        statistics.fields().get(key),
+                        statistics.rows(),
+                        snapshot.cluster().slices()))
+            .toList();
+    return hot.contains(List.of()) ? List.of() : hot.getFirst();
+  }
+
+  /** About how many bytes of the layout's fields the rows that it does not cover have. */
+  private static long remainderBytes(Table table, SecondLayout layout) {
+    TableStatistics statistics = table.statistics();
+    double bytes =
+        (double)
+            layout.fields().stream()
+                .map(statistics.fields()::get)
+                .mapToLong(FieldStatistics::bytes)
+                .sum();
+    return (long) (bytes * layout.remainderRows() / Math.max(1, statistics.rows()));
+  }
+
+  private void requireClusterVersion() {
+    int version = snapshot.topology().clusterVersion();
+    if (version < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "second layouts need cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(SoftwareRelease.SECOND_LAYOUTS_VERSION, version));
+    }
+  }
+}

@@ -1,0 +1,67 @@
+package io.stowage.coordinator.systemtables;
+
+import static io.stowage.coordinator.systemtables.SystemTable.bigint;
+import static io.stowage.coordinator.systemtables.SystemTable.text;
+import static io.stowage.coordinator.systemtables.SystemTable.truth;
+
+import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.sql.bind.LayoutClauseFormatter;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** {@code system.layouts}. A user sees the second layouts of the tables that the user sees. */
+final class SecondLayoutsSystemTable {
+  record LayoutRow(SecondLayoutSummary summary, boolean showsBounds) {
+    SecondLayout layout() {
+      return summary.layout();
+    }
+
+    String clauses() {
+      return showsBounds
+          ? LayoutClauseFormatter.of(layout().layout(), summary.fields())
+          : LayoutClauseFormatter.withoutBounds(layout().layout(), summary.fields());
+    }
+
+    String columns() {
+      return summary.fields().stream().map(Field::name).collect(Collectors.joining(", "));
+    }
+  }
+
+  static final SystemTable<LayoutRow> TABLE =
+      new SystemTable<>(
+          "system.layouts",
+          List.of(
+              text("table_name", row -> row.summary().table()),
+              text("name", row -> row.layout().name()),
+              text("layout", LayoutRow::clauses),
+              text("columns", LayoutRow::columns),
+              truth("automatic", row -> row.layout().automatic()),
+              bigint("bytes", row -> row.summary().bytes()),
+              bigint("rows_behind", row -> row.layout().remainderRows()),
+              bigint("version", row -> row.layout().version()),
+              bigint("row_count", row -> row.layout().statistics().rows()),
+              bigint("files", row -> row.layout().statistics().files()),
+              bigint("min_copies", row -> row.summary().minCopies()),
+              bigint("omitted_keys", row -> row.layout().omittedKeys().size())),
+          SecondLayoutsSystemTable::rows);
+
+  private SecondLayoutsSystemTable() {}
+
+  private static Stream<LayoutRow> rows(Catalog catalog, SystemTablePushdown pushdown) {
+    if (catalog.topology().clusterVersion() < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
+      return Stream.empty();
+    }
+    SystemTableVisibility visibility = pushdown.sight();
+    return catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
+        .filter(summary -> visibility.includes(summary.table()))
+        .map(summary -> new LayoutRow(summary, visibility.seesBoundsOf(summary.table())));
+  }
+}

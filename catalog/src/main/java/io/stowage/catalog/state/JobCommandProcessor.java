@@ -1,5 +1,6 @@
 package io.stowage.catalog.state;
 
+import com.google.common.base.Suppliers;
 import io.stowage.catalog.access.AccessCommandExecutor;
 import io.stowage.catalog.access.AccessControl;
 import io.stowage.catalog.access.CatalogUser;
@@ -308,7 +309,12 @@ final class JobCommandProcessor {
       return new CommitReply.TooFewReplicas(unsafe);
     }
     Optional<TableManifest> next =
-        TableChangeApplier.next(tables, attempt, change, sequence.last() + 1);
+        TableChangeApplier.next(
+            target,
+            Suppliers.memoize(() -> tables.manifest(target).orElseThrow()),
+            () -> tables.pinnedManifest(target, attempt.number()),
+            change,
+            sequence.last() + 1);
     long version = sequence.next();
     nodes.fixPlacement();
     accessControl.recordChange(job.submission().user(), target, command.change());

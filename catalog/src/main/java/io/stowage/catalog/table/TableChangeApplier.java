@@ -1,7 +1,5 @@
 package io.stowage.catalog.table;
 
-import com.google.common.base.Suppliers;
-import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.table.TableManifest;
 import java.util.Optional;
@@ -12,16 +10,19 @@ public final class TableChangeApplier {
   private TableChangeApplier() {}
 
   /**
-   * Returns the attempt's target after a change that does not conflict, or empty if it is dropped.
-   * It stores nothing, and throws if the change is not valid.
+   * Returns a table after a change that does not conflict, or empty if it is dropped. Throws if the
+   * change is not valid.
    *
+   * @param current the table as it is now, with all its second layouts
+   * @param read the table as the job pinned it. Only builds and refreshes of layouts ask for it.
    * @param version a number that no version has had
    */
   public static Optional<TableManifest> next(
-      TableMetadataStore tables, JobAttempt attempt, TableChange change, long version) {
-    String name = attempt.target().orElseThrow();
-    Supplier<TableManifest> current = Suppliers.memoize(() -> tables.manifest(name).orElseThrow());
-    Supplier<TableManifest> read = () -> tables.pinnedManifest(name, attempt.number());
+      String name,
+      Supplier<TableManifest> current,
+      Supplier<TableManifest> read,
+      TableChange change,
+      long version) {
     return Optional.ofNullable(
         switch (change) {
           case TableChange.Create(TableChange.TableContents contents) ->

@@ -96,7 +96,9 @@ public final class FuzzClusterTestbed implements AutoCloseable {
    * it.
    */
   public TableManifest after(String table, TableChange change) {
-    return TableChangeApplier.next(table, () -> manifest(table), change, next()).orElseThrow();
+    return TableChangeApplier.next(
+            table, () -> manifest(table), () -> manifest(table), change, next())
+        .orElseThrow();
   }
 
   public void publish(TableManifest manifest) {

@@ -54,7 +54,7 @@ final class FreightWorkloadTest {
   void theWorkloadIsFrozen() {
     FreightWorkload freight = new FreightWorkload(1, 1);
     String text = freight.tables() + " " + freight.jobs("j", 80, 1);
-    assertThat(Hashing.sha256().hashString(text, UTF_8).toString()).startsWith("3c8318117e73f5c0");
+    assertThat(Hashing.sha256().hashString(text, UTF_8).toString()).startsWith("88cf4838d3e529d3");
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
@@ -33,6 +34,8 @@ final class CopysetBalancer {
   private final List<WorkerLoadCount> members = new ArrayList<>();
   private final List<List<WorkerLoadCount>> sets = new ArrayList<>();
   private final int width;
+  private final boolean oneRack;
+  private int fewestMemberships;
 
   private CopysetBalancer(List<Copyset> homes, List<WorkerSpec> workers) {
     Map<WorkerId, WorkerLoadCount> byId = new HashMap<>();
@@ -43,6 +46,7 @@ final class CopysetBalancer {
     width =
         (int)
             Math.min(Copyset.COPIES, workers.stream().map(WorkerSpec::machine).distinct().count());
+    oneRack = workers.stream().map(WorkerSpec::rack).distinct().count() == 1;
     for (Copyset home : homes) {
       List<WorkerLoadCount> set = new ArrayList<>();
       for (WorkerId id : home.members()) {
@@ -94,7 +98,8 @@ final class CopysetBalancer {
    * be given another.
    */
   private void balanceMemberships() {
-    var loads = members.stream().mapToInt(member -> member.memberships).summaryStatistics();
+    var loads = loads();
+    fewestMemberships = loads.getMin();
     for (int level = loads.getMax(); level >= loads.getMin(); level--) {
       for (List<WorkerLoadCount> set : sets) {
         relieve(set, level);
@@ -109,14 +114,23 @@ final class CopysetBalancer {
       }
       List<WorkerLoadCount> rest = new ArrayList<>(set);
       rest.remove(leaving);
+      // This spares a search of all workers for nearly every member of a balanced placement.
+      if (fewestMemberships + 1 >= leaving.memberships && (oneRack || spansRacks(leaving, rest))) {
+        continue;
+      }
       WorkerLoadCount best = bestFor(rest);
       int racksGained = Boolean.compare(spansRacks(best, rest), spansRacks(leaving, rest));
       if (racksGained > 0 || (racksGained == 0 && best.memberships + 1 < leaving.memberships)) {
         set.set(set.indexOf(leaving), best);
         leaving.memberships--;
         best.memberships++;
+        fewestMemberships = loads().getMin();
       }
     }
+  }
+
+  private IntSummaryStatistics loads() {
+    return members.stream().mapToInt(member -> member.memberships).summaryStatistics();
   }
 
   private WorkerLoadCount bestFor(List<WorkerLoadCount> set) {

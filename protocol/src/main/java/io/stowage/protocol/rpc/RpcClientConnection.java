@@ -28,8 +28,11 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
    */
   private static final long SILENCE_SECONDS = 10;
 
-  /** A connection that is not used for so many silences is closed. */
-  private static final int IDLE_SILENCES = 12;
+  /**
+   * A connection that is not used for so many silences is closed. That is half an hour, because
+   * connecting 600 workers to each other again costs each of them seconds of TLS handshakes.
+   */
+  private static final int IDLE_SILENCES = 180;
 
   private final Channel channel;
   private final RpcFrameWriter writer;
@@ -37,6 +40,15 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
   private long calls;
   private int silences;
   private boolean pinged;
+
+  /**
+   * Whether a call has been withdrawn since the peer was last heard. If the link is cut, TCP
+   * retransmits that call at ever longer intervals, and later calls would wait behind it for up to
+   * two minutes after the link is back. So such a connection is tested, although nobody waits on
+   * it.
+   */
+  private boolean unconfirmed;
+
   private boolean retired;
 
   RpcClientConnection(Channel channel, VersionHandshake handshake) {
@@ -103,6 +115,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   private void withdraw(long call) {
     if (unanswered.remove(call) != null) {
+      unconfirmed = true;
       writer.send(RpcFrame.of(RpcFrame.Kind.CANCEL, call));
       closeIfFinished();
     }
@@ -110,6 +123,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
 
   @Override
   protected void channelRead0(ChannelHandlerContext context, RpcFrame frame) {
+    unconfirmed = false;
     switch (frame.kind()) {
       case RESPONSE -> take(frame).ifPresent(answer -> answer.complete(frame.body()));
       case FAILURE -> {
@@ -134,7 +148,7 @@ final class RpcClientConnection extends SimpleChannelInboundHandler<RpcFrame> {
     pinged &= !silence.isFirst();
     if (pinged || ++silences > IDLE_SILENCES) {
       close(new StalledConnectionException(true));
-    } else if (!unanswered.isEmpty()) {
+    } else if (unconfirmed || !unanswered.isEmpty()) {
       pinged = true;
       silences = 0;
       writer.send(RpcFrame.of(RpcFrame.Kind.PING, 0));

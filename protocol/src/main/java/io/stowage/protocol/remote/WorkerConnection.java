@@ -42,6 +42,9 @@ final class WorkerConnection {
   private static final int CHECKS_BEFORE_PING = 2;
   private static final int CHECKS_BETWEEN_PROBES = 2;
 
+  /** After a probe has succeeded. Hundreds of callers may be waiting for one overloaded worker. */
+  private static final int CHECKS_WITHOUT_PROBES = 4;
+
   /**
    * After so many in which neither an answer came nor a connection was accepted, the link is cut.
    */
@@ -63,6 +66,7 @@ final class WorkerConnection {
   private final PendingFutures pending = new PendingFutures();
   private final AtomicInteger silentChecks = new AtomicInteger();
   private final AtomicInteger unconnectedChecks = new AtomicInteger();
+  private volatile TrafficClass latestTraffic = TrafficClass.CONTROL;
 
   /**
    * How a call is sent.
@@ -84,6 +88,7 @@ final class WorkerConnection {
     if (address.isEmpty() || isUnreachable()) {
       return CompletableFuture.failedFuture(lost(address.isEmpty() ? "is down" : "is silent"));
     }
+    latestTraffic = options.traffic();
     RpcStub stub = peerAt(address.get(), options.traffic());
     CompletableFuture<R> result = pending.add(new CompletableFuture<>());
     send(
@@ -130,14 +135,17 @@ final class WorkerConnection {
       return;
     }
     int checks = silentChecks.incrementAndGet();
-    unconnectedChecks.incrementAndGet();
+    int unconnected = unconnectedChecks.incrementAndGet();
     if (checks > CHECKS_BEFORE_PING && directory.isDeclaredDead(worker)) {
       giveUp("has been declared dead");
     } else if (checks == CHECKS_BEFORE_FORGETTING) {
       giveUp("does not answer");
     } else if (checks % CHECKS_BETWEEN_PINGS == CHECKS_BEFORE_PING) {
-      ping(peerAt(address.get(), TrafficClass.CONTROL));
-    } else if (checks % CHECKS_BETWEEN_PROBES == 0) {
+      // The first ping uses the connection that is there, since a new one costs a TLS handshake.
+      ping(
+          peerAt(
+              address.get(), checks == CHECKS_BEFORE_PING ? latestTraffic : TrafficClass.CONTROL));
+    } else if (checks % CHECKS_BETWEEN_PROBES == 0 && unconnected > 0) {
       probe(address.get());
     }
     if (isUnreachable()) {
@@ -161,8 +169,8 @@ final class WorkerConnection {
             .probe(address)
             .thenAccept(
                 accepted -> {
-                  if (accepted) {
-                    unconnectedChecks.set(0);
+                  if (accepted && silentChecks.get() > 0) {
+                    unconnectedChecks.set(-CHECKS_WITHOUT_PROBES);
                   }
                 });
   }

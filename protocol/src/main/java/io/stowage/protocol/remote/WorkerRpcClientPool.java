@@ -31,10 +31,15 @@ public final class WorkerRpcClientPool implements WorkerApiProvider, AutoCloseab
     this.stages = new EncodedStageCache(directory);
     var _ =
         watch.scheduleWithFixedDelay(
-            () -> connections.values().forEach(WorkerConnection::check),
-            WATCH_MILLIS,
-            WATCH_MILLIS,
-            TimeUnit.MILLISECONDS);
+            this::checkConnections, WATCH_MILLIS, WATCH_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  /**
+   * A worker is not blamed for answers that have arrived, and that this process has yet to read.
+   */
+  private void checkConnections() {
+    transport.caughtUp().join();
+    connections.values().forEach(WorkerConnection::check);
   }
 
   @Override

@@ -159,6 +159,14 @@ public final class RpcTransport implements AutoCloseable {
     return accepted;
   }
 
+  /** Completes when every I/O thread has done the work that is waiting for it now. */
+  public CompletableFuture<Void> caughtUp() {
+    return CompletableFuture.allOf(
+        loops.stream()
+            .map(loop -> CompletableFuture.runAsync(() -> {}, loop))
+            .toArray(CompletableFuture<?>[]::new));
+  }
+
   private RpcClientConnection caller(Route route, EventLoop loop) {
     if (loop.isShuttingDown()) {
       throw new RejectedExecutionException("this node is stopping");

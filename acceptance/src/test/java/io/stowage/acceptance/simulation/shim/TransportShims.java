@@ -37,6 +37,10 @@ public final class TransportShims {
     return CompletableFuture.completedFuture(caller.network().connects(caller.name(), peer.host()));
   }
 
+  public static CompletableFuture<Void> caughtUp(RpcTransport real) {
+    return CompletableFuture.completedFuture(null);
+  }
+
   public static void listen(SimulatedProcess process, RpcService... services) {
     process.network().listen(new SimulatedNetwork.Listener(process, new RpcDispatcher(services)));
   }

@@ -1,13 +1,17 @@
 package io.stowage.coordinator.dispatch;
 
 import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.coordinator.taskplanning.DataLocations;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -89,6 +93,32 @@ public final class AttemptDataTracker implements DataLocations {
         .filter(TaskExecution::isReported)
         .mapToLong(run -> run.report().counters().shuffledBytes())
         .sum();
+  }
+
+  /**
+   * The placement with each copyset reduced to the members that have the attempt's input files. A
+   * new member may need hours to receive them. Tasks that ran there meanwhile would produce rows on
+   * one worker and have to join them with files on another.
+   */
+  ClusterPlacement placementOfReplicas() {
+    ClusterPlacement placement = topology.placement();
+    List<Copyset> homes = new ArrayList<>(placement.homes());
+    for (TableManifest manifest : manifests.values()) {
+      if (manifest.table().layout().partitioning() instanceof TablePartitioning.Partitioned table
+          && placement.appliesTo(table.slices())
+          && !homes.isEmpty()) {
+        for (DataFile file : manifest.files()) {
+          int slice = file.interval().from().map(table.slices()::partitionOf).orElse(0);
+          int home = placement.indexOfSlice(table.slices(), slice);
+          List<WorkerId> holders =
+              homes.get(home).members().stream().filter(member -> holds(member, file)).toList();
+          if (!holders.isEmpty()) {
+            homes.set(home, new Copyset(holders));
+          }
+        }
+      }
+    }
+    return new ClusterPlacement(placement.firstSlices(), placement.slices(), homes);
   }
 
   Collection<StageExecution> stages() {

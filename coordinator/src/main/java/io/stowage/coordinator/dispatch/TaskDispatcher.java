@@ -147,7 +147,10 @@ public final class TaskDispatcher {
       assignedPlacement = placement;
       homeWorkers =
           new CopysetLoadBalancer(
-              placement, data::isUsable, execution.clusterLoad()::tasksPerCore, attempt);
+              data.placementOfReplicas(),
+              data::isUsable,
+              execution.clusterLoad()::tasksPerCore,
+              attempt);
     }
     return new TaskPlacement(data.topology(), homeWorkers, seed);
   }

@@ -1,5 +1,6 @@
 package io.stowage.coordinator.adaptive;
 
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +100,32 @@ final class TaskRecoveryTest {
     assertThat(repeated).hasSize(4);
     assertThat(finished.rows()).containsExactlyInAnyOrderElementsOf(undisturbed.rows());
     assertThat(finished.shuffled()).isEqualTo(undisturbed.shuffled());
+  }
+
+  @Test
+  void aMemberThatStillLacksItsFilesIsGivenNoRowsToJoinWithThem() throws InterruptedException {
+    String join =
+        "SELECT count(*) FROM facts f JOIN (SELECT k, count(*) n FROM facts GROUP BY k) g ON g.k = f.id AND g.n < f.k";
+    fixture.settings = fixture.settings.withBroadcast(false);
+    PlanRunnerFixture.FinishedJob complete = fixture.run(join);
+    WorkerId newcomer = new WorkerId("w1");
+    fixture.changeFiles(
+        "facts",
+        file -> file.heldBy(file.holders().stream().filter(not(newcomer::equals)).toList()));
+    Set<WorkerId> used = new HashSet<>();
+    fixture.interceptor =
+        (_, tasks, send) -> {
+          if (tasks.size() > 1) {
+            used.add(tasks.getFirst().worker());
+          }
+          return send.get();
+        };
+    PlanRunnerFixture.FinishedJob finished = fixture.run(join);
+
+    assertThat(finished.rows()).isEqualTo(complete.rows());
+    assertThat(used).hasSize(4).doesNotContain(newcomer);
+    assertThat(finished.executed().metrics().exchanges())
+        .isEqualTo(complete.executed().metrics().exchanges());
   }
 
   @Test

@@ -11,19 +11,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The results of a night of jobs that arrived on a timetable.
  *
  * @param totals over its jobs, from {@code system.jobs}. Checks and drops are not among them.
- * @param changes the cluster's health, whenever it was seen to change
+ * @param samples the cluster's health, every few seconds
  */
 record ArrivalsReport(
     long startEpochSecond,
-    List<JobArrivalOutcome> passages,
+    List<JobArrivalOutcome> outcomes,
     Map<String, Long> totals,
-    List<ClusterHealthSample> changes) {
+    List<ClusterHealthSample> samples) {
   private static final int PROBLEMS_SHOWN = 10;
   private static final List<String> SUMMED =
       List.of(
@@ -32,6 +34,7 @@ record ArrivalsReport(
           "shuffled_bytes",
           "naive_bytes",
           "wire_bytes",
+          "local_wire_bytes",
           "replica_bytes",
           "retry_bytes",
           "spilled_bytes",
@@ -62,30 +65,37 @@ record ArrivalsReport(
   }
 
   long count(Verdict verdict) {
-    return passages.stream().filter(outcome -> outcome.verdict() == verdict).count();
+    return outcomes.stream().filter(outcome -> outcome.verdict() == verdict).count();
   }
 
   List<String> lines() {
-    List<String> lines = new ArrayList<>(List.of("minute    sent   p50 s   p99 s"));
-    passages.stream()
+    List<String> lines =
+        new ArrayList<>(List.of("minute    sent   p50 s   p99 s  pending copies MB"));
+    outcomes.stream()
         .collect(
             Collectors.groupingBy(
                 outcome -> (int) (outcome.sent() / 60), TreeMap::new, Collectors.toList()))
         .forEach(
             (minute, sent) ->
                 lines.add(
-                    "%6d %7d %7.2f %7.2f"
-                        .formatted(minute, sent.size(), spread(sent).p50(), spread(sent).p99())));
-    changes.forEach(
-        health ->
-            lines.add(
-                "at %.0f s: %d workers and %d coordinators up, at least %d copies"
-                    .formatted(
-                        health.at(),
-                        health.workersUp(),
-                        health.coordinatorsUp(),
-                        health.fewestCopies())));
-    passages.stream()
+                    "%6d %7d %7.2f %7.2f %18.1f"
+                        .formatted(
+                            minute,
+                            sent.size(),
+                            spread(sent).p50(),
+                            spread(sent).p99(),
+                            largestCopyBacklog(minute) / 1e6)));
+    changesOfHealth()
+        .forEach(
+            health ->
+                lines.add(
+                    "at %.0f s: %d workers and %d coordinators up, at least %d copies"
+                        .formatted(
+                            health.at(),
+                            health.workersUp(),
+                            health.coordinatorsUp(),
+                            health.fewestCopies())));
+    outcomes.stream()
         .filter(outcome -> outcome.problem() != null)
         .limit(PROBLEMS_SHOWN)
         .forEach(outcome -> lines.add(outcome.job() + ": " + outcome.problem()));
@@ -93,19 +103,33 @@ record ArrivalsReport(
     return lines;
   }
 
+  private long largestCopyBacklog(int minute) {
+    return samples.stream()
+        .filter(sample -> (int) (sample.at() / 60) == minute)
+        .mapToLong(ClusterHealthSample::pendingCopyBytes)
+        .max()
+        .orElse(0);
+  }
+
+  private Stream<ClusterHealthSample> changesOfHealth() {
+    return IntStream.range(0, samples.size())
+        .filter(i -> i == 0 || !samples.get(i).sameStateAs(samples.get(i - 1)))
+        .mapToObj(samples::get);
+  }
+
   private String summary() {
-    double lastArrival = passages.stream().mapToDouble(JobArrivalOutcome::arrived).max().orElse(0);
-    double end = passages.stream().mapToDouble(JobArrivalOutcome::ended).max().orElse(0);
+    double lastArrival = outcomes.stream().mapToDouble(JobArrivalOutcome::arrived).max().orElse(0);
+    double end = outcomes.stream().mapToDouble(JobArrivalOutcome::ended).max().orElse(0);
     StringBuilder line =
         new StringBuilder(
             "arrivals jobs=%d wrong=%d failed=%d p50_s=%.2f p99_s=%.2f max_s=%.2f after_last_arrival_s=%.1f"
                 .formatted(
-                    passages.size(),
+                    outcomes.size(),
                     count(Verdict.WRONG),
                     count(Verdict.FAILED),
-                    spread(passages).p50(),
-                    spread(passages).p99(),
-                    spread(passages).max(),
+                    spread(outcomes).p50(),
+                    spread(outcomes).p99(),
+                    spread(outcomes).max(),
                     end - lastArrival));
     totals.forEach((name, total) -> line.append(" %s=%d".formatted(name, total)));
     return line
@@ -114,7 +138,7 @@ record ArrivalsReport(
                 totals.getOrDefault("scanned_rows", 0L) / end, count(Verdict.RIGHT) * 3600 / end);
   }
 
-  private static JobStatistics.Percentiles spread(List<JobArrivalOutcome> passages) {
-    return JobStatistics.Percentiles.of(passages.stream().mapToDouble(JobArrivalOutcome::seconds));
+  private static JobStatistics.Percentiles spread(List<JobArrivalOutcome> outcomes) {
+    return JobStatistics.Percentiles.of(outcomes.stream().mapToDouble(JobArrivalOutcome::seconds));
   }
 }

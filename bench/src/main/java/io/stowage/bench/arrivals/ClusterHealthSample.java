@@ -8,8 +8,10 @@ import java.sql.SQLException;
  *
  * @param at seconds from the start of the night
  * @param fewestCopies the fewest replicas that any file of the workload's input tables has
+ * @param pendingCopyBytes what must still be copied until every table has three replicas
  */
-record ClusterHealthSample(double at, long workersUp, long coordinatorsUp, long fewestCopies) {
+record ClusterHealthSample(
+    double at, long workersUp, long coordinatorsUp, long fewestCopies, long pendingCopyBytes) {
   static ClusterHealthSample sample(double at, StowageSystemUnderTest cluster, String outputPrefix)
       throws SQLException {
     String up = "SELECT count(*) FROM system.nodes WHERE state = 'up' AND role = '%s'";
@@ -20,7 +22,8 @@ record ClusterHealthSample(double at, long workersUp, long coordinatorsUp, long 
         number(
             cluster,
             "SELECT min(min_copies) FROM system.tables WHERE name NOT LIKE '%s%%'"
-                .formatted(outputPrefix)));
+                .formatted(outputPrefix)),
+        number(cluster, "SELECT sum(pending_copy_bytes) FROM system.tables"));
   }
 
   private static long number(StowageSystemUnderTest cluster, String sql) throws SQLException {
@@ -30,7 +33,8 @@ record ClusterHealthSample(double at, long workersUp, long coordinatorsUp, long 
   }
 
   boolean sameStateAs(ClusterHealthSample other) {
-    return equals(
-        new ClusterHealthSample(at, other.workersUp, other.coordinatorsUp, other.fewestCopies));
+    return workersUp == other.workersUp
+        && coordinatorsUp == other.coordinatorsUp
+        && fewestCopies == other.fewestCopies;
   }
 }

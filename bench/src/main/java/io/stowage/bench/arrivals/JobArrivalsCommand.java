@@ -67,6 +67,9 @@ public final class JobArrivalsCommand implements Callable<Integer> {
           "The most jobs that are sent and unfinished. With --seconds 0 this finds the cluster's own pace.")
   int atOnce = 9_000;
 
+  @Option(names = "--planner", paramLabel = "NAME", description = "aware, blind or naive.")
+  String planner = "aware";
+
   @Option(names = "--json", paramLabel = "FILE", description = "Also write every job's times.")
   @Nullable Path json;
 
@@ -75,7 +78,7 @@ public final class JobArrivalsCommand implements Callable<Integer> {
     ReferenceChecksums references = ReferenceChecksums.read(referencesFile);
     try (var _ = new NaivePlanFallbackCheck(urls);
         StowageSystemUnderTest admin = new StowageSystemUnderTest(urls, "aware");
-        SimulatedUsers simulatedUsers = SimulatedUsers.create(admin, urls, users)) {
+        SimulatedUsers simulatedUsers = SimulatedUsers.create(admin, urls, users, planner)) {
       if (!noLoad) {
         ParallelTableLoader.loadAll(references.tables(), admin::load);
       }
@@ -96,30 +99,28 @@ public final class JobArrivalsCommand implements Callable<Integer> {
     TimedJobSubmitter submitter =
         new TimedJobSubmitter(
             references, references.jobs(prefix, jobs), simulatedUsers.users(), atOnce);
-    List<ClusterHealthSample> changes = new ArrayList<>();
+    List<ClusterHealthSample> samples = new ArrayList<>();
     try (ScheduledExecutorService watch = Executors.newSingleThreadScheduledExecutor()) {
       var _ =
           watch.scheduleWithFixedDelay(
-              () -> sampleHealth(submitter, admin, changes),
+              () -> sampleHealth(submitter, admin, samples),
               0,
               BETWEEN_SAMPLES.toSeconds(),
               TimeUnit.SECONDS);
       submitter.run(Duration.ofSeconds(seconds));
     }
-    long workers = changes.stream().mapToLong(ClusterHealthSample::workersUp).min().orElse(0);
+    long workers = samples.stream().mapToLong(ClusterHealthSample::workersUp).min().orElse(0);
     return new ArrivalsReport(
-        start, submitter.outcomes(), ArrivalsReport.totals(admin, prefix, workers), changes);
+        start, submitter.outcomes(), ArrivalsReport.totals(admin, prefix, workers), samples);
   }
 
   private void sampleHealth(
       TimedJobSubmitter submitter,
       StowageSystemUnderTest admin,
-      List<ClusterHealthSample> changes) {
+      List<ClusterHealthSample> samples) {
     try {
       ClusterHealthSample health = ClusterHealthSample.sample(submitter.now(), admin, OUTPUTS);
-      if (changes.isEmpty() || !health.sameStateAs(changes.getLast())) {
-        changes.add(health);
-      }
+      samples.add(health);
       List<JobArrivalOutcome> over = submitter.outcomes();
       long right = over.stream().filter(outcome -> outcome.verdict() == Verdict.RIGHT).count();
       command.commandLine().getErr().printf("%d right of %d; %s%n", right, over.size(), health);

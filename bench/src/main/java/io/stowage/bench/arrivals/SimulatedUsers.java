@@ -17,7 +17,8 @@ import java.util.stream.Collectors;
 record SimulatedUsers(List<StowageSystemUnderTest> users) implements AutoCloseable {
 
   /** Creates users who may read every table. Those of an earlier night get new passwords. */
-  static SimulatedUsers create(StowageSystemUnderTest admin, List<URI> coordinators, int count)
+  static SimulatedUsers create(
+      StowageSystemUnderTest admin, List<URI> coordinators, int count, String planner)
       throws SQLException {
     Set<String> known =
         admin.query("SELECT name FROM system.users").values().stream()
@@ -35,7 +36,7 @@ record SimulatedUsers(List<StowageSystemUnderTest> users) implements AutoCloseab
       Collections.rotate(urls, 1);
       users.add(
           new StowageSystemUnderTest(
-              urls.stream().map(url -> as(name, password, url)).toList(), "aware"));
+              urls.stream().map(url -> as(name, password, url)).toList(), planner));
     }
     return new SimulatedUsers(users);
   }

@@ -83,7 +83,8 @@ public final class CatalogImage {
             roster.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
             roster.coordinators().stream().map(RegisteredCoordinator::dead).toList(),
             roster.placement(),
-            roster.clusterVersion());
+            roster.clusterVersion(),
+            List.of());
     // Forget the revocations: a revoked replica may since have become one of the last.
     var copies = new ReplicaTracker.Image(true, List.of(), Map.of());
     return new CatalogImage(

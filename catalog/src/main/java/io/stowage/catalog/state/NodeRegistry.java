@@ -8,11 +8,13 @@ import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.placement.MemberSubstitution;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.version.SoftwareRelease;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,19 +34,25 @@ final class NodeRegistry {
   /** The cluster version until the first node registers, and sets it to its own newest. */
   static final int UNFOUNDED = 0;
 
+  /** The cluster version from which a worker that returns gets its former places back. */
+  private static final int SUBSTITUTIONS_VERSION = 3;
+
   /** This class's state in a snapshot. */
   record Image(
       long version,
       List<RegisteredWorker> workers,
       List<RegisteredCoordinator> coordinators,
       Optional<ClusterPlacement> placement,
-      int clusterVersion) {
-    static final Image EMPTY = new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED);
+      int clusterVersion,
+      List<MemberSubstitution> substitutions) {
+    static final Image EMPTY =
+        new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of());
   }
 
   private final CatalogSequence sequence;
   private final Map<WorkerId, RegisteredWorker> workers = new HashMap<>();
   private final Map<String, RegisteredCoordinator> coordinators = new TreeMap<>();
+  private final List<MemberSubstitution> substitutions;
   private Optional<ClusterPlacement> placement;
   private long version;
   private volatile int clusterVersion;
@@ -56,6 +64,7 @@ final class NodeRegistry {
     image
         .coordinators()
         .forEach(coordinator -> coordinators.put(coordinator.id().name(), coordinator));
+    substitutions = new ArrayList<>(image.substitutions());
     placement = image.placement();
     version = image.version();
     clusterVersion = image.clusterVersion();
@@ -67,7 +76,8 @@ final class NodeRegistry {
         List.copyOf(inOrder().values()),
         List.copyOf(coordinators.values()),
         placement,
-        clusterVersion);
+        clusterVersion,
+        List.copyOf(substitutions));
   }
 
   long version() {
@@ -160,9 +170,19 @@ final class NodeRegistry {
     RegisteredWorker worker =
         store(joining.in(joining.leaving() ? WorkerState.DRAINING : WorkerState.UP, now));
     if (placement.isPresent() && !isPlacedWell(placement.get(), worker)) {
+      restorePlaces(worker.id());
       adjustPlacement(_ -> true);
     }
     return worker;
+  }
+
+  private void restorePlaces(WorkerId returned) {
+    for (MemberSubstitution substitution : substitutions) {
+      if (substitution.absent().equals(returned)) {
+        placement = placement.map(substitution::undoIn);
+      }
+    }
+    substitutions.removeIf(substitution -> substitution.absent().equals(returned));
   }
 
   /**
@@ -263,8 +283,19 @@ final class NodeRegistry {
                     && (worker.serves() || (seated.contains(worker.id()) && awaited.test(worker))));
     Optional<ClusterPlacement> adjusted = placement.map(fixed -> fixed.adjustedTo(specs));
     if (!adjusted.equals(placement)) {
+      recordSubstitutions(placement.orElseThrow(), adjusted.orElseThrow());
       placement = adjusted;
       version = sequence.next();
+    }
+  }
+
+  private void recordSubstitutions(ClusterPlacement before, ClusterPlacement after) {
+    if (before.homes().size() != after.homes().size()) {
+      substitutions.clear();
+    } else if (clusterVersion >= SUBSTITUTIONS_VERSION) {
+      MemberSubstitution.between(before, after).stream()
+          .filter(substitution -> !worker(substitution.absent()).serves())
+          .forEach(substitutions::add);
     }
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.ReplicaRepairList;
@@ -179,6 +180,31 @@ class ReplicaTrackerTest {
           .containsExactlyInAnyOrderElementsOf(
               topology.placement().homeOfSlice(slices, i).members());
     }
+  }
+
+  @Test
+  void workersThatReturnGetTheirPlacesBackSoThatNothingIsCopied() {
+    ClusterPlacement original = catalog.topology().placement();
+    s.writeHashed("t", original, partitioned(Scheme.hash(List.of(DataType.BIGINT), 5)));
+    List<FileId> disk0 = filesOfT(w(0));
+    List<FileId> disk3 = filesOfT(w(3));
+    s.kill(w(0));
+    s.kill(w(3));
+    catalog.call(new NodeCommand.Rebalance(0));
+    assertThat(catalog.topology().placement().members()).hasSize(3);
+
+    s.join(spec(3, "m3"), disk3);
+    s.join(spec(0, "m0"), disk0);
+
+    assertThat(catalog.topology().placement()).isEqualTo(original);
+    assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs()).isEmpty();
+  }
+
+  private List<FileId> filesOfT(WorkerId holder) {
+    return s.files("t").stream()
+        .filter(file -> file.holders().contains(holder))
+        .map(DataFile::id)
+        .toList();
   }
 
   private void repair() {

@@ -103,7 +103,6 @@ terms. The entries also use these:
 ## Open problems
 
 ### First
-- **`bench faults --upgrade --seed 2` failed, and has not been repeated** since [its cause](write-errors.md#a-full-disk-emptied-the-vote) was fixed. It takes 45 minutes.
 - The SQL fuzzer's recorded run ended as failed, because of the five timeouts below.
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.

@@ -51,10 +51,11 @@ after each. The third kept every promise.**
 | `--seed 5` | ad52fc9 | 23,697 | 202 | Every rule held; `NO_FALLBACK` was untried. |
 | `--seed 9 --jobs 2000 --faults 85` | bf71881 | 11,914 | 86 | Every rule held. |
 | `--seed 2 --upgrade` | d08d39a | 30,822 | 134, and 37 steps of upgrade and rollback | **Failed**: the catalog stayed down. See below. |
+| `--seed 2 --upgrade`, after the fix, on twelve cores | bb4ff64 | 50,839 | 201, and 37 such steps | Every rule held. |
 
-The upgrade's steps all succeeded. Then one member's disk was full while bytes of another's log were flipped, and
+In the run that failed, the upgrade's steps all succeeded. Then one member's disk was full while bytes of another's log were flipped, and
 [the first gave up its log too](write-errors.md#a-full-disk-emptied-the-vote). No answer was wrong, but seven jobs never learned their outcome and the
-tables could not be read at the end. **The cause is fixed, but this run has not been repeated.**
+tables could not be read at the end. The cause was fixed, and the same command then passed at its first try.
 Two short runs with the fix (`--roles catalog --kinds full_disk,flipped_bytes,write_errors,restart --workers 3 --faults 30`, seeds 101 and 102) kept every
 promise over 12,484 jobs and 61 faults. We did not look whether either of them emptied the file again.
 

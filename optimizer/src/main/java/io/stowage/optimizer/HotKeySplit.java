@@ -147,7 +147,9 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
   }
 
   private boolean readsHotRows(LogicalPlan input) {
-    return input.operator() instanceof MaterializedScan scan && scan.outputId() == outputId;
+    return PhysicalToLogical.unitesPartsOfLayout(input)
+        ? input.inputs().stream().anyMatch(this::readsHotRows)
+        : input.operator() instanceof MaterializedScan scan && scan.outputId() == outputId;
   }
 
   private Halves parted(LogicalPlan rows, List<Column> by) {
@@ -158,8 +160,19 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
             Stream.concat(Stream.of(hash), hashes.stream().map(Literal::bigint)).toList(),
             DataType.BOOLEAN);
     return new Halves(
-        LogicalPlan.of(new Filter(FunctionCall.predicate(ScalarFunction.NOT, isHot)), rows),
-        LogicalPlan.of(new Filter(isHot), rows),
+        filtered(FunctionCall.predicate(ScalarFunction.NOT, isHot), rows),
+        filtered(isHot, rows),
         List.of(by));
+  }
+
+  /** The parts of a second layout are filtered one by one, so that each can still move alone. */
+  private static LogicalPlan filtered(Expr condition, LogicalPlan rows) {
+    return PhysicalToLogical.unitesPartsOfLayout(rows)
+        ? new LogicalPlan(
+            rows.operator(),
+            rows.inputs().stream()
+                .map(part -> LogicalPlan.of(new Filter(condition), part))
+                .toList())
+        : LogicalPlan.of(new Filter(condition), rows);
   }
 }

@@ -33,7 +33,7 @@ public final class Optimizer {
     }
     DraftJobPlan ordered =
         planning(draft, ordering, RuntimeFeedback.NONE, budget).chooseSharedLayouts(true);
-    return checked(withJoinsAsWritten(ordered, RuntimeFeedback.NONE, budget), budget);
+    return checked(withJoinsAsWritten(ordered, settings, RuntimeFeedback.NONE, budget), budget);
   }
 
   /**
@@ -50,14 +50,17 @@ public final class Optimizer {
   }
 
   private JobPlan replan(DraftJobPlan draft, RuntimeFeedback feedback) {
-    JobPlan plan = withJoinsAsWritten(draft, feedback, budget()).plan();
+    // Begin has verified and pinned only the second layouts that the first plan chose.
+    OptimizerSettings pinned = settings.withSecondLayouts(false);
+    JobPlan plan = withJoinsAsWritten(draft, pinned, feedback, budget()).plan();
     PlanChecker.checkPinned(plan, tables);
     return plan;
   }
 
   /**
    * The settings under which the join order is chosen. The join order defines the naive plan, so it
-   * must not depend on a session's settings or on how often the job has been retried.
+   * must not depend on whether broadcasts are allowed or on how often the job has been retried. It
+   * does depend on whether second layouts are, for the naive planner too.
    */
   private OptimizerSettings settingsForJoinOrder() {
     PlannerMode planner =
@@ -67,12 +70,12 @@ public final class Optimizer {
   }
 
   private PlanningPass.Outcome withJoinsAsWritten(
-      DraftJobPlan draft, RuntimeFeedback feedback, SearchBudget budget) {
+      DraftJobPlan draft, OptimizerSettings with, RuntimeFeedback feedback, SearchBudget budget) {
     DraftJobPlan settled =
         draft.hasUndecidedLayouts()
-            ? planning(draft, settings, feedback, budget).chooseSharedLayouts(false)
+            ? planning(draft, with, feedback, budget).chooseSharedLayouts(false)
             : draft;
-    return planning(settled, settings, feedback, budget).build(false);
+    return planning(settled, with, feedback, budget).build(false);
   }
 
   private PlanningPass planning(

@@ -2,6 +2,7 @@ package io.stowage.optimizer;
 
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
@@ -9,12 +10,16 @@ import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
 import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Optional;
 
@@ -39,6 +44,33 @@ final class PhysicalToLogical {
               Optional.empty();
         };
     return operator.map(logical -> new LogicalPlan(logical, inputs)).orElseGet(inputs::getFirst);
+  }
+
+  /** Replaces each read of a second layout, with the rows that it lacks, by a whole scan. */
+  static LogicalPlan withWholeScans(LogicalPlan plan) {
+    if (unitesPartsOfLayout(plan)) {
+      return withWholeScans(plan.input());
+    }
+    if (plan.operator() instanceof Scan scan && scan.part() instanceof TablePart.InLayout) {
+      return LogicalPlan.of(scan.withPart(TablePart.WHOLE));
+    }
+    return new LogicalPlan(
+        plan.operator(), plan.inputs().stream().map(PhysicalToLogical::withWholeScans).toList());
+  }
+
+  /**
+   * Whether a plan is the union of a second layout, its first input, and the rows that it lacks.
+   */
+  static boolean unitesPartsOfLayout(LogicalPlan plan) {
+    if (!(plan.operator() instanceof UnionAll union)
+        || !union.sources().stream().allMatch(union.columns()::equals)) {
+      return false;
+    }
+    LogicalPlan first = plan.input();
+    while (first.operator() instanceof Filter || first.operator() instanceof Project) {
+      first = first.input();
+    }
+    return first.operator() instanceof Scan scan && scan.part() instanceof TablePart.InLayout;
   }
 
   /** An aggregate keeps its partial states only if the partial aggregate has already run. */

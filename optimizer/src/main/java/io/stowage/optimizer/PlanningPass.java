@@ -48,9 +48,10 @@ final class PlanningPass {
     this.feedback = feedback;
     this.budget = budget;
     boolean reuse = settings.planner() != PlannerMode.NAIVE;
+    boolean aware = settings.planner() == PlannerMode.AWARE;
     PlannerTableView tableView =
         new PlannerTableView(
-            tables, settings.planner() == PlannerMode.AWARE, settings.trustContents() && reuse);
+            tables, aware, aware && settings.secondLayouts(), settings.trustContents() && reuse);
     memo =
         new Memo(tableView, new CostModel(cluster, settings.widths()), draft.firstFreeColumnId());
     rules =
@@ -99,11 +100,10 @@ final class PlanningPass {
                 CostedPlan shared = best(group, vote.winner(id));
                 vote.addVotesOf(shared, memo);
                 winners.put(id, vote.winner(id));
-                materialized.put(id, PhysicalToLogical.of(shared.plan()));
+                materialized.put(id, logical(shared));
               }
             });
-    return new DraftJobPlan(
-        materialized, PhysicalToLogical.of(root.plan()), draft.finished(), winners);
+    return new DraftJobPlan(materialized, logical(root), draft.finished(), winners);
   }
 
   /**
@@ -132,6 +132,12 @@ final class PlanningPass {
             reorder ? memo.addReordering(draft.root()) : memo.addAsWritten(draft.root()),
             RequiredProperties.NOTHING);
     return new Outcome(new JobPlan(materialized, root.plan()), cost + root.cost());
+  }
+
+  /** A pass that chooses between second layouts leaves that choice open for the next pass. */
+  private LogicalPlan logical(CostedPlan chosen) {
+    LogicalPlan plan = PhysicalToLogical.of(chosen.plan());
+    return memo.tableView().secondLayouts() ? PhysicalToLogical.withWholeScans(plan) : plan;
   }
 
   private boolean registerIfFinished(int id, LogicalPlan logical) {

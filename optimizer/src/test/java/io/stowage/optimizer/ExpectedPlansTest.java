@@ -43,6 +43,11 @@ final class ExpectedPlansTest {
     return cases("planners.txt");
   }
 
+  @TestFactory
+  Stream<DynamicTest> choosesBetweenSecondLayouts() throws IOException {
+    return cases("second-layouts.txt");
+  }
+
   private static Stream<DynamicTest> cases(String file) throws IOException {
     return GoldenCaseFile.tests(ExpectedPlansTest.class, file, ExpectedPlansTest::plan);
   }
@@ -53,9 +58,11 @@ final class ExpectedPlansTest {
     for (SqlStatement statement : statements) {
       if (statement instanceof SqlStatement.SetSetting(String _, String name, String value)) {
         settings =
-            name.equals("planner")
-                ? settings.with(PlannerMode.valueOf(value.toUpperCase(Locale.ROOT)))
-                : settings.withBroadcast(value.equals("on"));
+            switch (name) {
+              case "planner" -> settings.with(PlannerMode.valueOf(value.toUpperCase(Locale.ROOT)));
+              case "second_layouts" -> settings.withSecondLayouts(value.equals("on"));
+              default -> settings.withBroadcast(value.equals("on"));
+            };
       }
     }
     Optimizer optimizer = PlannerTestTables.optimizer(settings);

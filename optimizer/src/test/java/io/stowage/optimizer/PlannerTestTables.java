@@ -6,6 +6,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
@@ -21,6 +22,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The tables of {@code tables.txt}, and SQL bound against them. */
 final class PlannerTestTables {
@@ -28,18 +30,24 @@ final class PlannerTestTables {
 
   private static final Pattern TABLE =
       Pattern.compile("table (\\w+) (\\S+) \\((.*?)\\) ((?:PART|REPL|UNPART).*)");
+  private static final Pattern SECOND_LAYOUT =
+      Pattern.compile(
+          "layout (\\w+) (\\w+) \\((.*?)\\)(?: behind (\\S+))?(?: omitting (\\S+))? (PART.*)");
   private static final Pattern FIELD =
       Pattern.compile("(\\w+ \\S+)( key)?(?: ~(\\S+))?(?: !(\\S+))?");
   private static final StatementBinder DECLARATIONS =
       new StatementBinder(TableLookup.of(List.of()), CLUSTER, Instant.EPOCH);
 
+  private static final String DEFINITIONS = GoldenCaseFile.resource(PlannerTestTables.class, "tables.txt");
+
   static final TableLookup TABLES =
       TableLookup.of(
-          GoldenCaseFile.resource(PlannerTestTables.class, "tables.txt")
+          DEFINITIONS
               .lines()
               .map(TABLE::matcher)
               .filter(Matcher::matches)
               .map(PlannerTestTables::table)
+              .map(PlannerTestTables::withSecondLayouts)
               .toList());
 
   private PlannerTestTables() {}
@@ -92,6 +100,48 @@ final class PlannerTestTables {
         2,
         keys,
         new TableStatistics(rows, rows / files, files, statistics));
+  }
+
+  private static Table withSecondLayouts(Table table) {
+    return table.withSecondLayouts(
+        DEFINITIONS
+            .lines()
+            .map(SECOND_LAYOUT::matcher)
+            .filter(line -> line.matches() && line.group(1).equals(table.name()))
+            .map(line -> secondLayout(line, table))
+            .toList());
+  }
+
+  private static SecondLayout secondLayout(Matcher line, Table table) {
+    List<String> names = table.fields().stream().map(Field::name).toList();
+    List<Integer> fields =
+        Pattern.compile(", ").splitAsStream(line.group(3)).map(names::indexOf).toList();
+    Layout layout =
+        DECLARATIONS.layout(
+            LayoutClauses.parse(line.group(6)), fields.stream().map(table.fields()::get).toList());
+    long behind = line.group(4) == null ? 0 : (long) Double.parseDouble(line.group(4));
+    List<Value> omitted =
+        Stream.ofNullable(line.group(5))
+            .map(key -> key.equals("NULL") ? Value.NULL : new Value.Whole(Long.parseLong(key)))
+            .toList();
+    long rows = table.statistics().rows() - behind;
+    int slices = CLUSTER.slices();
+    TableStatistics statistics =
+        new TableStatistics(
+            rows,
+            rows / slices,
+            slices,
+            fields.stream().map(table.statistics().fields()::get).toList());
+    return new SecondLayout(
+        line.group(2),
+        fields,
+        layout,
+        3,
+        statistics,
+        omitted,
+        behind,
+        behind == 0 ? 0 : slices,
+        false);
   }
 
   private static FieldStatistics statistics(Matcher note, Field field, long rows) {

@@ -21,10 +21,29 @@ final class RandomQueryGenerator {
           "code AS a, code AS b, 2 AS v FROM codes",
           "a, b, v FROM imports");
 
+  private static final List<String> SOURCES_WITH_LAYOUTS =
+      List.of(
+          "barcode AS a, id AS b, weight AS v FROM parcels",
+          "shipment AS a, depot AS b, weight * 2 AS v FROM parcels",
+          "shipment AS a, id AS b, 1 AS v FROM views",
+          "id AS a, account AS b, 1 AS v FROM views",
+          "id AS a, customer AS b, weight AS v FROM shipments",
+          "id AS a, id AS b, 1 AS v FROM depots");
+
+  private final List<String> sources;
   private final Random random;
 
   RandomQueryGenerator(long seed) {
-    random = new Random(seed);
+    this(SOURCES, seed);
+  }
+
+  private RandomQueryGenerator(List<String> sources, long seed) {
+    this.sources = sources;
+    this.random = new Random(seed);
+  }
+
+  static RandomQueryGenerator overSecondLayouts(long seed) {
+    return new RandomQueryGenerator(SOURCES_WITH_LAYOUTS, seed);
   }
 
   /** A job with so many operators that move rows in the naive plan. */
@@ -41,7 +60,7 @@ final class RandomQueryGenerator {
 
   private String relation(int operators) {
     if (operators == 0) {
-      String source = "SELECT " + SOURCES.get(random.nextInt(SOURCES.size()));
+      String source = "SELECT " + sources.get(random.nextInt(sources.size()));
       return random.nextInt(6) == 0
           ? "SELECT * FROM (%s) t WHERE %s = 7".formatted(source, column())
           : source;

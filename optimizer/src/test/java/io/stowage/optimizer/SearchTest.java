@@ -28,10 +28,18 @@ import org.junit.jupiter.api.Test;
 final class SearchTest {
   @Test
   void prunedSearchFindsTheCostOfExhaustiveSearch() {
-    RandomQueryGenerator jobs = new RandomQueryGenerator(1);
+    compareWithExhaustiveSearch(new RandomQueryGenerator(1), 300);
+  }
+
+  @Test
+  void prunedSearchFindsTheCheapestSecondLayouts() {
+    compareWithExhaustiveSearch(RandomQueryGenerator.overSecondLayouts(1), 30);
+  }
+
+  private static void compareWithExhaustiveSearch(RandomQueryGenerator jobs, int count) {
     long tried = 0;
     long visited = 0;
-    for (int i = 0; i < 300; i++) {
+    for (int i = 0; i < count; i++) {
       String sql = jobs.next(1 + i % 3);
       LogicalQuery query = PlannerTestTables.bind(sql);
       CheckedPlan pruned =
@@ -141,7 +149,7 @@ final class SearchTest {
       this.query = query;
       memo =
           new Memo(
-              new PlannerTableView(PlannerTestTables.TABLES, true, true),
+              new PlannerTableView(PlannerTestTables.TABLES, true, true, true),
               new CostModel(PlannerTestTables.CLUSTER, ExchangeWidthPolicy.DEFAULT),
               DraftJobPlan.of(query).firstFreeColumnId());
       rules = new ImplementationRules(memo, new RulePolicy(true, true, Set.of(), Optional.empty()));

@@ -50,7 +50,7 @@ final class LeafOperatorChecks {
       addContents(scan, table, facts);
     }
     List<SortKey> order =
-        table.layout().order().stream()
+        table.layoutOf(scan.part()).order().stream()
             .map(step -> new SortKey(columnOf(step.field(), scan, table), step.direction()))
             .toList();
     VerifiedOutput rows =
@@ -112,7 +112,7 @@ final class LeafOperatorChecks {
 
   private Distribution distribution(
       TableScan operator, Table table, VerifiedFacts facts, Distribution claim) {
-    TablePartitioning partitioning = table.layout().partitioning();
+    TablePartitioning partitioning = table.layoutOf(operator.scan().part()).partitioning();
     PlanRejection.require(
         partitioning instanceof TablePartitioning.Partitioned
             || operator.wanted().contains(RoutingInterval.ALL)

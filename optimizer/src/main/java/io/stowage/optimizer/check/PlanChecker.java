@@ -22,11 +22,13 @@ import java.util.Set;
 public final class PlanChecker {
   private final JobPlan plan;
   private final Map<String, Table> scanned = new LinkedHashMap<>();
+  private final SecondLayoutChecks secondLayouts;
 
   private PlanChecker(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     plan.materialized().values().forEach(materialized -> findTables(materialized, tables));
     findTables(plan.root(), tables);
+    secondLayouts = new SecondLayoutChecks(plan, scanned);
   }
 
   /**
@@ -50,8 +52,8 @@ public final class PlanChecker {
   public static void checkPinned(JobPlan plan, TableLookup tables) {
     try {
       OperatorPositionChecks.check(plan);
-      Map<String, Table> scanned = new PlanChecker(plan, tables).scanned;
-      PlanVerificationPass.check(plan, scanned, scanned.keySet());
+      PlanChecker checker = new PlanChecker(plan, tables);
+      checker.verify(checker.scanned.keySet());
     } catch (PlanRejection rejection) {
       throw rejection.forUser(plan);
     }
@@ -65,7 +67,7 @@ public final class PlanChecker {
     Set<String> trusted = new HashSet<>();
     if (!passes(trusted)) {
       trusted.addAll(scanned.keySet());
-      PlanVerificationPass.check(plan, scanned, trusted);
+      verify(trusted);
       distrustHalves(List.copyOf(scanned.keySet()), trusted);
     }
     return scanned.values().stream()
@@ -74,9 +76,10 @@ public final class PlanChecker {
                 new TableVersionAssumption(
                     table.name(),
                     table.layoutVersion(),
-                    trusted.contains(table.name())
+                    trusted.contains(table.name()) || secondLayouts.needsDataVersion(table.name())
                         ? OptionalLong.of(table.dataVersion())
-                        : OptionalLong.empty()))
+                        : OptionalLong.empty(),
+                    secondLayouts.versionsOf(table.name())))
         .toList();
   }
 
@@ -101,11 +104,15 @@ public final class PlanChecker {
 
   private boolean passes(Set<String> trusted) {
     try {
-      PlanVerificationPass.check(plan, scanned, trusted);
+      verify(trusted);
       return true;
     } catch (PlanRejection rejection) {
       return false;
     }
+  }
+
+  private void verify(Set<String> trusted) {
+    PlanVerificationPass.check(plan, scanned, trusted, secondLayouts);
   }
 
   private void findTables(PhysicalPlan node, TableLookup tables) {

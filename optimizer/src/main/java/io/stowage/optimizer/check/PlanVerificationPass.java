@@ -48,12 +48,15 @@ final class PlanVerificationPass {
 
   private final LeafOperatorChecks leaves;
   private final MaterializedOutputChecks materialized;
+  private final SecondLayoutChecks secondLayouts;
 
   private PlanVerificationPass(
       JobPlan plan,
       Map<String, Table> tables,
       Set<String> trusted,
+      SecondLayoutChecks secondLayouts,
       MaterializedOutputChecks.SummaryLimits limits) {
+    this.secondLayouts = secondLayouts;
     this.leaves = new LeafOperatorChecks(new FactVariableRegistry(), tables, trusted);
     this.materialized = new MaterializedOutputChecks(plan, limits);
   }
@@ -63,10 +66,14 @@ final class PlanVerificationPass {
    * all tables are trusted, a rejection is final, so the pass is repeated in more detail in case a
    * summary of facts lost something.
    */
-  static void check(JobPlan plan, Map<String, Table> tables, Set<String> trusted) {
+  static void check(
+      JobPlan plan,
+      Map<String, Table> tables,
+      Set<String> trusted,
+      SecondLayoutChecks secondLayouts) {
     for (MaterializedOutputChecks.SummaryLimits limits : DETAILS) {
       try {
-        new PlanVerificationPass(plan, tables, trusted, limits).walk(plan);
+        new PlanVerificationPass(plan, tables, trusted, secondLayouts, limits).walk(plan);
         return;
       } catch (PlanRejection rejection) {
         if (limits.equals(DETAILS.getLast()) || !trusted.containsAll(tables.keySet())) {
@@ -88,7 +95,11 @@ final class PlanVerificationPass {
       if (inputs.size() == 1) {
         SortAndLimitChecks.requireSameCut(node.operator(), node.input(), inputs.getFirst());
       }
-      return derive(node.operator(), inputs, node.delivered()).claiming(node.delivered());
+      VerifiedOutput output =
+          derive(node.operator(), inputs, node.delivered()).claiming(node.delivered());
+      return secondLayouts.keepsFactsOfFirstInput(node)
+          ? output.knowing(inputs.getFirst().facts())
+          : output;
     } catch (PlanRejection rejection) {
       throw rejection.at(node.operator());
     }

@@ -47,7 +47,7 @@ public final class CardinalityEstimator {
                 table.rows()));
   }
 
-  public static OutputEstimate held(
+  public static OutputEstimate materialized(
       MaterializedScan scan, List<Column> materializedColumns, OutputEstimate materialized) {
     OutputEstimate read =
         OutputEstimate.of(

@@ -14,11 +14,17 @@ import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.ByteMetering;
 import io.stowage.model.table.TableLookup;
+import io.stowage.optimizer.advice.LayoutCandidate;
+import io.stowage.optimizer.advice.LayoutCandidates;
+import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The text of EXPLAIN: a plan with the reason for each exchange and sort that it needs, and for
@@ -29,12 +35,14 @@ public final class PlanExplanation {
   private final PlanPrinter printer;
   private final PropertyOriginTracer origins;
   private final IdentityHashMap<PhysicalPlan, List<ExplainNote>> notes = new IdentityHashMap<>();
+  private final IdentityHashMap<PhysicalPlan, Set<String>> suggestions = new IdentityHashMap<>();
 
   public PlanExplanation(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     this.printer = PlanPrinter.of(plan);
     this.origins = new PropertyOriginTracer(plan, tables, printer);
     plan.nodes().forEach(this::explainInputs);
+    LayoutCandidates.of(plan, tables).forEach(candidate -> suggest(candidate, tables));
   }
 
   /**
@@ -64,8 +72,24 @@ public final class PlanExplanation {
                       printer.delivered(node.delivered()),
                       figures.apply(node));
           return line.strip()
-              + notes(node).stream().map(note -> "\n  -- " + note).collect(Collectors.joining());
+              + Stream.concat(
+                      notes(node).stream().map(ExplainNote::toString),
+                      suggestions.getOrDefault(node, Set.of()).stream())
+                  .map(note -> "\n  -- " + note)
+                  .collect(Collectors.joining());
         });
+  }
+
+  private void suggest(LayoutCandidate candidate, TableLookup tables) {
+    LayoutProposal proposal = candidate.proposal();
+    String effect =
+        candidate.share() < 1
+            ? "would keep its rows out of this exchange"
+            : "would remove this exchange";
+    String text =
+        "a layout of %s %s: %s"
+            .formatted(proposal.table(), effect, proposal.sql(tables.get(proposal.table())));
+    suggestions.computeIfAbsent(candidate.exchange(), _ -> new LinkedHashSet<>()).add(text);
   }
 
   private void explainInputs(PhysicalPlan consumer) {
@@ -87,7 +111,7 @@ public final class PlanExplanation {
     boolean againstCopies =
         !PropertyOriginTracer.isReplicated(input)
             && consumer.inputs().stream().anyMatch(PropertyOriginTracer::isReplicated);
-    if (againstCopies) {
+    if (againstCopies && !movesMissingRows(input)) {
       note(
           consumer,
           ExplainNote.Subject.EXCHANGE,
@@ -102,6 +126,14 @@ public final class PlanExplanation {
     } else {
       note(consumer, ExplainNote.Subject.EXCHANGE, false, origins.ofDistribution(input));
     }
+  }
+
+  /** Whether an input is a union of a second layout and rows that are moved to it. */
+  private static boolean movesMissingRows(PhysicalPlan input) {
+    return input.operator() instanceof UnionAll
+        && input.inputs().stream()
+            .map(part -> part.operator() instanceof Sort ? part.input() : part)
+            .anyMatch(part -> part.operator() instanceof Exchange);
   }
 
   private String whyMoved(ExchangeKind movement, PhysicalPlan rows, String need) {

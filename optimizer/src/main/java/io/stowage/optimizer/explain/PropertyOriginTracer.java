@@ -29,6 +29,7 @@ import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TablePart;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -105,11 +106,13 @@ record PropertyOriginTracer(JobPlan plan, TableLookup tables, PlanPrinter notati
 
   private String stored(TableScan scan) {
     Table table = tables.get(scan.scan().table());
-    return "%s@%d is stored %s"
-        .formatted(
-            table.name(),
-            table.layoutVersion(),
-            PlanPrinter.layout(table.layout(), table.fields()));
+    String name =
+        scan.scan().part() instanceof TablePart.InLayout(String layout)
+            ? "layout %s@%d of %s"
+                .formatted(layout, table.secondLayout(layout).version(), table.name())
+            : table.name() + "@" + table.layoutVersion();
+    return "%s is stored %s"
+        .formatted(name, PlanPrinter.layout(table.layoutOf(scan.scan().part()), table.fields()));
   }
 
   static boolean isReplicated(PhysicalPlan node) {

@@ -39,7 +39,7 @@ public final class LogicalFactDerivation {
    * The facts about the columns that a scan reads from a materialized output, under the scan's
    * column ids.
    */
-  public static LogicalFacts held(
+  public static LogicalFacts materialized(
       MaterializedScan scan, List<Column> materializedColumns, LogicalFacts materialized) {
     List<Column> sources = scan.positions().stream().map(materializedColumns::get).toList();
     Function<Column, Column> renamed = source -> scan.columns().get(sources.indexOf(source));

@@ -18,7 +18,6 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.optimizer.cost.CostModel;
-import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.CardinalityEstimator;
 import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.fact.ColumnSet;
@@ -43,6 +42,7 @@ public final class Memo {
   private final CostModel costs;
   private final Map<Integer, MaterializedSubplan> materialized = new HashMap<>();
   private final Map<Aggregate, Aggregate.PartialStates> states = new HashMap<>();
+  private final SecondLayoutReads secondLayoutReads = new SecondLayoutReads(this);
   private int nextColumnId;
 
   /** A memo that numbers the columns that it has to invent from {@code firstFreeColumnId}. */
@@ -58,6 +58,10 @@ public final class Memo {
 
   public CostModel costs() {
     return costs;
+  }
+
+  public SecondLayoutReads secondLayoutReads() {
+    return secondLayoutReads;
   }
 
   public void registerMaterialized(int id, MaterializedSubplan output) {
@@ -106,14 +110,16 @@ public final class Memo {
     return new Aggregate(aggregate.keys(), aggregate.calls(), Optional.of(columns));
   }
 
-  private MemoGroup group(MemoExpression only) {
+  MemoGroup group(MemoExpression only) {
     List<Column> columns =
         only.operator().columns(only.inputs().stream().map(MemoGroup::columns).toList());
     double lowerBound = only.inputs().stream().mapToDouble(MemoGroup::lowerBound).sum();
     if (only.operator() instanceof Scan scan) {
       costs.observe(tableView.tables().get(scan.table()));
       lowerBound =
-          OperatorCosts.scan(CardinalityEstimator.table(scan, tableView.statisticsOf(scan)));
+          secondLayoutReads.ofScan(scan).stream()
+              .mapToDouble(SecondLayoutReads.Read::lowerBound)
+              .reduce(tableView.readCostOf(scan), Math::min);
     }
     return group(only, Collections.emptyIterator(), columns, estimate(only, columns), lowerBound);
   }
@@ -140,7 +146,7 @@ public final class Memo {
     return switch (expression.operator()) {
       case Scan scan -> LogicalFactDerivation.scan(scan, tableView.uniqueKeysOf(scan));
       case MaterializedScan scan ->
-          LogicalFactDerivation.held(
+          LogicalFactDerivation.materialized(
               scan, materialized(scan).columns(), materialized(scan).facts());
       case Values values -> LogicalFactDerivation.values(values);
       case Filter filter -> LogicalFactDerivation.filter(filter.condition(), inputs.getFirst());
@@ -150,6 +156,7 @@ public final class Memo {
       case Window window -> LogicalFactDerivation.window(window, inputs.getFirst());
       case Limit limit -> LogicalFactDerivation.limit(limit, inputs.getFirst());
       case ResultSink _, LogicalWrite _ -> inputs.getFirst();
+      case UnionAll _ when SecondLayoutReads.isChosenRead(expression) -> inputs.getFirst();
       // A literal that differs by branch or by variant is not a constant of the whole.
       case GenerateSeries _, Expand _, UnionAll _ -> LogicalFacts.none(columns);
     };
@@ -159,13 +166,10 @@ public final class Memo {
     List<OutputEstimate> inputs = expression.inputs().stream().map(MemoGroup::estimate).toList();
     return switch (expression.operator()) {
       case Scan scan ->
-          CardinalityEstimator.filter(
-                  scan.filter(),
-                  columns,
-                  CardinalityEstimator.table(scan, tableView.statisticsOf(scan)))
+          CardinalityEstimator.filter(scan.filter(), columns, tableView.storedRowsOf(scan))
               .asSource();
       case MaterializedScan scan ->
-          CardinalityEstimator.held(
+          CardinalityEstimator.materialized(
               scan, materialized(scan).columns(), materialized(scan).estimate());
       case Values values -> CardinalityEstimator.distinctRows(values.rows().size(), columns);
       case GenerateSeries series -> CardinalityEstimator.distinctRows(series.count(), columns);
@@ -195,7 +199,10 @@ public final class Memo {
   private OfferedProperties offers(MemoExpression expression, OutputEstimate estimate) {
     List<MemoGroup> inputs = expression.inputs();
     return switch (expression.operator()) {
-      case Scan scan -> tableView.offersOf(scan);
+      case Scan scan ->
+          secondLayoutReads.ofScan(scan).stream()
+              .map(read -> read.parts().getFirst().offers())
+              .reduce(tableView.offersOf(scan), OfferedProperties::plus);
       case MaterializedScan scan ->
           materialized(scan)
               .offers()

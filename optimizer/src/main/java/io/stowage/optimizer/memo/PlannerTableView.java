@@ -5,35 +5,78 @@ import io.stowage.model.expr.SortKey;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.Scan;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.model.table.TableStatistics;
+import io.stowage.model.table.TablePart;
+import io.stowage.optimizer.cost.OperatorCosts;
+import io.stowage.optimizer.estimate.CardinalityEstimator;
+import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.property.OfferedPartitioning;
 import io.stowage.optimizer.property.OfferedProperties;
+import io.stowage.optimizer.prune.ScanSkipping;
 import java.util.List;
 
 /**
  * The view of stored tables that a planner is given.
  *
  * @param layouts whether it knows how they are partitioned and sorted
- * @param contents whether it may rely on their unique keys, which any write can break
+ * @param secondLayouts whether it may choose to read their second layouts
+ * @param contents whether it may rely on what any write can change: their unique keys, and that a
+ *     second layout has no remainder
  */
-public record PlannerTableView(TableLookup tables, boolean layouts, boolean contents) {
+public record PlannerTableView(
+    TableLookup tables, boolean layouts, boolean secondLayouts, boolean contents) {
   private static final Layout UNKNOWN =
       new Layout(new TablePartitioning.Unpartitioned(Integer.MAX_VALUE), List.of());
 
   public Layout layoutOf(Scan scan) {
-    return layouts ? tables.get(scan.table()).layout() : UNKNOWN;
+    return layouts ? tables.get(scan.table()).layoutOf(scan.part()) : UNKNOWN;
   }
 
-  public TableStatistics statisticsOf(Scan scan) {
-    return tables.get(scan.table()).statistics();
+  /** All rows of the files that a scan reads. Every part is assumed to resemble the whole table. */
+  OutputEstimate storedRowsOf(Scan scan) {
+    Table table = tables.get(scan.table());
+    long rows =
+        switch (scan.part()) {
+          case TablePart.Whole _ -> table.statistics().rows();
+          case TablePart.InLayout(String name) -> table.secondLayout(name).statistics().rows();
+          case TablePart.Remainder(String name) -> table.secondLayout(name).remainderRows();
+          case TablePart.OmittedKeys(String name) ->
+              table.statistics().rows() - table.secondLayout(name).remainderRows();
+        };
+    return CardinalityEstimator.table(scan, table.statistics()).withRows((double) rows);
+  }
+
+  /** The cost of reading what a scan cannot skip. */
+  public double readCostOf(Scan scan) {
+    OutputEstimate stored = storedRowsOf(scan);
+    return OperatorCosts.scan(stored) * ScanSkipping.shareRead(scan, layoutOf(scan), stored);
+  }
+
+  public int filesOf(Scan scan) {
+    Table table = tables.get(scan.table());
+    return switch (scan.part()) {
+      case TablePart.Whole _, TablePart.OmittedKeys _ -> table.statistics().files();
+      case TablePart.InLayout(String name) -> table.secondLayout(name).statistics().files();
+      case TablePart.Remainder(String name) -> table.secondLayout(name).remainderFiles();
+    };
+  }
+
+  /** The second layouts that the planner may read in place of a scan's own files. */
+  List<SecondLayout> secondLayoutsOf(Scan scan) {
+    Table table = tables.get(scan.table());
+    boolean isEverywhere = table.layout().partitioning() instanceof TablePartitioning.Replicated;
+    return secondLayouts && scan.part().equals(TablePart.WHOLE) && !isEverywhere
+        ? table.secondLayouts()
+        : List.of();
   }
 
   List<List<Integer>> uniqueKeysOf(Scan scan) {
     return contents ? tables.get(scan.table()).uniqueKeys() : List.of();
   }
 
-  /** The table's layout in the scan's columns, as far as the scan reads them. */
+  /** The layout of the files that a scan reads, in its columns and as far as it reads them. */
   public OfferedProperties offersOf(Scan scan) {
     Layout layout = layoutOf(scan);
     List<SortKey> order =
@@ -49,9 +92,8 @@ public record PlannerTableView(TableLookup tables, boolean layouts, boolean cont
             spread.keys().stream()
                 .<ColumnOrLiteral>map(key -> scan.columnOf(key).orElseThrow())
                 .toList();
-        OfferedPartitioning offer =
-            new OfferedPartitioning(
-                spread.slices(), keys, true, (double) statisticsOf(scan).bytes());
+        double bytes = (double) tables.get(scan.table()).statistics().bytes();
+        OfferedPartitioning offer = new OfferedPartitioning(spread.slices(), keys, true, bytes);
         yield new OfferedProperties(List.of(offer), List.of(order), false, false);
       }
       case TablePartitioning.Partitioned _ ->

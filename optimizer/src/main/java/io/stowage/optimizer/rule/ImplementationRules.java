@@ -21,11 +21,13 @@ import io.stowage.optimizer.search.AlternativeGenerator;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.PlanAlternative;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Dispatches each logical operator to the rule that implements it. */
 public final class ImplementationRules implements AlternativeGenerator {
   private final SortAndExchangeEnforcers enforcers;
   private final ScanRules scans;
+  private final SecondLayoutRule secondLayouts;
   private final JoinRule joins;
   private final AggregateRule aggregates;
   private final WindowRule windows;
@@ -35,7 +37,8 @@ public final class ImplementationRules implements AlternativeGenerator {
   public ImplementationRules(Memo memo, RulePolicy policy) {
     enforcers = new SortAndExchangeEnforcers(memo, policy);
     scans = new ScanRules(memo);
-    joins = new JoinRule(memo.costs(), policy);
+    secondLayouts = new SecondLayoutRule(memo.secondLayoutReads());
+    joins = new JoinRule(memo.costs(), secondLayouts, policy);
     aggregates = new AggregateRule(memo, enforcers, policy);
     windows = new WindowRule(memo.costs(), enforcers, policy);
     limits = new LimitRule(memo.costs(), enforcers);
@@ -44,7 +47,9 @@ public final class ImplementationRules implements AlternativeGenerator {
 
   @Override
   public List<PlanAlternative> enforcers(OptimizationGoal goal) {
-    return goal.mayMove() ? enforcers.movements(goal) : enforcers.sorts(goal);
+    return goal.mayMove()
+        ? both(enforcers.movements(goal), secondLayouts.movingMissingRows(goal))
+        : enforcers.sorts(goal);
   }
 
   @Override
@@ -54,7 +59,7 @@ public final class ImplementationRules implements AlternativeGenerator {
       return List.of();
     }
     return switch (expression.operator()) {
-      case Scan scan -> scans.table(goal, scan);
+      case Scan scan -> both(scans.table(goal, scan), secondLayouts.inPlace(goal));
       case MaterializedScan scan -> scans.materialized(goal, scan);
       case Values values -> ScanRules.values(goal, values);
       case GenerateSeries series -> ScanRules.series(goal, series);
@@ -69,5 +74,10 @@ public final class ImplementationRules implements AlternativeGenerator {
       case ResultSink result -> sinks.result(result, expression.input());
       case LogicalWrite write -> sinks.write(write, expression.input());
     };
+  }
+
+  private static List<PlanAlternative> both(
+      List<PlanAlternative> first, List<PlanAlternative> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
   }
 }

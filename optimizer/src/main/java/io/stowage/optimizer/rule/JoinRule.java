@@ -22,9 +22,11 @@ import java.util.List;
  */
 final class JoinRule {
   private final CostModel costs;
+  private final SecondLayoutRule secondLayouts;
   private final RulePolicy policy;
 
-  JoinRule(CostModel costs, RulePolicy policy) {
+  JoinRule(CostModel costs, SecondLayoutRule secondLayouts, RulePolicy policy) {
+    this.secondLayouts = secondLayouts;
     this.costs = costs;
     this.policy = policy;
   }
@@ -101,7 +103,10 @@ final class JoinRule {
         coPartitioning.sources());
   }
 
-  /** The probe side stays as it is, and the build side is replicated or broadcast. */
+  /**
+   * The build side is replicated or broadcast. The probe side stays where it is, except for any
+   * rows that its second layout lacks.
+   */
   private List<PlanAlternative> againstReplicatedInput(
       OptimizationGoal goal,
       HashJoin join,
@@ -143,9 +148,13 @@ final class JoinRule {
       for (List<SortKey> order : probeOrders) {
         OptimizationGoal inPlace =
             OptimizationGoal.inPlace(probe, new RequiredProperties(distribution, order));
-        alternatives.add(
-            new OperatorAlternative(
-                join, side.pair(copies, inPlace), cost, rows, goal.required(), source));
+        List<PlanAlternative> probes = new ArrayList<>(List.of(inPlace));
+        probes.addAll(secondLayouts.movingMissingRows(inPlace));
+        for (PlanAlternative probed : probes) {
+          alternatives.add(
+              new OperatorAlternative(
+                  join, side.pair(copies, probed), cost, rows, goal.required(), source));
+        }
       }
     }
     return alternatives;

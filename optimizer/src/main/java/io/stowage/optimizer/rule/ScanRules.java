@@ -9,12 +9,13 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.Values;
 import io.stowage.model.property.Distribution;
-import io.stowage.model.table.TableStatistics;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.memo.MaterializedSubplan;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.memo.PlannerTableView;
 import io.stowage.optimizer.property.OfferedPartitioning;
+import io.stowage.optimizer.property.OfferedProperties;
 import io.stowage.optimizer.property.RequiredDistribution;
 import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.prune.PartitionPruning;
@@ -39,25 +40,45 @@ final class ScanRules {
   private static final long LONGEST_SERIES_FOR_ONE_TASK = 1 << 16;
 
   private final Memo memo;
-  private final IdentityHashMap<Scan, TableScan> pruned = new IdentityHashMap<>();
+  private final IdentityHashMap<Scan, StoredRows> tableScans = new IdentityHashMap<>();
+
+  /**
+   * Rows that are already stored or materialized, and the operator that reads them.
+   *
+   * @param properties of these rows alone: at most one partitioning and one order. The offers of a
+   *     scan's group will not do, because they mix those of all the table's layouts.
+   * @param runs how many sorted runs each task has
+   */
+  private record StoredRows(
+      PhysicalOperator reader,
+      OfferedProperties properties,
+      boolean nullsTogether,
+      double readCost,
+      double runs) {}
 
   ScanRules(Memo memo) {
     this.memo = memo;
   }
 
   List<PlanAlternative> table(OptimizationGoal goal, Scan scan) {
-    Layout layout = memo.tableView().layoutOf(scan);
-    TableStatistics table = memo.tableView().statisticsOf(scan);
-    TableScan operator =
-        pruned.computeIfAbsent(
-            scan, _ -> new TableScan(scan, PartitionPruning.wanted(scan, layout)));
+    return stored(goal, tableScans.computeIfAbsent(scan, _ -> filesOf(scan, goal.group())));
+  }
+
+  private StoredRows filesOf(Scan scan, MemoGroup group) {
+    PlannerTableView tables = memo.tableView();
+    Layout layout = tables.layoutOf(scan);
     int tasks =
         switch (layout.partitioning()) {
-          case TablePartitioning.Partitioned spread -> spread.slices().partitions();
+          case TablePartitioning.Partitioned partitioned -> partitioned.slices().partitions();
           case TablePartitioning.Unpartitioned _, TablePartitioning.Replicated _ ->
               layout.partitioning().partitions();
         };
-    return stored(goal, operator, goal.group().lowerBound(), (double) table.files() / tasks, true);
+    return new StoredRows(
+        new TableScan(scan, PartitionPruning.wanted(scan, layout)),
+        tables.offersOf(scan).normalized(group.matcher()),
+        true,
+        tables.readCostOf(scan),
+        (double) tables.filesOf(scan) / tasks);
   }
 
   List<PlanAlternative> materialized(OptimizationGoal goal, MaterializedScan scan) {
@@ -72,7 +93,7 @@ final class ScanRules {
         boolean nullsTogether =
             materialized.plan().distribution() instanceof Distribution.Partitioned p
                 && p.nullsTogether();
-        yield stored(goal, scan, read, 1, nullsTogether);
+        yield stored(goal, new StoredRows(scan, goal.group().offers(), nullsTogether, read, 1));
       }
     };
   }
@@ -105,32 +126,26 @@ final class ScanRules {
                 brief ? RequiredDistribution.SINGLE : RequiredDistribution.ANY, goal.order())));
   }
 
-  /**
-   * Reads stored or materialized rows, with the properties that their group offers, in this many
-   * sorted runs for each task.
-   */
-  private static List<PlanAlternative> stored(
-      OptimizationGoal goal,
-      PhysicalOperator operator,
-      double read,
-      double runs,
-      boolean nullsTogether) {
+  private static List<PlanAlternative> stored(OptimizationGoal goal, StoredRows rows) {
     MemoGroup group = goal.group();
-    if (!isSortedAsAsked(goal)) {
+    OfferedProperties properties = rows.properties();
+    if (!isSortedAsAsked(goal, properties)) {
       return List.of();
     }
-    Optional<OfferedPartitioning> routing = group.offers().routings().stream().findFirst();
+    boolean nullsTogether = rows.nullsTogether();
+    double read = rows.readCost();
+    Optional<OfferedPartitioning> routing = properties.routings().stream().findFirst();
     Optional<RequiredDistribution> claim =
         switch (goal.distribution()) {
           case RequiredDistribution.Any any ->
               Optional.of(
-                  group.offers().single()
+                  properties.single()
                       ? RequiredDistribution.SINGLE
                       : routing
                           .<RequiredDistribution>map(offer -> offer.asRequirement(nullsTogether))
                           .orElse(any));
           case RequiredDistribution.Single single ->
-              Optional.<RequiredDistribution>of(single).filter(_ -> group.offers().single());
+              Optional.<RequiredDistribution>of(single).filter(_ -> properties.single());
           case RequiredDistribution.Replicated replicated -> Optional.of(replicated);
           case RequiredDistribution.Routed routed ->
               routing
@@ -143,12 +158,12 @@ final class ScanRules {
                           new RequiredDistribution.Routed(
                               routed.scheme(), routed.keys(), nullsTogether));
         };
-    double merge = goal.order().isEmpty() ? 0 : OperatorCosts.merge(group.estimate(), runs);
+    double merge = goal.order().isEmpty() ? 0 : OperatorCosts.merge(group.estimate(), rows.runs());
     return claim.stream()
         .<PlanAlternative>map(
             wanted ->
                 OperatorAlternative.leaf(
-                    operator,
+                    rows.reader(),
                     read + merge + recut(routing, wanted, read, group),
                     group.estimate(),
                     new RequiredProperties(wanted, goal.order())))
@@ -176,7 +191,7 @@ final class ScanRules {
 
   private static boolean canRequestOfSharedSubplan(OptimizationGoal goal) {
     MemoGroup group = goal.group();
-    return isSortedAsAsked(goal)
+    return isSortedAsAsked(goal, group.offers())
         && switch (goal.distribution()) {
           case RequiredDistribution.Any _ -> true;
           case RequiredDistribution.Single _ -> group.offers().single();
@@ -207,10 +222,9 @@ final class ScanRules {
     return !routed.nullsTogether() && routed.scheme().equals(offer.scheme());
   }
 
-  private static boolean isSortedAsAsked(OptimizationGoal goal) {
-    MemoGroup group = goal.group();
+  private static boolean isSortedAsAsked(OptimizationGoal goal, OfferedProperties properties) {
     return goal.order().isEmpty()
-        || group.offers().orders().stream()
-            .anyMatch(order -> group.matcher().implies(order, goal.order()));
+        || properties.orders().stream()
+            .anyMatch(order -> goal.group().matcher().implies(order, goal.order()));
   }
 }

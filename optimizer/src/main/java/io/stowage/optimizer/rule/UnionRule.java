@@ -1,5 +1,6 @@
 package io.stowage.optimizer.rule;
 
+import io.stowage.model.expr.Column;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.OutputEstimate;
@@ -9,8 +10,9 @@ import io.stowage.optimizer.property.RequiredProperties;
 import io.stowage.optimizer.search.OperatorAlternative;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.PlanAlternative;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiFunction;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -24,7 +26,7 @@ final class UnionRule {
   static List<PlanAlternative> inPlace(
       OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs) {
     if (!(goal.distribution() instanceof RequiredDistribution.Any)) {
-      return interleaved(goal, union, inputs, OptimizationGoal::inPlace);
+      return interleaved(goal, union, inputs, _ -> false);
     }
     if (goal.order().isEmpty()) {
       List<PlanAlternative> anyhow =
@@ -47,32 +49,35 @@ final class UnionRule {
    */
   static List<PlanAlternative> movingSomeInputs(
       OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs) {
-    return interleaved(goal, union, inputs, OptimizationGoal::moving);
+    return interleaved(goal, union, inputs, _ -> true);
+  }
+
+  /** Likewise for a second layout, which is of use only where it is, and the rows that it lacks. */
+  static List<PlanAlternative> movingAllButFirst(
+      OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs) {
+    return interleaved(goal, union, inputs, input -> input > 0);
   }
 
   private static List<PlanAlternative> interleaved(
-      OptimizationGoal goal,
-      UnionAll union,
-      List<MemoGroup> inputs,
-      BiFunction<MemoGroup, RequiredProperties, OptimizationGoal> ask) {
+      OptimizationGoal goal, UnionAll union, List<MemoGroup> inputs, IntPredicate mayMove) {
     // An open scheme takes its bounds from one sample, so it can have only one exchange.
     if (goal.distribution() instanceof RequiredDistribution.Replicated
         || (goal.distribution() instanceof RequiredDistribution.Routed routed
-            && routed.scheme().isOpen())) {
+            && routed.scheme().isOpen())
+        || !SortAndExchangeEnforcers.canMove(goal.group(), goal.required())) {
       return List.of();
     }
     List<Integer> all = IntStream.range(0, inputs.size()).boxed().toList();
-    List<PlanAlternative> goals =
-        all.stream()
-            .<PlanAlternative>map(
-                i ->
-                    ask.apply(
-                        inputs.get(i),
-                        goal.required()
-                            .renamed(
-                                column ->
-                                    union.sources().get(i).get(union.columns().indexOf(column)))))
-            .toList();
+    List<PlanAlternative> goals = new ArrayList<>();
+    for (int i : all) {
+      List<Column> sources = union.sources().get(i);
+      RequiredProperties required =
+          goal.required().renamed(column -> sources.get(union.columns().indexOf(column)));
+      goals.add(
+          mayMove.test(i)
+              ? OptimizationGoal.moving(inputs.get(i), required)
+              : OptimizationGoal.inPlace(inputs.get(i), required));
+    }
     OutputEstimate rows = goal.group().estimate();
     double cost = goal.order().isEmpty() ? 0 : OperatorCosts.merge(rows, inputs.size());
     return List.of(new OperatorAlternative(union, goals, cost, rows, goal.required(), all));

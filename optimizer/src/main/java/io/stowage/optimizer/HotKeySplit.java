@@ -64,6 +64,14 @@ public record HotKeySplit(int outputId, List<Column> keys, List<Long> hashes) {
     return plan.operator() instanceof Filter filter && mentionsKeyHash(filter.condition());
   }
 
+  /**
+   * Whether a plan unites a second layout with the rows that it lacks. Such an input can be split.
+   */
+  public static boolean unitesPartsOfLayout(PhysicalPlan plan) {
+    return plan.operator() instanceof UnionAll
+        && PhysicalToLogical.unitesPartsOfLayout(PhysicalToLogical.of(plan));
+  }
+
   private static boolean mentionsKeyHash(Expr expr) {
     return expr instanceof FunctionCall call
         && (call.function() == ScalarFunction.KEY_HASH

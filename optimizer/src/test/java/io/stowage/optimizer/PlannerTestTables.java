@@ -38,7 +38,8 @@ final class PlannerTestTables {
   private static final StatementBinder DECLARATIONS =
       new StatementBinder(TableLookup.of(List.of()), CLUSTER, Instant.EPOCH);
 
-  private static final String DEFINITIONS = GoldenCaseFile.resource(PlannerTestTables.class, "tables.txt");
+  private static final String DEFINITIONS =
+      GoldenCaseFile.resource(PlannerTestTables.class, "tables.txt");
 
   static final TableLookup TABLES =
       TableLookup.of(

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.model.expr.Literal;
-import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.PhysicalPlan;
@@ -123,7 +122,7 @@ final class SecondLayoutPlanningTest {
   void aProposedLayoutRemovesItsExchange() {
     RandomQueryGenerator queries = new RandomQueryGenerator(6);
     int proposed = 0;
-    
+
     for (int i = 0; i < 200; i++) {
       String sql = queries.next(1 + i % 2);
       CheckedPlan before = plan(sql, OptimizerSettings.DEFAULT);
@@ -146,7 +145,6 @@ final class SecondLayoutPlanningTest {
       }
     }
     assertThat(proposed).isGreaterThan(50);
-    
   }
 
   private static long exchangedBytes(JobPlan plan) {

@@ -15,6 +15,7 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.optimizer.HotKeySplit;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -54,15 +55,39 @@ record HotKeyDetector(AttemptDataTracker data, AdaptiveThresholds thresholds) {
     if (input.operator() instanceof Sort) {
       return in(input.input(), operatorKeys);
     }
+    if (HotKeySplit.unitesPartsOfLayout(input)) {
+      // The keys that a second layout omits are the hot ones. They arrive through one of its
+      // exchanges.
+      return input.inputs().stream()
+          .map(HotKeyDetector::belowSort)
+          .filter(part -> part.operator() instanceof Exchange)
+          .max(Comparator.comparingLong(exchange -> senders(exchange).output().rows()))
+          .flatMap(exchange -> in(exchange, operatorKeys, input.estimate().rows()));
+    }
+    return in(input, operatorKeys, 0);
+  }
+
+  private static PhysicalPlan belowSort(PhysicalPlan node) {
+    return node.operator() instanceof Sort ? node.input() : node;
+  }
+
+  private StageExecution senders(PhysicalPlan exchange) {
+    return data.stage(((MaterializedScan) exchange.input().operator()).outputId());
+  }
+
+  /** The hot keys of an exchange whose receivers get at least {@code leastRows} rows in all. */
+  private Optional<HotKeySplit> in(PhysicalPlan input, List<Column> operatorKeys, long leastRows) {
     if (!(input.operator() instanceof Exchange(ExchangeKind.Repartition movement))) {
       return Optional.empty();
     }
-    StageExecution senders = data.stage(((MaterializedScan) input.input().operator()).outputId());
+    StageExecution senders = senders(input);
     List<Column> keys = ExchangeKeySample.columnsOf(movement);
     double tooMany =
         Math.max(
             (double) thresholds.hotKeyRows(),
-            HOT_SHARES * senders.output().rows() / movement.scheme().partitions());
+            HOT_SHARES
+                * Math.max(leastRows, senders.output().rows())
+                / movement.scheme().partitions());
     return ExchangeKeySample.of(senders, keys)
         .filter(
             _ ->

@@ -49,7 +49,7 @@ record OutputLowerBound(long rows, Map<Column, Long> columnBytes) {
   static OutputLowerBound of(PhysicalPlan node, AttemptDataTracker data) {
     return switch (node.operator()) {
       case TableScan table ->
-          scan(table.scan(), data.manifest(table.scan().table()).table().statistics());
+          scan(data.asStored(table.scan()), data.manifestOf(table.scan()).table().statistics());
       case MaterializedScan scan ->
           new OutputLowerBound(data.stage(scan.outputId()).output().rows(), Map.of());
       case GenerateSeries series ->

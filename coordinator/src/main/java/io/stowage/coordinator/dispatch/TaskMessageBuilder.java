@@ -2,7 +2,10 @@ package io.stowage.coordinator.dispatch;
 
 import io.stowage.coordinator.taskplanning.AssignedInput;
 import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TableWrite;
 import io.stowage.model.stage.Stage;
@@ -37,15 +40,7 @@ final class TaskMessageBuilder {
   /** The stage message for the tasks that share this scheme and read these exchanges. */
   Stage stage(StageExecution run, Optional<Scheme> cuts, Map<Integer, Integer> exchanges) {
     Map<String, Stage.FieldsAndLayout> tables = new HashMap<>();
-    run.plan()
-        .nodes()
-        .forEach(
-            node -> {
-              if (node.operator() instanceof TableScan scan) {
-                Table table = data.manifest(scan.scan().table()).table();
-                tables.put(table.name(), new Stage.FieldsAndLayout(table.fields(), table.layout()));
-              }
-            });
+    PhysicalPlan plan = withStoredScans(run.planAsSent(), tables);
     Map<Integer, List<TaskOutput>> senders = new HashMap<>();
     exchanges.forEach(
         (node, stageId) ->
@@ -55,7 +50,23 @@ final class TaskMessageBuilder {
                     .filter(output -> output.measure().rows() > 0)
                     .map(TaskOutput::asSender)
                     .toList()));
-    return new Stage(attempt, run.id(), run.planAsSent(), cuts, tables, senders, run.sampling());
+    return new Stage(attempt, run.id(), plan, cuts, tables, senders, run.sampling());
+  }
+
+  /**
+   * Turns each scan of a second layout into a scan of a table of its own, and adds what every
+   * scanned table's files look like to {@code tables}.
+   */
+  private PhysicalPlan withStoredScans(
+      PhysicalPlan node, Map<String, Stage.FieldsAndLayout> tables) {
+    if (!(node.operator() instanceof TableScan(Scan scan, List<RoutingInterval> wanted))) {
+      return node.withInputs(
+          node.inputs().stream().map(input -> withStoredScans(input, tables)).toList());
+    }
+    Table table = data.manifestOf(scan).table();
+    tables.put(table.name(), new Stage.FieldsAndLayout(table.fields(), table.layout()));
+    return new PhysicalPlan(
+        new TableScan(data.asStored(scan), wanted), List.of(), node.delivered(), node.estimate());
   }
 
   Task task(TaskExecution run, WorkerId worker, TaskPlacement taskPlacement) {

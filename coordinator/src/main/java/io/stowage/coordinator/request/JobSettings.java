@@ -11,6 +11,7 @@ public record JobSettings(
     Optional<String> key,
     PlannerMode planner,
     boolean broadcast,
+    boolean secondLayouts,
     String engine) {
   public static final String NATIVE = "native";
 
@@ -24,6 +25,9 @@ public record JobSettings(
   }
 
   public OptimizerSettings optimizerSettings() {
-    return OptimizerSettings.DEFAULT.with(planner).withBroadcast(broadcast);
+    return OptimizerSettings.DEFAULT
+        .with(planner)
+        .withBroadcast(broadcast)
+        .withSecondLayouts(secondLayouts);
   }
 }

@@ -31,6 +31,7 @@ public final class JobSubmissionCodec {
   public static final String PLANNER = "planner";
   public static final String ENGINE = "engine";
   private static final String BROADCAST = "broadcast";
+  private static final String SECOND_LAYOUTS = "second_layouts";
 
   private JobSubmissionCodec() {}
 
@@ -65,6 +66,7 @@ public final class JobSubmissionCodec {
             submission.key(),
             PlannerMode.valueOf(settings.getOrDefault(PLANNER, "aware").toUpperCase(Locale.ROOT)),
             Boolean.parseBoolean(settings.getOrDefault(BROADCAST, "true")),
+            Boolean.parseBoolean(settings.getOrDefault(SECOND_LAYOUTS, "true")),
             settings.getOrDefault(ENGINE, JobSettings.NATIVE));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
@@ -156,6 +158,8 @@ public final class JobSubmissionCodec {
         jobSettings.planner().name().toLowerCase(Locale.ROOT),
         BROADCAST,
         Boolean.toString(jobSettings.broadcast()),
+        SECOND_LAYOUTS,
+        Boolean.toString(jobSettings.secondLayouts()),
         ENGINE,
         jobSettings.engine());
   }

@@ -44,6 +44,7 @@ public record StatementRequest(
             Optional.empty(),
             jobSettings.planner(),
             jobSettings.broadcast(),
+            jobSettings.secondLayouts(),
             jobSettings.engine()),
         statement,
         parameters,

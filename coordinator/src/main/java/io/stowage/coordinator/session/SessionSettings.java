@@ -82,6 +82,7 @@ final class SessionSettings {
         key.filter(text -> !text.isEmpty()),
         PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.BROADCAST).equals("on"),
+        get(SettingDefinition.SECOND_LAYOUTS).equals("on"),
         get(SettingDefinition.ENGINE));
   }
 

@@ -27,6 +27,7 @@ record SettingDefinition(
 
   static final SettingDefinition PLANNER = oneOf("planner", "aware", "blind", "naive");
   static final SettingDefinition BROADCAST = flag("broadcast", "on");
+  static final SettingDefinition SECOND_LAYOUTS = flag("second_layouts", "on");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
   static final SettingDefinition TIMEOUT =
@@ -38,6 +39,7 @@ record SettingDefinition(
       List.of(
           PLANNER,
           BROADCAST,
+          SECOND_LAYOUTS,
           JOB_KEY,
           ENGINE,
           TIMEOUT,

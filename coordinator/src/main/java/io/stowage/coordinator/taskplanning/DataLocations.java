@@ -1,6 +1,7 @@
 package io.stowage.coordinator.taskplanning;
 
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
@@ -12,6 +13,16 @@ public interface DataLocations {
   ClusterTopology topology();
 
   TableManifest manifest(String table);
+
+  /** The files that a scan reads, described as a table of their own. */
+  default TableManifest manifestOf(Scan scan) {
+    return manifest(scan.table()).part(scan.part());
+  }
+
+  /** A scan, in terms of the table that {@link #manifestOf} describes. */
+  default Scan asStored(Scan scan) {
+    return scan.asStored(manifest(scan.table()).table());
+  }
 
   /** Whether a worker is up, and has not failed during this attempt. */
   boolean isUsable(WorkerId worker);

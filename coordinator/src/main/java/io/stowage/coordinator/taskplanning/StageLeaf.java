@@ -95,7 +95,7 @@ record StageLeaf(
 
   private static StageLeaf table(
       PhysicalPlan node, int number, TableScan scan, DataLocations locations) {
-    TableManifest manifest = locations.manifest(scan.scan().table());
+    TableManifest manifest = locations.manifestOf(scan.scan());
     String table = manifest.table().name();
     List<StoredItem> items = new ArrayList<>();
     for (int position = 0; position < manifest.files().size(); position++) {

@@ -221,13 +221,15 @@ public final class LayoutCandidates {
     found.add(new LayoutCandidate(target.exchange(), proposal, target.share()));
   }
 
-  private static boolean spreadsEvenly(Table table, List<Integer> keys, long rows, Target target) { double combinations =
+  private static boolean spreadsEvenly(Table table, List<Integer> keys, long rows, Target target) {
+    double combinations =
         keys.stream()
             .mapToDouble(key -> table.statistics().fields().get(key).distinct())
             .reduce(1, (a, b) -> a * b);
     int partitions =
         ((Distribution.Partitioned) target.exchange().distribution()).scheme().partitions();
-    return Math.min(combinations, (double) rows) >= (double) FEWEST_VALUES_PER_PARTITION * partitions;
+    return Math.min(combinations, (double) rows)
+        >= (double) FEWEST_VALUES_PER_PARTITION * partitions;
   }
 
   private static boolean isStoredBy(Table table, List<Integer> keys) {

@@ -48,6 +48,11 @@ final class ExpectedPlansTest {
     return cases("second-layouts.txt");
   }
 
+  @TestFactory
+  Stream<DynamicTest> matchesTheDocumentation() throws IOException {
+    return cases("walkthrough.txt");
+  }
+
   private static Stream<DynamicTest> cases(String file) throws IOException {
     return GoldenCaseFile.tests(ExpectedPlansTest.class, file, ExpectedPlansTest::plan);
   }

@@ -16,7 +16,7 @@ public record JobSettings(
   public static final String NATIVE = "native";
 
   public static JobSettings defaultsFor(UserIdentity user) {
-    return new JobSettings(user, Optional.empty(), PlannerMode.AWARE, true, NATIVE);
+    return new JobSettings(user, Optional.empty(), PlannerMode.AWARE, true, true, NATIVE);
   }
 
   /** Whether the system runs the job for itself, at low priority. */

@@ -3,6 +3,7 @@ package io.stowage.coordinator.adaptive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.JobPlan;
@@ -10,6 +11,7 @@ import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.property.Distribution;
+import io.stowage.model.type.Value;
 import io.stowage.optimizer.HotKeySplit;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
@@ -143,6 +145,30 @@ final class AdaptiveExecutionTest {
         .as("all but the hot quarter of the rows")
         .isLessThan(fixture.runNaively(sql).shuffled() * 76 / 100);
     assertThat(finished.executed().plan().nodes().filter(HotKeySplit::isHalf)).hasSize(4);
+  }
+
+  @Test
+  void rowsOfAHotKeyThatASecondLayoutOmitsStayWhereTheyAre() throws InterruptedException {
+    fixture.run(
+        "CREATE TABLE skewed PARTITIONED BY HASH (id) AS SELECT i AS id, CASE WHEN i % 5 > 0 THEN 7 ELSE i % 50000 END AS k FROM generate_series(1, 200000) g(i)");
+    fixture.run("CREATE TABLE by_k PARTITIONED BY HASH (k) AS SELECT * FROM skewed WHERE k <> 7");
+    fixture.run(
+        "CREATE TABLE partners PARTITIONED BY HASH (k) AS SELECT i AS k, -i AS n FROM generate_series(1, 200000) g(i)");
+    fixture.useAsSecondLayout("skewed", "by_k", List.of(new Value.Whole(7)));
+    fixture.limits =
+        new AdaptiveThresholds(
+            1000,
+            fixture.limits.replicatedBytes(),
+            fixture.limits.workerMemory(),
+            fixture.limits.maxExchangePeers(),
+            fixture.limits.replanning());
+    PlanRunnerFixture.FinishedJob finished =
+        agreesWithNaive("SELECT s.id, p.n FROM skewed s JOIN partners p ON p.k = s.k");
+
+    assertThat(PlanPrinter.tree(finished.planned())).contains("keys omitted by by_k");
+    assertThat(finished.shuffled())
+        .as(PlanPrinter.tree(finished.executed().plan()))
+        .isLessThan(1000);
   }
 
   @Test

@@ -18,6 +18,7 @@ import io.stowage.model.stage.Task;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableManifest;
@@ -43,6 +44,8 @@ import java.time.Instant;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -143,6 +146,31 @@ final class PlanRunnerFixture implements AutoCloseable {
         table,
         (_, manifest) ->
             new TableManifest(manifest.table(), manifest.files().stream().map(change).toList()));
+  }
+
+  /** Makes one table a second layout of another, whose fields it must have. */
+  void useAsSecondLayout(String table, String layout, List<Value> omittedKeys) {
+    TableManifest base = Objects.requireNonNull(manifests.get(table));
+    TableManifest stored = Objects.requireNonNull(manifests.remove(layout));
+    Table files = stored.table();
+    List<Integer> fields = IntStream.range(0, files.fields().size()).boxed().toList();
+    SecondLayout second =
+        new SecondLayout(
+            layout,
+            fields,
+            files.layout(),
+            files.dataVersion(),
+            files.statistics(),
+            omittedKeys,
+            0,
+            0,
+            false);
+    manifests.put(
+        table,
+        new TableManifest(
+            base.table().withSecondLayouts(List.of(second)),
+            base.files(),
+            Map.of(layout, new TableManifest.LayoutFiles(stored.files(), Set.of()))));
   }
 
   private void publish(String name, TableChange.TableContents contents, List<DataFile> copied) {

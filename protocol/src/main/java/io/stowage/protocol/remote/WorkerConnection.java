@@ -57,7 +57,10 @@ final class WorkerConnection {
   private static final int CHECKS_BEFORE_FORGETTING = 72;
 
   private static final int CHECKS_BETWEEN_PINGS = 16;
-  private static final Duration PING_DEADLINE = CHECK_INTERVAL.multipliedBy(CHECKS_BETWEEN_PINGS);
+
+  /** An overloaded worker answers late, and a late answer still shows that it can be reached. */
+  private static final Duration PING_DEADLINE = CHECK_INTERVAL.multipliedBy(CHECKS_BEFORE_STUCK);
+
   private static final int MOST_RESENDS = 8;
 
   private final WorkerId worker;

@@ -21,6 +21,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableStatistics;
@@ -163,8 +164,10 @@ record PartitionSplitter(
                 names,
                 list(keys.size(), k -> "k" + k + range.directions().get(k).suffix()),
                 list(
-                    keys.size(), k -> quoted(table.fields().get(keys.get(k)).name()) + " AS k" + k),
-                quoted(table.name()),
+                    keys.size(),
+                    k ->
+                        SqlIdentifiers.quote(table.fields().get(keys.get(k)).name()) + " AS k" + k),
+                SqlIdentifiers.quote(table.name()),
                 part.table().statistics().rows());
     LogicalQuery query =
         snapshot.binder().bind((SqlStatement.Planned) StatementParser.parseOne(text));
@@ -266,9 +269,5 @@ record PartitionSplitter(
 
   private static String list(int count, IntFunction<String> item) {
     return IntStream.range(0, count).mapToObj(item).collect(Collectors.joining(", "));
-  }
-
-  private static String quoted(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
   }
 }

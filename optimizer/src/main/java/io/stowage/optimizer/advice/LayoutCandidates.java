@@ -13,11 +13,13 @@ import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.GenerateSeries;
 import io.stowage.model.plan.HashAggregate;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PartialAggregate;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalOperator;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.plan.ResultSink;
@@ -43,7 +45,7 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Finds, for each hash exchange of a plan, the second layout that would remove it.
+ * Finds, for each hash exchange or gather of a plan, the second layout that would remove it.
  *
  * <p>It follows the exchange's keys down through the operators that work on rows wherever they are,
  * until it reaches a scan. For {@code Sort [barcode, at]} over {@code Repartition hash(barcode)}
@@ -56,6 +58,9 @@ import java.util.function.Function;
 public final class LayoutCandidates {
   /** Keys with fewer distinct values than this for each partition would fill them unevenly. */
   private static final int FEWEST_VALUES_PER_PARTITION = 4;
+
+  /** Gathered rows are judged as if they had been spread over this many partitions. */
+  private static final int GATHERED_AS_PARTITIONS = 64;
 
   private final JobPlan plan;
   private final TableLookup tables;
@@ -95,19 +100,40 @@ public final class LayoutCandidates {
     LayoutCandidates candidates = new LayoutCandidates(plan, tables);
     plan.nodes()
         .filter(node -> ByteMetering.hasNaiveTwin(node.operator()))
-        .forEach(
-            consumer ->
-                consumer
-                    .inputs()
-                    .forEach(
-                        input ->
-                            candidates.findExchanges(
-                                input, List.of(), consumer.operator() instanceof TableWrite)));
+        .forEach(candidates::findExchanges);
     return List.copyOf(candidates.found);
   }
 
-  /** Looks for exchanges below the sorts and unions that prepare an operator's input. */
-  private void findExchanges(PhysicalPlan node, List<SortKey> above, boolean needsAllKeys) {
+  private void findExchanges(PhysicalPlan consumer) {
+    for (int input = 0; input < consumer.inputs().size(); input++) {
+      findExchanges(
+          consumer.inputs().get(input),
+          keysOf(consumer.operator(), input),
+          List.of(),
+          consumer.operator() instanceof TableWrite);
+    }
+  }
+
+  /** The columns whose equal values an operator needs in one task. */
+  private static List<Column> keysOf(PhysicalOperator operator, int input) {
+    if (operator instanceof PhysicalJoin joining) {
+      return joining.join().keysOn(input == 0 ? JoinSide.LEFT : JoinSide.RIGHT);
+    }
+    if (operator instanceof HashAggregate hash) {
+      return hash.aggregate().keys();
+    }
+    if (operator instanceof StreamAggregate stream) {
+      return stream.aggregate().keys();
+    }
+    return operator instanceof Window window ? window.keys() : List.of();
+  }
+
+  /**
+   * Looks for exchanges below the sorts and unions that prepare an operator's input. A small input
+   * is gathered instead of repartitioned, and then the operator's own keys say what it needed.
+   */
+  private void findExchanges(
+      PhysicalPlan node, List<Column> operatorKeys, List<SortKey> above, boolean needsAllKeys) {
     List<SortKey> order = above.isEmpty() ? node.delivered().order() : above;
     if (node.operator() instanceof Exchange(ExchangeKind kind)) {
       if (kind instanceof ExchangeKind.Repartition repartition
@@ -116,11 +142,13 @@ public final class LayoutCandidates {
         if (!needsAllKeys || keys.size() == repartition.keys().size()) {
           descend(node.input(), new Target(node, keys, order, needsAllKeys, 1));
         }
+      } else if (kind instanceof ExchangeKind.Gather) {
+        descendIntoColumnsOf(node.input(), new Target(node, operatorKeys, order, false, 1));
       }
     } else if (node.operator() instanceof UnionAll) {
-      node.inputs().forEach(input -> findExchanges(input, List.of(), needsAllKeys));
+      node.inputs().forEach(input -> findExchanges(input, operatorKeys, List.of(), needsAllKeys));
     } else if (node.operator() instanceof Sort || ByteMetering.shrinks(node.operator())) {
-      findExchanges(node.input(), order, needsAllKeys);
+      findExchanges(node.input(), operatorKeys, order, needsAllKeys);
     }
   }
 
@@ -227,7 +255,9 @@ public final class LayoutCandidates {
             .mapToDouble(key -> table.statistics().fields().get(key).distinct())
             .reduce(1, (a, b) -> a * b);
     int partitions =
-        ((Distribution.Partitioned) target.exchange().distribution()).scheme().partitions();
+        target.exchange().distribution() instanceof Distribution.Partitioned routed
+            ? routed.scheme().partitions()
+            : GATHERED_AS_PARTITIONS;
     return Math.min(combinations, (double) rows)
         >= (double) FEWEST_VALUES_PER_PARTITION * partitions;
   }

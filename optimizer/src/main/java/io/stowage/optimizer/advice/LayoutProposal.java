@@ -6,6 +6,7 @@ import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.SqlIdentifiers;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
@@ -27,8 +28,12 @@ public record LayoutProposal(
 
   /** What follows {@code ALTER TABLE t ADD LAYOUT name} in the statement that builds it. */
   public String sql(Table of) {
-    String partitioning =
-        "(%s) PARTITIONED BY HASH (%s)".formatted(names(fields, of), names(keys, of));
+    return "(%s) %s".formatted(names(fields, of), layoutClauses(of));
+  }
+
+  /** Its partitioning and order in SQL. */
+  public String layoutClauses(Table of) {
+    String partitioning = "PARTITIONED BY HASH (%s)".formatted(names(keys, of));
     return order.isEmpty()
         ? partitioning
         : order.stream()
@@ -66,8 +71,7 @@ public record LayoutProposal(
     return positions.stream().map(field -> name(field, table)).collect(Collectors.joining(", "));
   }
 
-  /** Always quoted, since a column may be named like a keyword. */
   private static String name(int field, Table table) {
-    return '"' + table.fields().get(field).name().replace("\"", "\"\"") + '"';
+    return SqlIdentifiers.quote(table.fields().get(field).name());
   }
 }

@@ -1,0 +1,11 @@
+package io.stowage.model.table;
+
+/** Writes names into SQL statements. */
+public final class SqlIdentifiers {
+  private SqlIdentifiers() {}
+
+  /** Always adds quotes, since a name may be a keyword. */
+  public static String quote(String name) {
+    return '"' + name.replace("\"", "\"\"") + '"';
+  }
+}

@@ -3,6 +3,7 @@ package io.stowage.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.cli.client.SqlErrorClassifier;
+import io.stowage.cli.command.AdviseLayoutsCommand;
 import io.stowage.cli.command.CatalogBackupCommand;
 import io.stowage.cli.command.ClusterDownCommand;
 import io.stowage.cli.command.ClusterStatusCommand;
@@ -45,6 +46,7 @@ import picocli.CommandLine.ScopeType;
       RunJobFilesCommand.class,
       ImportTableCommand.class,
       ExportTableCommand.class,
+      AdviseLayoutsCommand.class,
       InitSecretsCommand.class,
       StartNodeCommand.class,
       DrainWorkerCommand.class,

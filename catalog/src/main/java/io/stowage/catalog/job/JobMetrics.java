@@ -22,12 +22,27 @@ public record JobMetrics(
     int replans,
     int retries,
     int workers,
-    Optional<String> fallback) {
+    Optional<String> fallback,
+    Optional<LayoutUsage> layoutUsage) {
   public static final JobMetrics NONE = ofOutput(0);
 
   /** For a job of which only the number of rows is still known. */
   public static JobMetrics ofOutput(long rows) {
     return new JobMetrics(
-        0, 0, 0, TaskCounters.ZERO, 0, 0, 0, 0, 0, rows, 0, 0, 0, Optional.empty());
+        0,
+        0,
+        0,
+        TaskCounters.ZERO,
+        0,
+        0,
+        0,
+        0,
+        0,
+        rows,
+        0,
+        0,
+        0,
+        Optional.empty(),
+        Optional.empty());
   }
 }

@@ -67,6 +67,9 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
   record ListSecondLayouts(Optional<String> table)
       implements CatalogQuery<List<SecondLayoutSummary>> {}
 
+  /** The size of one replica of all tables, with the second layouts that users have added. */
+  record SumTableBytes() implements CatalogQuery<Long> {}
+
   /** Finds a job that is unfinished or still in the history. */
   record ReadJob(long id) implements CatalogQuery<Optional<JobRecord>> {}
 

@@ -187,6 +187,8 @@ public final class CatalogState {
       case CatalogQuery.ListTables(String after, int limit) -> summaries(after, limit);
       case CatalogQuery.ListPartitions(String name) -> partitions(name);
       case CatalogQuery.ListSecondLayouts(Optional<String> table) -> secondLayouts(table);
+      case CatalogQuery.SumTableBytes() ->
+          ready(tables.versionSets().keySet().stream().mapToLong(tables::bytes).sum());
       case CatalogQuery.FindLayoutsWithSameRouting(Layout layout) -> alike(layout);
       case CatalogQuery.ReadJob(long id) -> jobStore.find(id);
       case CatalogQuery.FindEndedJobs(List<Long> ids) -> jobStore.endedAmong(ids);

@@ -136,6 +136,7 @@ final class JobHistoryBenchmark {
         0,
         0,
         600,
+        Optional.empty(),
         Optional.empty());
   }
 

@@ -6,6 +6,7 @@ import io.stowage.cli.local.LocalClusterStarter;
 import io.stowage.cli.node.MemorySize;
 import io.stowage.cli.node.NodeMemoryBudget;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.coordinator.repair.RepairSettings;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -91,6 +92,15 @@ public final class ClusterUpCommand extends CliSubcommand {
   Optional<Integer> copyDeadlineSeconds = Optional.empty();
 
   @Option(
+      names = "--layout-budget",
+      paramLabel = "PERCENT",
+      description =
+          "Disk that automatic second layouts may use, as a share of the tables'. 0 turns them off. Default: "
+              + AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT
+              + ".")
+  Optional<Integer> layoutBudgetPercent = Optional.empty();
+
+  @Option(
       names = "--port",
       paramLabel = "PORT",
       description =
@@ -128,7 +138,8 @@ public final class ClusterUpCommand extends CliSubcommand {
                 .allMatch(count -> count.orElse(1) > 0)
             && workers.orElse(0) >= 0
             && maxQueued.orElse(0) >= 0
-            && copyDeadlineSeconds.orElse(0) >= 0,
+            && copyDeadlineSeconds.orElse(0) >= 0
+            && layoutBudgetPercent.orElse(0) >= 0,
         "Counts must be positive.");
     require(0 <= port && port + coordinators.orElse(1) <= 1 << 16, "There is no such port.");
     ClusterUpOptions options =
@@ -143,6 +154,7 @@ public final class ClusterUpCommand extends CliSubcommand {
             catalogMemory.map(size -> new NodeMemoryBudget(size).process()),
             maxQueued,
             copyDeadlineSeconds,
+            layoutBudgetPercent,
             port);
     LocalClusterFolder cluster = LocalClusterFolder.create(folder.path());
     int started = LocalClusterStarter.run(cluster, options, tls);

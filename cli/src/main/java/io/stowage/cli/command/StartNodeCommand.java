@@ -7,6 +7,7 @@ import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.node.NodeMemoryBudget;
 import io.stowage.cli.node.NodeRole;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.coordinator.repair.RepairSettings;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
@@ -139,6 +140,13 @@ public final class StartNodeCommand extends CliSubcommand {
           "How long a coordinator lets third copies wait for a full network. Default: ${DEFAULT-VALUE}.")
   int copyDeadlineSeconds = RepairSettings.DEFAULT_COPY_DEADLINE_SECONDS;
 
+  @Option(
+      names = "--layout-budget",
+      paramLabel = "PERCENT",
+      description =
+          "Disk that automatic second layouts may use, as a share of the tables'. 0 turns them off. Give all coordinators the same. Default: ${DEFAULT-VALUE}.")
+  int layoutBudgetPercent = AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT;
+
   @Override
   public Integer call() throws IOException {
     NodeAddress reachedAt = Objects.requireNonNullElse(advertise, listen);
@@ -146,7 +154,10 @@ public final class StartNodeCommand extends CliSubcommand {
         !Set.of("0.0.0.0", "::", "[::]").contains(reachedAt.host()) && reachedAt.port() != 0,
         "Say with --advertise where the other nodes reach this one.");
     require(
-        (cores == null || cores > 0) && maxQueued >= 0 && copyDeadlineSeconds >= 0,
+        (cores == null || cores > 0)
+            && maxQueued >= 0
+            && copyDeadlineSeconds >= 0
+            && layoutBudgetPercent >= 0,
         "Counts must be positive.");
     MachineResources hardware = MachineResources.here();
     NodeAddress clients = Objects.requireNonNullElse(sql, new NodeAddress(listen.host(), SQL_PORT));
@@ -172,7 +183,8 @@ public final class StartNodeCommand extends CliSubcommand {
             Objects.requireNonNullElse(
                 memory, hardware.share(0.5, 1, NodeMemoryBudget.LEAST.megabytes(), Long.MAX_VALUE)),
             maxQueued,
-            copyDeadlineSeconds);
+            copyDeadlineSeconds,
+            layoutBudgetPercent);
     Files.write(
         Path.of(System.getProperty("stowage.handover")),
         NodeJvmCommandLine.current().command(node));

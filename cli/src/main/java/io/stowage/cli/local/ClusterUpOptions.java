@@ -18,4 +18,5 @@ public record ClusterUpOptions(
     Optional<MemorySize> catalogMemory,
     Optional<Integer> maxQueued,
     Optional<Integer> copyDeadlineSeconds,
+    Optional<Integer> layoutBudgetPercent,
     int port) {}

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * the annotations are the file's keys, and must never change.
  *
  * @param workerCores null if it is to follow from the machine, and likewise each memory
+ * @param layoutBudgetPercent null for the default, so that the previous release can read the file
  */
 record LocalClusterConfig(
     @JsonProperty("seats") List<NodeEntry> nodes,
@@ -35,7 +36,9 @@ record LocalClusterConfig(
     @JsonProperty("catalogMemory") @JsonInclude(JsonInclude.Include.NON_NULL)
         @Nullable MemorySize catalogMemory,
     @JsonProperty("maxQueued") int maxQueued,
-    @JsonProperty("copyDeadlineSeconds") int copyDeadlineSeconds) {
+    @JsonProperty("copyDeadlineSeconds") int copyDeadlineSeconds,
+    @JsonProperty("layoutBudgetPercent") @JsonInclude(JsonInclude.Include.NON_NULL)
+        @Nullable Integer layoutBudgetPercent) {
   static final LocalClusterConfig EMPTY =
       new LocalClusterConfig(
           List.of(),
@@ -45,7 +48,8 @@ record LocalClusterConfig(
           null,
           null,
           JobServiceOptions.DEFAULT_MAX_QUEUED,
-          RepairSettings.DEFAULT_COPY_DEADLINE_SECONDS);
+          RepairSettings.DEFAULT_COPY_DEADLINE_SECONDS,
+          null);
 
   private static final int DEFAULT_WORKERS = 3;
   private static final int DEFAULT_CATALOGS = 3;
@@ -124,7 +128,8 @@ record LocalClusterConfig(
             options.coordinatorMemory().orElse(coordinatorMemory),
             options.catalogMemory().orElse(catalogMemory),
             options.maxQueued().orElse(maxQueued),
-            options.copyDeadlineSeconds().orElse(copyDeadlineSeconds));
+            options.copyDeadlineSeconds().orElse(copyDeadlineSeconds),
+            options.layoutBudgetPercent().orElse(layoutBudgetPercent));
     int firstPort = granted.nodes(NodeRole.COORDINATOR).getFirst().sqlPort();
     if (options.port() != 0 && options.port() != firstPort) {
       throw invalidOption("this cluster keeps its port, %d; leave --port out".formatted(firstPort));

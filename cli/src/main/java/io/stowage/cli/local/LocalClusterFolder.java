@@ -5,6 +5,7 @@ import io.stowage.cli.node.ClusterBootstrapPermit;
 import io.stowage.cli.node.MachineResources;
 import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.node.NodeRole;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -19,6 +20,7 @@ import java.nio.file.StandardOpenOption;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
@@ -132,7 +134,10 @@ public final class LocalClusterFolder {
                     config.cores(entry.role(), machine),
                     config.memory(entry.role(), machine),
                     config.maxQueued(),
-                    config.copyDeadlineSeconds()))
+                    config.copyDeadlineSeconds(),
+                    Objects.requireNonNullElse(
+                        config.layoutBudgetPercent(),
+                        AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT)))
         .toList();
   }
 

@@ -28,7 +28,8 @@ record CoordinatorNodeService(CoordinatorNode coordinator, PostgresProtocolServe
                 node.data(),
                 secrets,
                 node.maxQueued(),
-                Duration.ofSeconds(node.copyDeadlineSeconds())));
+                Duration.ofSeconds(node.copyDeadlineSeconds()),
+                node.layoutBudgetPercent()));
     LoginAccounts accounts =
         new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
     return new CoordinatorNodeService(

@@ -37,7 +37,8 @@ public record NodeLaunchSpec(
     int cores,
     MemorySize memory,
     int maxQueued,
-    int copyDeadlineSeconds) {
+    int copyDeadlineSeconds,
+    int layoutBudgetPercent) {
 
   /** The options of {@code node} for a coordinator's clients. */
   public record SqlTls(List<String> hosts, Optional<Path> certificate, boolean optional) {
@@ -72,7 +73,8 @@ public record NodeLaunchSpec(
         "cores=" + cores,
         "memory=" + memory,
         "maxQueued=" + maxQueued,
-        "copyDeadline=" + copyDeadlineSeconds);
+        "copyDeadline=" + copyDeadlineSeconds,
+        "layoutBudget=" + layoutBudgetPercent);
   }
 
   static NodeLaunchSpec fromArguments(List<String> arguments) {
@@ -100,7 +102,8 @@ public record NodeLaunchSpec(
         Integer.parseInt(value.apply("cores")),
         MemorySize.parse(value.apply("memory")),
         Integer.parseInt(value.apply("maxQueued")),
-        Integer.parseInt(value.apply("copyDeadline")));
+        Integer.parseInt(value.apply("copyDeadline")),
+        Integer.parseInt(value.apply("layoutBudget")));
   }
 
   private static Optional<NodeAddress> optionalAddress(String text) {

@@ -59,6 +59,7 @@ final class LocalClusterConfigTest {
         Optional.empty(),
         Optional.empty(),
         Optional.empty(),
+        Optional.empty(),
         0);
   }
 }

@@ -260,6 +260,7 @@ public final class AdaptivePlanRunner {
         replanner.changes(),
         dispatcher.retries(),
         dispatcher.workers(),
+        Optional.empty(),
         Optional.empty());
   }
 }

@@ -18,6 +18,7 @@ import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.coordinator.statement.StatementPlanner;
 import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.workload.WorkloadHistory;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
@@ -43,6 +44,7 @@ record CoordinatorContext(
     BatchedJobRequests batchedRequests,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
+    WorkloadHistory workload,
     BooleanSupplier hasUserJobs,
     Duration patience) {
   JobCatalogClient newJobClient(JobSubmission submission) {
@@ -65,6 +67,7 @@ record CoordinatorContext(
     StatementPlanner planner =
         new StatementPlanner(
             metrics.excludedFromPlanningTime(catalog),
+            workload,
             snapshot(request.statement(), request.jobSettings().user(), now),
             settings,
             reader);

@@ -28,6 +28,7 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
 import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.workload.WorkloadHistory;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
@@ -91,6 +92,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             new BatchedJobRequests(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
+            new WorkloadHistory(this.catalog),
             this::hasUserJobs,
             options.patience());
     this.spools = options.spools();
@@ -176,6 +178,11 @@ public final class JobService implements StatementExecutor, AutoCloseable {
         .input()
         .map(options -> startCopyIn(request, options, cancellation))
         .orElseGet(() -> admit(request, Optional.empty(), cancellation));
+  }
+
+  /** What past jobs of all coordinators wanted from layouts. */
+  public WorkloadHistory workload() {
+    return context.workload();
   }
 
   @Override

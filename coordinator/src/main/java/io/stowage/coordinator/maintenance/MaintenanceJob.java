@@ -1,5 +1,7 @@
 package io.stowage.coordinator.maintenance;
 
+import io.stowage.model.table.SqlIdentifiers;
+
 /**
  * An ordinary SQL statement that the system runs for itself.
  *
@@ -8,11 +10,6 @@ package io.stowage.coordinator.maintenance;
 public record MaintenanceJob(String table, String sql) {
   /** The statement {@code ALTER TABLE table action}. */
   public static MaintenanceJob alterTable(String table, String action) {
-    return new MaintenanceJob(table, "ALTER TABLE " + quote(table) + " " + action);
-  }
-
-  /** A name as a quoted SQL identifier. */
-  public static String quote(String name) {
-    return '"' + name.replace("\"", "\"\"") + '"';
+    return new MaintenanceJob(table, "ALTER TABLE " + SqlIdentifiers.quote(table) + " " + action);
   }
 }

@@ -14,6 +14,7 @@ import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.StatementParser;
 import java.time.Duration;
 import java.util.List;
@@ -33,9 +34,6 @@ import java.util.function.Supplier;
  * a pause as long as itself.
  */
 public final class MaintenanceRunner {
-  /** The first cluster version whose catalog knows the user {@code system}. */
-  public static final int CLUSTER_VERSION = 3;
-
   private static final System.Logger LOGGER = System.getLogger(MaintenanceRunner.class.getName());
   private static final Duration WHEN_IDLE = Duration.ofSeconds(1);
   private static final Duration FIRST_RETRY = Duration.ofSeconds(5);
@@ -95,8 +93,10 @@ public final class MaintenanceRunner {
         : Duration.ZERO;
   }
 
+  /** A catalog of an earlier version does not know the user {@code system}. */
   private boolean isOnDuty() {
-    return view.isLongestServing() && view.topology().clusterVersion() >= CLUSTER_VERSION;
+    return view.isLongestServing()
+        && view.topology().clusterVersion() >= SoftwareRelease.SECOND_LAYOUTS_VERSION;
   }
 
   private boolean runIfFree(MaintenanceJob job) {

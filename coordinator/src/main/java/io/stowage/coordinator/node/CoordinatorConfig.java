@@ -14,6 +14,8 @@ import java.util.List;
  * @param seeds the catalog's members
  * @param data a folder of its own, which holds nothing that must outlive it
  * @param copyDeadline how long a third copy may wait for spare capacity on the network
+ * @param layoutBudgetPercent the disk that automatic second layouts may use, as a share of the
+ *     tables'
  */
 public record CoordinatorConfig(
     String name,
@@ -24,7 +26,8 @@ public record CoordinatorConfig(
     Path data,
     ClusterSecrets secrets,
     int maxQueued,
-    Duration copyDeadline) {
+    Duration copyDeadline,
+    int layoutBudgetPercent) {
   public CoordinatorConfig {
     seeds = List.copyOf(seeds);
   }

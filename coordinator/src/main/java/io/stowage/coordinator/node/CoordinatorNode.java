@@ -4,6 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.coordinator.maintenance.MaintenancePlanner;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.membership.ClusterMembership;
@@ -35,6 +36,7 @@ import java.util.concurrent.Future;
 /** A running coordinator: its catalog client, its cluster membership, and its jobs. */
 public final class CoordinatorNode implements AutoCloseable {
   private static final Duration TICK = Duration.ofMillis(250);
+  private static final Duration HISTORY_INTERVAL = Duration.ofSeconds(2);
 
   private final RpcTransport transport;
   private final Catalog catalog;
@@ -152,10 +154,17 @@ public final class CoordinatorNode implements AutoCloseable {
               jobs.tick();
               return TICK;
             }));
+    tasks.add(
+        new PeriodicTask(
+            "following the job history",
+            () -> {
+              var _ = jobs.workload().catchUp();
+              return HISTORY_INTERVAL;
+            }));
     MaintenanceRunner maintenance =
         new MaintenanceRunner(
             catalog, membership.view(), jobs, () -> Duration.ofNanos(System.nanoTime()));
-    maintenancePlanners()
+    maintenancePlanners(config, jobs)
         .forEach(
             (name, planner) -> tasks.add(new PeriodicTask(name, () -> maintenance.step(planner))));
     RunningServices started =
@@ -171,8 +180,12 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   /** The kinds of background work, by the names that the log uses for them. */
-  private Map<String, MaintenancePlanner> maintenancePlanners() {
-    return Map.of();
+  private Map<String, MaintenancePlanner> maintenancePlanners(
+      CoordinatorConfig config, JobService jobs) {
+    return Map.of(
+        "choosing second layouts",
+        new AutomaticLayoutPlanner(
+            catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));
   }
 
   /** Its unfinished jobs are left for another coordinator to take over. */

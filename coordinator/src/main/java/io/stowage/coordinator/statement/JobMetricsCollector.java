@@ -4,6 +4,7 @@ import com.google.common.base.Ascii;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.model.stage.TaskCounters;
 import java.time.Duration;
@@ -29,6 +30,7 @@ public final class JobMetricsCollector {
   private int replans;
   private int retries;
   private Optional<String> fallback = Optional.empty();
+  private Optional<LayoutUsage> layoutUsage = Optional.empty();
 
   /**
    * The metrics of the latest attempt only. The bytes of earlier attempts count as retry bytes,
@@ -118,6 +120,10 @@ public final class JobMetricsCollector {
     runs.add(run);
   }
 
+  void recordLayoutUsage(Optional<LayoutUsage> usage) {
+    layoutUsage = usage;
+  }
+
   /** Records the bytes that a run had moved when a fault stopped it. */
   void wasted(long bytes) {
     retryBytes += bytes;
@@ -133,6 +139,7 @@ public final class JobMetricsCollector {
     retries++;
     retryBytes += counters().shuffledBytes();
     runs.clear();
+    layoutUsage = Optional.empty();
   }
 
   /** An attempt met an internal error, and the next one will use the naive planner. */
@@ -163,7 +170,8 @@ public final class JobMetricsCollector {
         replans,
         retries,
         runs.stream().mapToInt(JobMetrics::workers).max().orElse(0),
-        fallback);
+        fallback,
+        layoutUsage);
   }
 
   private TaskCounters counters() {

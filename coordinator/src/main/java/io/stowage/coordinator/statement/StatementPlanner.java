@@ -10,12 +10,17 @@ import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.systemtables.ConstantQueryEvaluator;
 import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableSources;
 import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.coordinator.workload.LayoutUsageRecorder;
+import io.stowage.coordinator.workload.WorkloadHistory;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.optimizer.OptimizerSettings;
+import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.explain.PlanExplanation;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
 import java.util.function.Function;
@@ -23,6 +28,7 @@ import java.util.function.Function;
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
   private final Catalog catalog;
+  private final WorkloadHistory workload;
   private final PlanningSnapshot snapshot;
   private final OptimizerSettings settings;
   private final TargetTableChanges targets;
@@ -30,11 +36,13 @@ public final class StatementPlanner {
 
   public StatementPlanner(
       Catalog catalog,
+      WorkloadHistory workload,
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
       LargeReadLimiter.Reader reader) {
     this.reader = reader;
     this.catalog = catalog;
+    this.workload = workload;
     this.snapshot = snapshot;
     this.settings = settings;
     this.targets = new TargetTableChanges(catalog, snapshot);
@@ -79,7 +87,7 @@ public final class StatementPlanner {
         statement,
         SystemTables.inline(
             snapshot.binder().bind(statement, request.parameters()),
-            catalog,
+            new SystemTableSources(catalog, workload, snapshot.cluster()),
             snapshot.user(),
             reader));
   }
@@ -132,8 +140,23 @@ public final class StatementPlanner {
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),
         attemptContext -> {
           ExecutedPlan executed = attemptContext.run(plan);
+          if (couldReadSecondLayouts(statement)) {
+            attemptContext
+                .metrics()
+                .recordLayoutUsage(
+                    LayoutUsageRecorder.of(
+                        executed, snapshot.tables(), snapshot.cluster().slices()));
+          }
           return new AttemptResult(
               targets.change(statement, query, executed, attemptContext), answer.apply(executed));
         });
+  }
+
+  /** The exchanges of any other job are no evidence for a second layout. */
+  private boolean couldReadSecondLayouts(SqlStatement.Planned statement) {
+    return settings.planner() == PlannerMode.AWARE
+        && settings.secondLayouts()
+        && !(statement instanceof SqlStatement.SetLayout)
+        && snapshot.topology().clusterVersion() >= SoftwareRelease.SECOND_LAYOUTS_VERSION;
   }
 }

@@ -30,7 +30,7 @@ final class AccessSystemTables {
               limit(UserLimit.MAX_JOB_KEYS),
               limit(UserLimit.MAX_TEMP_BYTES),
               limit(UserLimit.MAX_STORED_BYTES)),
-          (catalog, _) -> catalog.call(new CatalogQuery.ListUsers()).stream());
+          (sources, _) -> sources.catalog().call(new CatalogQuery.ListUsers()).stream());
 
   static final SystemTable<TableGrant> GRANTS =
       new SystemTable<>(
@@ -43,7 +43,7 @@ final class AccessSystemTables {
                           .filter(table -> !table.equals(TableGrant.ALL_TABLES))),
               text("grantee", TableGrant::grantee),
               text("privilege", TableGrant::privilege)),
-          (catalog, _) -> catalog.call(new CatalogQuery.ListGrants()).stream());
+          (sources, _) -> sources.catalog().call(new CatalogQuery.ListGrants()).stream());
 
   private AccessSystemTables() {}
 

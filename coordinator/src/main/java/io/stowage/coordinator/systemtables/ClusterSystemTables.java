@@ -105,11 +105,12 @@ final class ClusterSystemTables {
                   "newest_version",
                   node -> node.release().map(SoftwareRelease::newestVersion).orElse(0)),
               bigint("cluster_version", NodeRow::clusterVersion)),
-          (catalog, _) -> nodes(catalog));
+          (sources, _) -> nodes(sources.catalog()));
 
   private ClusterSystemTables() {}
 
-  private static Stream<TableRow> tables(Catalog catalog, SystemTablePushdown pushdown) {
+  private static Stream<TableRow> tables(SystemTableSources sources, SystemTablePushdown pushdown) {
+    Catalog catalog = sources.catalog();
     return pushdown
         .values("name", Value.Text.class)
         .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
@@ -131,7 +132,9 @@ final class ClusterSystemTables {
         .filter(summary -> summary.table().name().equals(name));
   }
 
-  private static Stream<PartitionRow> partitions(Catalog catalog, SystemTablePushdown pushdown) {
+  private static Stream<PartitionRow> partitions(
+      SystemTableSources sources, SystemTablePushdown pushdown) {
+    Catalog catalog = sources.catalog();
     return pushdown
         .values("table_name", Value.Text.class)
         .map(names -> names.map(Value.Text::value))

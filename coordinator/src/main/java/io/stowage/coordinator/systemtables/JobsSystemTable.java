@@ -79,7 +79,8 @@ final class JobsSystemTable {
 
   private JobsSystemTable() {}
 
-  private static Stream<JobRecord> jobs(Catalog catalog, SystemTablePushdown pushdown) {
+  private static Stream<JobRecord> jobs(SystemTableSources sources, SystemTablePushdown pushdown) {
+    Catalog catalog = sources.catalog();
     return pushdown
         .values("id", Value.Whole.class)
         .map(

@@ -8,6 +8,8 @@ import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.workload.LayoutAccount;
+import io.stowage.coordinator.workload.WorkloadProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
 
 /** {@code system.layouts}. A user sees the second layouts of the tables that the user sees. */
 final class SecondLayoutsSystemTable {
-  record LayoutRow(SecondLayoutSummary summary, boolean showsBounds) {
+  record LayoutRow(SecondLayoutSummary summary, LayoutAccount account, boolean showsBounds) {
     SecondLayout layout() {
       return summary.layout();
     }
@@ -46,6 +48,8 @@ final class SecondLayoutsSystemTable {
               truth("automatic", row -> row.layout().automatic()),
               bigint("bytes", row -> row.summary().bytes()),
               bigint("rows_behind", row -> row.layout().remainderRows()),
+              bigint("reads", row -> row.account().reads().count()),
+              bigint("saved_bytes", row -> row.account().reads().bytes()),
               bigint("version", row -> row.layout().version()),
               bigint("row_count", row -> row.layout().statistics().rows()),
               bigint("files", row -> row.layout().statistics().files()),
@@ -55,13 +59,20 @@ final class SecondLayoutsSystemTable {
 
   private SecondLayoutsSystemTable() {}
 
-  private static Stream<LayoutRow> rows(Catalog catalog, SystemTablePushdown pushdown) {
+  private static Stream<LayoutRow> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
+    Catalog catalog = sources.catalog();
     if (catalog.topology().clusterVersion() < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
       return Stream.empty();
     }
     SystemTableVisibility visibility = pushdown.sight();
+    WorkloadProfile workload = sources.workload().catchUp();
     return catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
         .filter(summary -> visibility.includes(summary.table()))
-        .map(summary -> new LayoutRow(summary, visibility.seesBoundsOf(summary.table())));
+        .map(
+            summary ->
+                new LayoutRow(
+                    summary,
+                    workload.account(summary.table(), summary.layout().name()),
+                    visibility.seesBoundsOf(summary.table())));
   }
 }

@@ -1,6 +1,5 @@
 package io.stowage.coordinator.systemtables;
 
-import io.stowage.catalog.client.Catalog;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
@@ -24,12 +23,12 @@ import java.util.stream.Stream;
 record SystemTable<T>(
     String name,
     List<Attribute<T>> attributes,
-    BiFunction<Catalog, SystemTablePushdown, Stream<T>> source,
+    BiFunction<SystemTableSources, SystemTablePushdown, Stream<T>> source,
     Optional<String> orderedBy) {
   SystemTable(
       String name,
       List<Attribute<T>> attributes,
-      BiFunction<Catalog, SystemTablePushdown, Stream<T>> source) {
+      BiFunction<SystemTableSources, SystemTablePushdown, Stream<T>> source) {
     this(name, attributes, source, Optional.empty());
   }
 
@@ -50,10 +49,10 @@ record SystemTable<T>(
   }
 
   /** The scan's columns, of at least the rows that pass its filter. */
-  Stream<List<Value>> rows(Catalog catalog, SystemTablePushdown pushdown) {
+  Stream<List<Value>> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
     List<Attribute<T>> read = pushdown.scan().fields().stream().map(attributes::get).toList();
     return source
-        .apply(catalog, pushdown)
+        .apply(sources, pushdown)
         .map(thing -> read.stream().map(column -> column.value().apply(thing)).toList());
   }
 

@@ -1,7 +1,6 @@
 package io.stowage.coordinator.systemtables;
 
 import io.stowage.catalog.access.SystemTableVisibility;
-import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.expr.SortKey;
@@ -30,6 +29,7 @@ public final class SystemTables {
               ClusterSystemTables.PARTITIONS,
               ClusterSystemTables.NODES,
               SecondLayoutsSystemTable.TABLE,
+              AdviceSystemTable.TABLE,
               AccessSystemTables.USERS,
               AccessSystemTables.GRANTS)
           .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));
@@ -41,17 +41,20 @@ public final class SystemTables {
   }
 
   public static LogicalQuery inline(
-      LogicalQuery query, Catalog catalog, UserIdentity user, LargeReadLimiter.Reader reader) {
+      LogicalQuery query,
+      SystemTableSources sources,
+      UserIdentity user,
+      LargeReadLimiter.Reader reader) {
     SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(query.shared());
-    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, catalog, user, reader));
-    return new LogicalQuery(shared, inline(query.root(), NO_LIMIT, catalog, user, reader));
+    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, sources, user, reader));
+    return new LogicalQuery(shared, inline(query.root(), NO_LIMIT, sources, user, reader));
   }
 
   /** {@code limit} is one that stands above the plan, with nothing but projections in between. */
   private static LogicalPlan inline(
       LogicalPlan plan,
       Limit limit,
-      Catalog catalog,
+      SystemTableSources sources,
       UserIdentity user,
       LargeReadLimiter.Reader reader) {
     if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
@@ -59,14 +62,14 @@ public final class SystemTables {
       SystemTableVisibility visibility =
           user.equals(UserIdentity.ADMIN)
               ? SystemTableVisibility.OF_ADMIN
-              : catalog.call(new ReadVisibility(user));
+              : sources.catalog().call(new ReadVisibility(user));
       boolean ordersByOwnColumns =
           limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
       SystemTablePushdown pushdown =
           new SystemTablePushdown(
               scan, ordersByOwnColumns ? limit : NO_LIMIT, table.table().fields(), visibility);
       return new SystemTableRowCollector(pushdown, table.deliversInOrder(pushdown), reader)
-          .collect(table.rows(catalog, pushdown));
+          .collect(table.rows(sources, pushdown));
     }
     Limit below =
         plan.operator() instanceof Limit own
@@ -74,6 +77,6 @@ public final class SystemTables {
             : plan.operator() instanceof Project ? limit : NO_LIMIT;
     return new LogicalPlan(
         plan.operator(),
-        plan.inputs().stream().map(input -> inline(input, below, catalog, user, reader)).toList());
+        plan.inputs().stream().map(input -> inline(input, below, sources, user, reader)).toList());
   }
 }

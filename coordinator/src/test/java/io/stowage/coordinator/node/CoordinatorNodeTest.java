@@ -7,6 +7,7 @@ import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
 import io.stowage.coordinator.lifecycle.InMemoryTestCluster;
 import io.stowage.coordinator.lifecycle.SessionTestClient;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -90,7 +91,8 @@ class CoordinatorNodeTest {
             folder.resolve(name),
             secrets,
             10,
-            Duration.ofHours(1)));
+            Duration.ofHours(1),
+            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT));
   }
 
   private WorkerNode worker(String name, NodeAddress coordinator, NodeAddress seed) {

@@ -3,6 +3,7 @@ package io.stowage.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -32,7 +33,8 @@ final class CoordinatorStartupTest {
                 folder,
                 ClusterSecrets.generate(),
                 1,
-                Duration.ofHours(1)))) {
+                Duration.ofHours(1),
+                AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT))) {
       assertThatThrownBy(() -> node.session(UserIdentity.ADMIN))
           .isInstanceOfSatisfying(
               StowageException.class,

@@ -7,6 +7,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogCommand;
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.model.table.WorkerId;
@@ -88,7 +89,8 @@ final class SimulatedCluster {
             disk.root(),
             SECRETS,
             MAX_QUEUED,
-            Duration.ofHours(1));
+            Duration.ofHours(1),
+            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT);
     coordinatorProcesses.put(name, target);
     target.node().start(() -> target.coordinator().complete(CoordinatorNode.start(config)));
   }

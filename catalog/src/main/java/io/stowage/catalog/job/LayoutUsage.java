@@ -1,0 +1,44 @@
+package io.stowage.catalog.job;
+
+import io.stowage.model.layout.SortField;
+import java.util.List;
+
+/**
+ * What a finished job shows about the layouts that its tables should have. Coordinators read this
+ * back from the job history to choose second layouts. Bytes are in the measure of {@code
+ * shuffled_bytes}, and field numbers are positions in the table.
+ */
+public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) {
+  public static final LayoutUsage NONE = new LayoutUsage(List.of(), List.of());
+
+  public LayoutUsage {
+    exchanges = List.copyOf(exchanges);
+    reads = List.copyOf(reads);
+  }
+
+  /**
+   * Rows of a table that were repartitioned, and would have stayed in place if {@code fields} had
+   * been stored by a hash of {@code keys}.
+   *
+   * @param layoutVersion the table's, which tells it from an earlier table of the same name
+   * @param fieldNamesHash a hash of all the table's field names, which each night's output of one
+   *     job shares with the others
+   * @param order the order that the rows were wanted in
+   */
+  public record ScanExchange(
+      String table,
+      long layoutVersion,
+      int fieldNamesHash,
+      List<Integer> fields,
+      List<Integer> keys,
+      List<SortField> order,
+      long bytes) {}
+
+  /**
+   * A scan of a second layout.
+   *
+   * @param savedBytes the bytes that stayed in place because of it
+   * @param remainderBytes the bytes that were read from newer files, which it does not cover yet
+   */
+  public record LayoutRead(String table, String layout, long savedBytes, long remainderBytes) {}
+}

@@ -1,0 +1,177 @@
+package io.stowage.coordinator.workload;
+
+import io.stowage.catalog.job.LayoutUsage;
+import io.stowage.coordinator.adaptive.ExecutedPlan;
+import io.stowage.coordinator.taskplanning.OperatorInputs;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.type.DataSize;
+import io.stowage.optimizer.advice.LayoutCandidate;
+import io.stowage.optimizer.advice.LayoutCandidates;
+import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Derives a job's {@link LayoutUsage} from its plan as it was executed. */
+public final class LayoutUsageRecorder {
+  /** Only the largest exchanges and reads are kept, which bounds the size of a job's record. */
+  private static final int MOST_ENTRIES = 16;
+
+  /** The exchanges of very wide scans are left out for the same reason. */
+  private static final int MOST_FIELDS = 128;
+
+  private final ExecutedPlan executed;
+  private final TableLookup tables;
+  private final int slices;
+
+  /** For each node, the nodes that read its output. A shared subplan has several. */
+  private final IdentityHashMap<PhysicalPlan, List<PhysicalPlan>> readers = new IdentityHashMap<>();
+
+  private LayoutUsageRecorder(ExecutedPlan executed, TableLookup tables, int slices) {
+    this.executed = executed;
+    this.tables = tables;
+    this.slices = slices;
+    executed
+        .plan()
+        .nodes()
+        .forEach(
+            node ->
+                inputsOf(node)
+                    .forEach(
+                        input -> readers.computeIfAbsent(input, _ -> new ArrayList<>()).add(node)));
+  }
+
+  /** Empty if the job exchanged no table scan and read no second layout. */
+  public static Optional<LayoutUsage> of(ExecutedPlan executed, TableLookup tables, int slices) {
+    LayoutUsageRecorder recorder = new LayoutUsageRecorder(executed, tables, slices);
+    return Optional.of(new LayoutUsage(recorder.exchanges(), recorder.reads()))
+        .filter(usage -> !usage.equals(LayoutUsage.NONE));
+  }
+
+  private List<LayoutUsage.ScanExchange> exchanges() {
+    return LayoutCandidates.of(executed.plan(), tables).stream()
+        .map(this::exchange)
+        .filter(exchange -> exchange.bytes() > 0 && exchange.fields().size() <= MOST_FIELDS)
+        .sorted(Comparator.comparingLong(LayoutUsage.ScanExchange::bytes).reversed())
+        .limit(MOST_ENTRIES)
+        .toList();
+  }
+
+  private LayoutUsage.ScanExchange exchange(LayoutCandidate candidate) {
+    LayoutProposal layout = candidate.proposal();
+    Table table = tables.get(layout.table());
+    return new LayoutUsage.ScanExchange(
+        table.name(),
+        table.layoutVersion(),
+        WorkloadProfile.hashOfNames(table.fields()),
+        layout.fields(),
+        layout.keys(),
+        layout.order(),
+        Math.round(candidate.share() * sizeOf(candidate.exchange()).bytes()));
+  }
+
+  private List<LayoutUsage.LayoutRead> reads() {
+    return executed
+        .plan()
+        .nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof TableScan table
+                        && table.scan().part() instanceof TablePart.InLayout(String layout)
+                    ? Stream.of(
+                        new LayoutUsage.LayoutRead(
+                            table.scan().table(),
+                            layout,
+                            savedAbove(node, 1),
+                            remainderBeside(node)))
+                    : Stream.empty())
+        .sorted(Comparator.comparingLong(LayoutUsage.LayoutRead::savedBytes).reversed())
+        .limit(MOST_ENTRIES)
+        .toList();
+  }
+
+  /**
+   * The bytes of this node's output that stayed in place at the first operator which needs equal
+   * keys together. It is 0 if they met an exchange first, as when a layout was read only for its
+   * order.
+   *
+   * @param share the part of the node's rows that comes from the layout
+   */
+  private long savedAbove(PhysicalPlan node, double share) {
+    long saved = 0;
+    for (PhysicalPlan reader : readers.getOrDefault(node, List.of())) {
+      if (needsKeysTogether(reader)) {
+        saved += Math.round(share * wouldHaveMoved(node, reader));
+      } else if (reader.operator() instanceof UnionAll) {
+        double rows = reader.inputs().stream().mapToDouble(input -> sizeOf(input).rows()).sum();
+        saved += savedAbove(reader, share * sizeOf(node).rows() / Math.max(1, rows));
+      } else if (!(reader.operator() instanceof Exchange(ExchangeKind kind))
+          || kind instanceof ExchangeKind.Align) {
+        saved += savedAbove(reader, share);
+      }
+    }
+    return saved;
+  }
+
+  private static boolean needsKeysTogether(PhysicalPlan node) {
+    return ByteMetering.hasNaiveTwin(node.operator())
+        && node.inputs().stream().noneMatch(OperatorInputs::isReplicated);
+  }
+
+  /** Without the layout, each task would have aggregated partially and sent one row for a group. */
+  private double wouldHaveMoved(PhysicalPlan input, PhysicalPlan reader) {
+    DataSize size = sizeOf(input);
+    boolean aggregates =
+        reader.operator() instanceof HashAggregate || reader.operator() instanceof StreamAggregate;
+    double rows = aggregates ? Math.min(size.rows(), slices * sizeOf(reader).rows()) : size.rows();
+    return size.bytes() * rows / Math.max(1, size.rows());
+  }
+
+  /** A lagging layout is read in a union with a scan of the newer files. */
+  private long remainderBeside(PhysicalPlan node) {
+    List<PhysicalPlan> above = readers.getOrDefault(node, List.of());
+    if (above.isEmpty() || ByteMetering.hasNaiveTwin(above.getFirst().operator())) {
+      return 0;
+    }
+    PhysicalPlan reader = above.getFirst();
+    return reader.operator() instanceof UnionAll
+        ? reader.inputs().stream().mapToLong(this::remainderBelow).sum()
+        : remainderBeside(reader);
+  }
+
+  private long remainderBelow(PhysicalPlan node) {
+    if (node.operator() instanceof TableScan table) {
+      return table.scan().part() instanceof TablePart.Remainder ? sizeOf(node).bytes() : 0;
+    }
+    return inputsOf(node).stream().mapToLong(this::remainderBelow).sum();
+  }
+
+  private List<PhysicalPlan> inputsOf(PhysicalPlan node) {
+    return node.operator() instanceof MaterializedScan scan
+        ? List.of(executed.plan().materialized(scan.outputId()))
+        : node.inputs();
+  }
+
+  /** Tasks count rows everywhere, but bytes only where the byte bound needs them. */
+  private DataSize sizeOf(PhysicalPlan node) {
+    DataSize measured = executed.measured().getOrDefault(node, DataSize.ZERO);
+    double rowBytes = (double) node.estimate().bytes() / Math.max(1, node.estimate().rows());
+    return measured.bytes() > 0
+        ? measured
+        : new DataSize(measured.rows(), Math.round(measured.rows() * rowBytes));
+  }
+}

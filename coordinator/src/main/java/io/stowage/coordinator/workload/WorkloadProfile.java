@@ -1,0 +1,120 @@
+package io.stowage.coordinator.workload;
+
+import io.stowage.catalog.job.LayoutUsage;
+import io.stowage.model.table.Field;
+import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.function.UnaryOperator;
+
+/**
+ * Sums up finished jobs by what they wanted from layouts. It does no I/O, and is bounded by
+ * forgetting what has been unused for longest. Safe for many threads.
+ */
+public final class WorkloadProfile {
+  private static final int MOST_ENTRIES = 20_000;
+
+  private record DemandKey(LayoutProposal layout, long layoutVersion) {}
+
+  private record LayoutKey(String table, String name) {}
+
+  private final SequencedMap<DemandKey, Recurrence> demands = new LinkedHashMap<>();
+  private final SequencedMap<LayoutKey, LayoutAccount> accounts = new LinkedHashMap<>();
+  private final SequencedMap<Integer, Map<List<Integer>, Long>> readerKeys = new LinkedHashMap<>();
+  private long jobs;
+  private long shuffledBytes;
+  private long netSavedBytes;
+
+  /** Adds a user's job. */
+  public synchronized void addJob(long shuffled, LayoutUsage usage) {
+    jobs++;
+    shuffledBytes += shuffled;
+    usage.exchanges().forEach(this::addExchange);
+    for (LayoutUsage.LayoutRead read : usage.reads()) {
+      netSavedBytes += read.savedBytes();
+      update(read.table(), read.layout(), account -> account.read(jobs, read));
+    }
+  }
+
+  public synchronized void addBuild(String table, String layout, long shuffled) {
+    netSavedBytes -= LayoutAccount.TRANSFERS_PER_BUILD * shuffled;
+    update(table, layout, account -> account.built(jobs, shuffled));
+  }
+
+  public synchronized void addRefresh(String table, String layout, long shuffled) {
+    netSavedBytes -= LayoutAccount.TRANSFERS_PER_BUILD * shuffled;
+    update(table, layout, account -> account.refreshed(jobs));
+  }
+
+  /** How many jobs of users it has seen. This is the clock of every {@link Recurrence}. */
+  public synchronized long jobs() {
+    return jobs;
+  }
+
+  /** What those jobs shuffled in all. */
+  public synchronized long shuffledBytes() {
+    return shuffledBytes;
+  }
+
+  /** What all second layouts have saved, less what building and refreshing them has cost. */
+  public synchronized long netSavedBytes() {
+    return netSavedBytes;
+  }
+
+  /** The demands that do not seem to have stopped. */
+  public synchronized List<LayoutDemand> currentDemands() {
+    return demands.entrySet().stream()
+        .filter(entry -> !entry.getValue().hasStopped(jobs))
+        .map(
+            entry ->
+                new LayoutDemand(
+                    entry.getKey().layout(), entry.getKey().layoutVersion(), entry.getValue()))
+        .toList();
+  }
+
+  public synchronized LayoutAccount account(String table, String layout) {
+    return accounts.getOrDefault(new LayoutKey(table, layout), LayoutAccount.EMPTY);
+  }
+
+  /**
+   * The keys on which jobs have repartitioned tables with exactly these field names, and the bytes
+   * that they moved for each. Those tables may have been dropped since.
+   */
+  public synchronized Map<List<Integer>, Long> readerKeys(List<Field> fields) {
+    return Map.copyOf(readerKeys.getOrDefault(hashOfNames(fields), Map.of()));
+  }
+
+  /** This is stored in the job history, and Java specifies how both lists and strings hash. */
+  static int hashOfNames(List<Field> fields) {
+    return fields.stream().map(Field::name).toList().hashCode();
+  }
+
+  private void addExchange(LayoutUsage.ScanExchange exchange) {
+    DemandKey key =
+        new DemandKey(
+            new LayoutProposal(
+                exchange.table(), exchange.fields(), exchange.keys(), exchange.order()),
+            exchange.layoutVersion());
+    Recurrence before = demands.getOrDefault(key, Recurrence.startingAt(jobs));
+    putNewest(demands, key, before.plus(jobs, exchange.bytes()));
+
+    Map<List<Integer>, Long> keys =
+        readerKeys.getOrDefault(exchange.fieldNamesHash(), new HashMap<>());
+    keys.merge(exchange.keys(), exchange.bytes(), Long::sum);
+    putNewest(readerKeys, exchange.fieldNamesHash(), keys);
+  }
+
+  private void update(String table, String layout, UnaryOperator<LayoutAccount> change) {
+    putNewest(accounts, new LayoutKey(table, layout), change.apply(account(table, layout)));
+  }
+
+  private static <K, V> void putNewest(SequencedMap<K, V> map, K key, V value) {
+    map.putLast(key, value);
+    if (map.size() > MOST_ENTRIES) {
+      map.pollFirstEntry();
+    }
+  }
+}

@@ -1,0 +1,107 @@
+package io.stowage.coordinator.lifecycle;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.workload.Recurrence;
+import io.stowage.coordinator.workload.WorkloadHistory;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * From jobs' measured exchanges to second layouts and advice. The test decides when maintenance
+ * runs.
+ */
+class AutomaticLayoutsTest extends InMemoryClusterTestBase {
+  private static final String ROWS =
+      "SELECT i AS k, i * 7919 %% 100000 AS code, i %% 100 AS v, md5(i::text) AS note FROM generate_series(%d, %d) g(i)";
+
+  /** Repartitions 2.6 MB, and building its layout costs 9.4 MB. */
+  private static final String BY_CODE =
+      "SELECT sum(v) FROM (SELECT v, row_number() OVER (PARTITION BY code ORDER BY k) AS n FROM t) r WHERE n = 2";
+
+  private static final String LAYOUTS =
+      "SELECT name, columns, automatic, rows_behind, reads FROM system.layouts";
+
+  @BeforeEach
+  void load() {
+    client.run(
+        "CREATE TABLE t PARTITIONED BY HASH (k) SORTED BY (k) AS " + ROWS.formatted(1, 200_000));
+  }
+
+  @Test
+  void aLayoutIsBuiltReadRefreshedAndDropped() {
+    String answer = client.run(BY_CODE);
+    long moved = lastShuffledBytes();
+    elsewhere().run((BY_CODE + ";").repeat(2));
+    maintain();
+    assertThat(client.run(LAYOUTS)).isEmpty();
+
+    client.run(BY_CODE);
+    maintain();
+    assertThat(client.run(BY_CODE)).isEqualTo(answer);
+    assertThat(lastShuffledBytes()).isLessThan(1000);
+    assertThat(elsewhere().run(LAYOUTS)).isEqualTo("auto_code|k, code, v|t|0|1");
+    assertThat(Long.parseLong(client.run("SELECT saved_bytes FROM system.layouts")))
+        .isBetween(moved * 9 / 10, moved * 11 / 10);
+
+    client.run("INSERT INTO t " + ROWS.formatted(200_001, 260_000));
+    client.run(BY_CODE);
+    maintain();
+    assertThat(client.run(LAYOUTS)).endsWith("|60000|2");
+    client.run((BY_CODE + ";").repeat(7));
+    maintain();
+    assertThat(client.run(LAYOUTS)).endsWith("|0|9");
+
+    client.run("SELECT 1;".repeat((int) Recurrence.SHORTEST_IDLE_JOBS + 1));
+    maintain();
+    assertThat(client.run(LAYOUTS)).isEmpty();
+  }
+
+  @Test
+  void jobsThatWouldNotReadALayoutAreNoEvidenceForOne() {
+    for (String setting : List.of("planner = naive", "planner = blind", "second_layouts = off")) {
+      cluster.connect().run("SET " + setting + ";" + (BY_CODE + ";").repeat(4));
+    }
+    maintain();
+
+    assertThat(client.run(LAYOUTS)).isEmpty();
+  }
+
+  @Test
+  void theAdvisorPredictsTheSavingOfAStatementThatCanBeRun() {
+    client.run((BY_CODE + ";").repeat(12));
+    long moved = lastShuffledBytes();
+
+    String advice = "SELECT statement FROM system.advice ORDER BY rank";
+    assertThat(client.run(advice))
+        .isEqualTo(
+            "ALTER TABLE \"t\" ADD LAYOUT by_code (\"k\", \"code\", \"v\") PARTITIONED BY HASH (\"code\") SORTED BY (\"code\", \"k\")");
+    assertThat(Long.parseLong(client.run("SELECT saved_bytes FROM system.advice")))
+        .isBetween(12 * moved * 9 / 10, 12 * moved);
+    cluster.first().connect("bob").run("CREATE USER eve");
+    assertThat(cluster.first().connect("eve").run(advice)).as("eve may not read t").isEmpty();
+
+    client.run(client.run(advice));
+    assertThat(client.run(advice)).isEmpty();
+  }
+
+  private long lastShuffledBytes() {
+    return Long.parseLong(client.lastJob("shuffled_bytes"));
+  }
+
+  /** With a new history each time, as after a restart. */
+  private void maintain() {
+    InMemoryTestCluster.TestCoordinator first = cluster.first();
+    var planner =
+        new AutomaticLayoutPlanner(
+            first,
+            first.view,
+            new WorkloadHistory(first),
+            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT);
+    var _ = new MaintenanceRunner(first, first.view, first.jobs, () -> Duration.ZERO).step(planner);
+  }
+}

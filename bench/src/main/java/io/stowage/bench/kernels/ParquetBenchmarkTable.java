@@ -1,5 +1,7 @@
 package io.stowage.bench.kernels;
 
+import io.stowage.protocol.version.SoftwareRelease;
+
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -74,7 +76,7 @@ final class ParquetBenchmarkTable implements AutoCloseable {
 
   DataFile write(List<Batch> rows) {
     WriteDestination only = new WriteDestination(RoutingInterval.ALL, 0, List.of(), List.of());
-    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++)) {
+    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++, SoftwareRelease.CURRENT.newestVersion())) {
       rows.forEach(writer::write);
       return writer.finish().files().getFirst().file();
     }

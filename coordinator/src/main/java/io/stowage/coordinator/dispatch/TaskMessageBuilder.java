@@ -50,7 +50,8 @@ final class TaskMessageBuilder {
                     .filter(output -> output.measure().rows() > 0)
                     .map(TaskOutput::asSender)
                     .toList()));
-    return new Stage(attempt, run.id(), plan, cuts, tables, senders, run.sampling());
+    return new Stage(attempt, run.id(), plan, cuts, tables, senders, run.sampling())
+        .atClusterVersion(data.topology().clusterVersion());
   }
 
   /**

@@ -93,7 +93,12 @@ public final class StageTaskRunner implements CloseableResource {
     try (MemoryReservation memory = context.reserve();
         TableWriter writer =
             new TableWriter(
-                resources.store(), shape, task.destinations(), stage.attempt(), task.id())) {
+                resources.store(),
+                shape,
+                task.destinations(),
+                stage.attempt(),
+                task.id(),
+                stage.clusterVersion())) {
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
         writer.write(batch);
         if (!memory.tryResize(writer.retainedBytes())) {

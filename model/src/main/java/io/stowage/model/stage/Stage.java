@@ -26,6 +26,8 @@ import java.util.Optional;
  *     intervals are omitted, since receivers do not need them.
  * @param sampling which keys of the output to sample, if any
  * @param tempQuota the quota that its spilled and materialized rows on disk count against
+ * @param clusterVersion decides which formats the files that it writes may use; 0 stands for any
+ *     version before 3
  */
 public record Stage(
     long attempt,
@@ -35,7 +37,8 @@ public record Stage(
     Map<String, FieldsAndLayout> tables,
     Map<Integer, List<TaskOutput>> senders,
     Optional<Sampling> sampling,
-    TempQuota tempQuota) {
+    TempQuota tempQuota,
+    int clusterVersion) {
   public Stage {
     tables = Map.copyOf(tables);
     senders = Map.copyOf(senders);
@@ -50,11 +53,17 @@ public record Stage(
       Map<String, FieldsAndLayout> tables,
       Map<Integer, List<TaskOutput>> senders,
       Optional<Sampling> sampling) {
-    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED);
+    this(attempt, id, plan, cuts, tables, senders, sampling, TempQuota.UNLIMITED, 0);
   }
 
   public Stage under(TempQuota quota) {
-    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota);
+    return new Stage(attempt, id, plan, cuts, tables, senders, sampling, quota, clusterVersion);
+  }
+
+  /** Earlier versions are not sent, since workers that may run at them reject the field. */
+  public Stage atClusterVersion(int version) {
+    return new Stage(
+        attempt, id, plan, cuts, tables, senders, sampling, tempQuota, version < 3 ? 0 : version);
   }
 
   /** The fields and layout that a scan expects a table's files to have. */

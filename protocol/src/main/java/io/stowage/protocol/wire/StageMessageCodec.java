@@ -53,6 +53,7 @@ public final class StageMessageCodec {
           .setBytes(stage.tempQuota().bytes());
     }
     return message
+        .setClusterVersion(stage.clusterVersion())
         .setGlossary(terms.glossary())
         .addAllPeers(each(workers.values(), worker -> encode(worker, directory)))
         .build();
@@ -72,7 +73,8 @@ public final class StageMessageCodec {
             .map(it -> new Stage.Sampling(terms.columns(it.getKeysList()), it.getRows())),
         given(message.hasTempQuota(), message.getTempQuota())
             .map(it -> new TempQuota(it.getUser(), it.getBytes()))
-            .orElse(TempQuota.UNLIMITED));
+            .orElse(TempQuota.UNLIMITED),
+        message.getClusterVersion());
   }
 
   /**

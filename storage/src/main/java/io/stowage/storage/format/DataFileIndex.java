@@ -3,9 +3,11 @@ package io.stowage.storage.format;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
+import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.ByteSink;
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.encoding.LittleEndianBytes;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.zip.CRC32;
@@ -22,7 +24,8 @@ import java.util.zip.CRC32;
  * Parquet's footer, its length, PAR1
  * </pre>
  */
-public record DataFileIndex(FileLayoutStamp stamp, List<RowGroupDescriptor> groups) {
+public record DataFileIndex(
+    FileLayoutStamp stamp, List<ColumnStorageType> columns, List<RowGroupDescriptor> groups) {
   /** "PAR1", which starts and ends a file. */
   public static final int MAGIC = 0x31524150;
 
@@ -34,7 +37,10 @@ public record DataFileIndex(FileLayoutStamp stamp, List<RowGroupDescriptor> grou
   /** No index or footer is longer, so a damaged length cannot exhaust the memory of a reader. */
   public static final int MAX_PART_BYTES = 32 << 20;
 
-  private static final int VERSION = 1;
+  private static final int FIRST_VERSION = 1;
+
+  /** Adds a byte for each column. A file without narrow columns is written in the first version. */
+  private static final int VERSION_WITH_NARROW_COLUMNS = 2;
 
   public long rows() {
     return groups.stream().mapToLong(RowGroupDescriptor::rows).sum();
@@ -43,8 +49,12 @@ public record DataFileIndex(FileLayoutStamp stamp, List<RowGroupDescriptor> grou
   /** Encodes the end of a file: this index, and then the standard Parquet {@code footer}. */
   public byte[] tail(byte[] footer) {
     ByteSink out = new ByteSink();
-    out.putByte(VERSION);
+    boolean anyNarrow = columns.stream().anyMatch(ColumnStorageType::narrow);
+    out.putByte(anyNarrow ? VERSION_WITH_NARROW_COLUMNS : FIRST_VERSION);
     stamp.write(out);
+    if (anyNarrow) {
+      columns.forEach(column -> out.putByte(column.narrow() ? 1 : 0));
+    }
     out.putVarint(groups.size());
     groups.forEach(group -> group.write(stamp.types(), out));
     out.putInt(out.size());
@@ -70,14 +80,18 @@ public record DataFileIndex(FileLayoutStamp stamp, List<RowGroupDescriptor> grou
 
   public static DataFileIndex read(FileId file, ByteSource in) {
     int version = in.takeByte();
-    if (version != VERSION) {
+    if (version != FIRST_VERSION && version != VERSION_WITH_NARROW_COLUMNS) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "file %s has format version %d; upgrade this worker to read it".formatted(file, version));
     }
     FileLayoutStamp stamp = FileLayoutStamp.read(in);
+    List<ColumnStorageType> columns = new ArrayList<>();
+    for (DataType type : stamp.types()) {
+      columns.add(new ColumnStorageType(type, version != FIRST_VERSION && in.takeByte() == 1));
+    }
     RowGroupDescriptor[] groups = new RowGroupDescriptor[in.takeCount()];
     Arrays.setAll(groups, _ -> RowGroupDescriptor.read(stamp.types(), in));
-    return new DataFileIndex(stamp, List.of(groups));
+    return new DataFileIndex(stamp, columns, List.of(groups));
   }
 }

@@ -31,12 +31,14 @@ public final class ParquetMetadataWriter {
   private static final int FORMAT_VERSION = 2;
 
   private final List<Field> fields;
+  private final List<ColumnStorageType> columns;
   private final List<org.apache.parquet.format.RowGroup> groups = new ArrayList<>();
   private List<ColumnChunk> chunks = new ArrayList<>();
   private long rows;
 
-  public ParquetMetadataWriter(List<Field> fields) {
+  public ParquetMetadataWriter(List<Field> fields, List<ColumnStorageType> columns) {
     this.fields = fields;
+    this.columns = columns;
   }
 
   /** Data pages are of version 2, the only one in which each may choose to be compressed. */
@@ -69,6 +71,7 @@ public final class ParquetMetadataWriter {
   /** Adds the next field's chunk, whose first header lies at {@code start}. */
   public void addChunk(long start, ColumnChunkIndex chunk, MinMaxStatistics bounds) {
     Field field = fields.get(chunks.size());
+    ColumnStorageType storage = columns.get(chunks.size());
     Set<Encoding> encodings = EnumSet.of(Encoding.RLE);
     CompressionCodec codec = CompressionCodec.UNCOMPRESSED;
     long saved = 0;
@@ -79,7 +82,7 @@ public final class ParquetMetadataWriter {
     }
     ColumnMetaData column =
         new ColumnMetaData(
-                ParquetSchemaConverter.physicalType(field.type()),
+                ParquetSchemaConverter.physicalType(storage.declaredType()),
                 List.copyOf(encodings),
                 List.of(field.name()),
                 codec,
@@ -87,7 +90,7 @@ public final class ParquetMetadataWriter {
                 chunk.end() - start + saved,
                 chunk.end() - start,
                 chunk.dictionary().map(page -> page.body().end()).orElse(start))
-            .setStatistics(statisticsOf(field.type(), bounds));
+            .setStatistics(statisticsOf(storage, bounds));
     if (chunk.dictionary().isPresent()) {
       column.setDictionary_page_offset(start);
     }
@@ -103,7 +106,7 @@ public final class ParquetMetadataWriter {
 
   public byte[] footer(FileLayoutStamp stamp) {
     FileMetaData footer =
-        new FileMetaData(FORMAT_VERSION, ParquetSchemaConverter.of(fields), rows, groups)
+        new FileMetaData(FORMAT_VERSION, ParquetSchemaConverter.of(fields, columns), rows, groups)
             .setCreated_by("stowage version 1.0.0")
             .setKey_value_metadata(
                 List.of(new KeyValue("stowage.stamp").setValue(stamp.toString())))
@@ -130,12 +133,15 @@ public final class ParquetMetadataWriter {
   }
 
   /** Readers disagree on NaN, so a chunk that has one is given no bounds. */
-  private static Statistics statisticsOf(DataType type, MinMaxStatistics bounds) {
+  private static Statistics statisticsOf(ColumnStorageType storage, MinMaxStatistics bounds) {
+    DataType type = storage.declaredType();
     Statistics statistics = new Statistics().setNull_count(bounds.nulls());
     if (bounds.isKnown()
         && !(bounds.max() instanceof Value.Real(double max) && Double.isNaN(max))) {
-      statistics.setMin_value(StatisticsValueCodec.encode(type, withZero(bounds.min(), -0.0)));
-      statistics.setMax_value(StatisticsValueCodec.encode(type, withZero(bounds.max(), 0.0)));
+      statistics.setMin_value(
+          StatisticsValueCodec.encode(type, withZero(storage.toStored(bounds.min()), -0.0)));
+      statistics.setMax_value(
+          StatisticsValueCodec.encode(type, withZero(storage.toStored(bounds.max()), 0.0)));
     }
     return statistics;
   }

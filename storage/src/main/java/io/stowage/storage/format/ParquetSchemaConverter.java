@@ -3,6 +3,7 @@ package io.stowage.storage.format;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
@@ -11,6 +12,7 @@ import org.apache.parquet.format.FieldRepetitionType;
 import org.apache.parquet.format.IntType;
 import org.apache.parquet.format.LogicalType;
 import org.apache.parquet.format.MicroSeconds;
+import org.apache.parquet.format.MilliSeconds;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.TimeUnit;
@@ -21,9 +23,12 @@ import org.apache.parquet.format.Type;
 final class ParquetSchemaConverter {
   private ParquetSchemaConverter() {}
 
-  static List<SchemaElement> of(List<Field> fields) {
+  static List<SchemaElement> of(List<Field> fields, List<ColumnStorageType> columns) {
     SchemaElement root = new SchemaElement("table").setNum_children(fields.size());
-    return Stream.concat(Stream.of(root), fields.stream().map(ParquetSchemaConverter::element))
+    return Stream.concat(
+            Stream.of(root),
+            IntStream.range(0, fields.size())
+                .mapToObj(i -> element(fields.get(i).name(), columns.get(i))))
         .toList();
   }
 
@@ -38,10 +43,10 @@ final class ParquetSchemaConverter {
     };
   }
 
-  private static SchemaElement element(Field field) {
-    DataType type = field.type();
+  private static SchemaElement element(String name, ColumnStorageType column) {
+    DataType type = column.declaredType();
     SchemaElement element =
-        new SchemaElement(field.name())
+        new SchemaElement(name)
             .setType(physicalType(type))
             .setRepetition_type(FieldRepetitionType.OPTIONAL);
     if (ParquetPhysicalType.of(type) == ParquetPhysicalType.INT128) {
@@ -69,10 +74,17 @@ final class ParquetSchemaConverter {
               .setLogicalType(LogicalType.DATE(new DateType()));
       case TIMESTAMP ->
           element
-              .setConverted_type(ConvertedType.TIMESTAMP_MICROS)
+              .setConverted_type(
+                  column.inMilliseconds()
+                      ? ConvertedType.TIMESTAMP_MILLIS
+                      : ConvertedType.TIMESTAMP_MICROS)
               .setLogicalType(
                   LogicalType.TIMESTAMP(
-                      new TimestampType(false, TimeUnit.MICROS(new MicroSeconds()))));
+                      new TimestampType(
+                          false,
+                          column.inMilliseconds()
+                              ? TimeUnit.MILLIS(new MilliSeconds())
+                              : TimeUnit.MICROS(new MicroSeconds()))));
     };
   }
 }

@@ -1,11 +1,11 @@
 package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.type.DataType;
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.encoding.Lz4PageCompression;
 import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ColumnChunkIndex;
+import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.PageDescriptor;
 import io.stowage.storage.format.ParquetPhysicalType;
 import java.util.Arrays;
@@ -18,6 +18,7 @@ final class ColumnChunkReader {
   /** The approximate heap size of one page's descriptor. */
   private static final int PAGE_ENTRY_BYTES = 192;
 
+  private final ColumnStorageType storage;
   private final ParquetPhysicalType physicalType;
   private final ColumnChunkIndex chunk;
   private final FileReadBuffer buffer;
@@ -25,8 +26,12 @@ final class ColumnChunkReader {
   private @Nullable Vector dictionary;
 
   ColumnChunkReader(
-      DataType type, ColumnChunkIndex chunk, FileReadBuffer buffer, DecodeBuffers buffers) {
-    this.physicalType = ParquetPhysicalType.of(type);
+      ColumnStorageType storage,
+      ColumnChunkIndex chunk,
+      FileReadBuffer buffer,
+      DecodeBuffers buffers) {
+    this.storage = storage;
+    this.physicalType = storage.physicalType();
     this.chunk = chunk;
     this.buffer = buffer;
     this.buffers = buffers;
@@ -41,7 +46,7 @@ final class ColumnChunkReader {
     if (page.encoding() == PageDescriptor.ValueEncoding.CODES && dictionary == null) {
       dictionary = decode(chunk.dictionary().orElseThrow());
     }
-    return decode(page);
+    return storage.fromStored(decode(page));
   }
 
   long retainedBytes() {

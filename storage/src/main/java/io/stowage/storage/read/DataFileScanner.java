@@ -5,6 +5,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
+import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.RowGroupDescriptor;
@@ -29,6 +30,7 @@ public final class DataFileScanner implements AutoCloseable {
   private final PreparedScan spec;
   private final StoreFileReader file;
   private final List<DataType> types;
+  private final List<ColumnStorageType> storageTypes;
   private final Iterator<RowGroupDescriptor> groups;
   private final FileReadBuffer metadata;
   private final List<FileReadBuffer> columnBuffers;
@@ -54,6 +56,7 @@ public final class DataFileScanner implements AutoCloseable {
     DataFileIndex index = indexes.indexOf(file, metadata);
     spec.check(file.file(), index);
     this.types = index.stamp().types();
+    this.storageTypes = index.columns();
     this.groups = portion.of(index.groups()).iterator();
     int readAhead =
         Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
@@ -105,7 +108,10 @@ public final class DataFileScanner implements AutoCloseable {
       int field = fields.get(c);
       chunks.add(
           new ColumnChunkReader(
-              types.get(field), directory.chunk(field), columnBuffers.get(c), spec.buffers()));
+              storageTypes.get(field),
+              directory.chunk(field),
+              columnBuffers.get(c),
+              spec.buffers()));
     }
     current = new RowGroupScanner(spec, chunks);
   }

@@ -7,6 +7,7 @@ import io.stowage.storage.encoding.Lz4PageCompression;
 import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.ColumnChunkIndex;
+import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.PageDescriptor;
 import io.stowage.storage.format.ParquetMetadataWriter;
@@ -29,6 +30,7 @@ final class ColumnChunkWriter {
   private static final int PAGES_BETWEEN_TRIES = 15;
 
   private final DataType type;
+  private final ColumnStorageType storage;
   private final ParquetPhysicalType physicalType;
   private final ColumnValueObserver observer;
   private final EncodeBuffers buffers;
@@ -42,9 +44,11 @@ final class ColumnChunkWriter {
   /** An encoded page that has no position in the file yet. */
   private record BufferedPage(PageDescriptor page, ByteBuffer body) {}
 
-  ColumnChunkWriter(DataType type, ColumnValueObserver observer, EncodeBuffers buffers) {
-    this.type = type;
-    this.physicalType = ParquetPhysicalType.of(type);
+  ColumnChunkWriter(
+      ColumnStorageType storage, ColumnValueObserver observer, EncodeBuffers buffers) {
+    this.type = storage.sqlType();
+    this.storage = storage;
+    this.physicalType = storage.physicalType();
     this.observer = observer;
     this.buffers = buffers;
     this.dictionary = DictionaryEncoder.of(physicalType);
@@ -61,7 +65,7 @@ final class ColumnChunkWriter {
     Optional<Vector> coded = encodeCodes(present);
     PageDescriptor.ValueEncoding encoding = PageDescriptor.ValueEncoding.CODES;
     if (coded.isEmpty()) {
-      encoding = PageValueEncoder.encode(physicalType, present, buffers);
+      encoding = PageValueEncoder.encode(physicalType, storage.toStored(present), buffers);
       observer.candidates(present);
     }
     MinMaxStatistics bounds = MinMaxFinder.of(type, coded.orElse(present), nulls, present.size());

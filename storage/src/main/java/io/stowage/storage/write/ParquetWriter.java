@@ -8,6 +8,7 @@ import io.stowage.model.table.Field;
 import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.ColumnChunkIndex;
+import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.FileLayoutStamp;
 import io.stowage.storage.format.MinMaxStatistics;
@@ -30,6 +31,7 @@ public final class ParquetWriter {
   private static final int CHUNK_METADATA_BYTES = 512;
 
   private final FileLayoutStamp stamp;
+  private final List<ColumnStorageType> columns;
   private final List<? extends ColumnValueObserver> observers;
   private final EncodeBuffers buffers;
   private final BufferedFileOutput out;
@@ -43,15 +45,17 @@ public final class ParquetWriter {
   ParquetWriter(
       List<Field> fields,
       FileLayoutStamp stamp,
+      List<ColumnStorageType> columns,
       List<? extends ColumnValueObserver> observers,
       EncodeBuffers buffers,
       Consumer<ByteBuffer> file) {
     this.stamp = stamp;
+    this.columns = columns;
     this.observers = observers;
     this.buffers = buffers;
     this.out = new BufferedFileOutput(file, buffers.output);
     this.pageAssembler = new PageAssembler(stamp.types(), this::addPage);
-    this.metadata = new ParquetMetadataWriter(fields);
+    this.metadata = new ParquetMetadataWriter(fields, columns);
   }
 
   /**
@@ -67,6 +71,7 @@ public final class ParquetWriter {
     return new ParquetWriter(
         fields,
         stamp,
+        stamp.types().stream().map(ColumnStorageType::full).toList(),
         Collections.nCopies(fields.size(), ColumnValueObserver.NONE),
         new EncodeBuffers(),
         file);
@@ -81,7 +86,7 @@ public final class ParquetWriter {
     pageAssembler.flush();
     writeRowGroup();
     startFile();
-    out.write(new DataFileIndex(stamp, groups).tail(metadata.footer(stamp)));
+    out.write(new DataFileIndex(stamp, columns, groups).tail(metadata.footer(stamp)));
     out.flush();
   }
 
@@ -105,7 +110,7 @@ public final class ParquetWriter {
     groupBytes = 0;
     for (int field = 0; field < observers.size(); field++) {
       if (groupRows == 0) {
-        chunks.add(new ColumnChunkWriter(stamp.types().get(field), observers.get(field), buffers));
+        chunks.add(new ColumnChunkWriter(columns.get(field), observers.get(field), buffers));
       }
       chunks.get(field).addPage(page.column(field));
       groupBytes += chunks.get(field).retainedBytes();

@@ -8,6 +8,7 @@ import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.FileId;
+import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.FileLayoutStamp;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
 import io.stowage.storage.store.FileStore;
@@ -23,8 +24,8 @@ import java.util.TreeMap;
 
 /**
  * Writes one task's share of a table, and checks every row against the layout. A destination gets
- * no file until it has a row, and more than one only if its footer would outgrow the memory limit.
- * For one thread.
+ * no file until it has a row. It gets more than one only if its footer would outgrow the memory
+ * limit, or a column outgrows its {@linkplain ColumnStorageType narrow form}. For one thread.
  */
 public final class TableWriter implements AutoCloseable {
   /** The memory that all open files may hold together, between batches. */
@@ -44,6 +45,10 @@ public final class TableWriter implements AutoCloseable {
   private final EncodeBuffers buffers = new EncodeBuffers();
   private final SortedMap<Integer, SortedRunWriter> open = new TreeMap<>();
   private final SortedMap<Integer, List<WrittenFile>> complete = new TreeMap<>();
+
+  /** How all open files store their columns. */
+  private List<ColumnStorageType> columns;
+
   private long memoryLimit = MEMORY_LIMIT;
   private long retainedBytes;
   private int sequence;
@@ -55,12 +60,24 @@ public final class TableWriter implements AutoCloseable {
     FINISHED
   }
 
+  /** Creates a writer whose files every release can read. */
   public TableWriter(
       FileStore store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
       int task) {
+    this(store, shape, destinations, attempt, task, 1);
+  }
+
+  /** Creates a writer that uses the most compact format that the cluster's version allows. */
+  public TableWriter(
+      FileStore store,
+      Stage.FieldsAndLayout shape,
+      List<WriteDestination> destinations,
+      long attempt,
+      int task,
+      int clusterVersion) {
     this.store = store;
     this.shape = shape;
     TablePartitioning partitioning = shape.layout().partitioning();
@@ -73,6 +90,11 @@ public final class TableWriter implements AutoCloseable {
     this.stamp = FileLayoutStamp.of(shape);
     this.distributor = OutputRowDistributor.of(partitioning, this.destinations);
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
+    boolean mayNarrow = clusterVersion >= ColumnStorageType.NARROW_SINCE_CLUSTER_VERSION;
+    this.columns =
+        stamp.types().stream()
+            .map(mayNarrow ? ColumnStorageType::narrowest : ColumnStorageType::full)
+            .toList();
   }
 
   /**
@@ -87,6 +109,7 @@ public final class TableWriter implements AutoCloseable {
   public void write(Batch batch) {
     if (batch.rows() > 0) {
       runOrMarkFailed(() -> ColumnConstraintChecker.check(batch, shape.fields()));
+      runOrMarkFailed(() -> widenColumnsFor(batch));
       runOrMarkFailed(() -> distributor.distribute(batch, this::append));
     }
   }
@@ -97,7 +120,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Completes the files, which stay in the store from now on. The caller must sync them. */
   public TableWriteResult finish() {
-    runOrMarkFailed(() -> List.copyOf(open.keySet()).forEach(this::finishRun));
+    runOrMarkFailed(this::finishOpenRuns);
     TableWriteResult written =
         new TableWriteResult(
             completeFiles(), collectors.stream().map(ColumnStatisticsCollector::summary).toList());
@@ -123,6 +146,30 @@ public final class TableWriter implements AutoCloseable {
     state = State.FAILED;
     step.run();
     state = State.WRITING;
+  }
+
+  /**
+   * Gives up the narrow form of columns whose values do not fit it. Nearly always the first batch
+   * shows that. A file cannot change its form, so a later batch ends the open files. All columns
+   * are then stored in full, so that this happens only once.
+   */
+  private void widenColumnsFor(Batch batch) {
+    List<ColumnStorageType> fitting = new ArrayList<>(columns);
+    for (int c = 0; c < columns.size(); c++) {
+      if (columns.get(c).narrow() && !columns.get(c).holds(batch.column(c))) {
+        fitting.set(c, ColumnStorageType.full(columns.get(c).sqlType()));
+      }
+    }
+    if (open.isEmpty()) {
+      columns = fitting;
+    } else if (!fitting.equals(columns)) {
+      finishOpenRuns();
+      columns = stamp.types().stream().map(ColumnStorageType::full).toList();
+    }
+  }
+
+  private void finishOpenRuns() {
+    List.copyOf(open.keySet()).forEach(this::finishRun);
   }
 
   private void append(Batch rows, int destination) {
@@ -176,6 +223,7 @@ public final class TableWriter implements AutoCloseable {
         new ParquetWriter(
             shape.fields(),
             stamp.forFile(id, destination.interval()),
+            columns,
             collectors,
             buffers,
             file::write);

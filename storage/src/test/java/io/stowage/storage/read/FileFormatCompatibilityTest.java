@@ -21,17 +21,20 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 
 /**
- * Reads a table's file and an exchange's block as cluster version 1 wrote them. They were made with
- * {@code -Drecord}, and must never be made again: see docs/upgrades.md.
+ * Reads a table's file and an exchange's block as cluster version 1 wrote them, and a file with the
+ * narrow columns of version 3. They were made with {@code -Drecord}, and must never be made again:
+ * see docs/upgrades.md.
  */
 class FileFormatCompatibilityTest {
   private static final Path FOLDER = Path.of("src/test/resources/version-1");
+  private static final Path NARROW_FOLDER = Path.of("src/test/resources/version-3");
   private static final List<DataType> TYPES =
       List.of(
           DataType.BIGINT,
@@ -46,6 +49,8 @@ class FileFormatCompatibilityTest {
           DataType.TIMESTAMP);
   private static final List<List<Value>> ROWS =
       IntStream.range(0, 300).mapToObj(FileFormatCompatibilityTest::row).toList();
+  private static final List<List<Value>> NARROW_ROWS =
+      IntStream.range(0, 300).mapToObj(FileFormatCompatibilityTest::narrowRow).toList();
   private static final Scheme SCHEME = Scheme.hash(List.of(DataType.BIGINT), 1);
   private static final Stage.FieldsAndLayout SHAPE =
       new Stage.FieldsAndLayout(
@@ -56,31 +61,53 @@ class FileFormatCompatibilityTest {
 
   @BeforeAll
   static void recordIfAsked() throws IOException {
-    if (System.getProperty("record") == null || Files.exists(FOLDER)) {
+    if (System.getProperty("record") == null) {
       return;
     }
-    Batch batch = Batch.ofRows(TYPES, ROWS);
-    Files.write(
-        Files.createDirectories(FOLDER).resolve("block"), new BlockCodec(TYPES).encode(batch));
-    try (FileStoreFixture store = new FileStoreFixture()) {
+    if (!Files.exists(FOLDER)) {
+      recordFile(FOLDER, 1, ROWS);
+      Files.write(FOLDER.resolve("block"), new BlockCodec(TYPES).encode(Batch.ofRows(TYPES, ROWS)));
+    }
+    if (!Files.exists(NARROW_FOLDER)) {
+      recordFile(NARROW_FOLDER, 3, NARROW_ROWS);
+    }
+  }
+
+  private static void recordFile(Path folder, int version, List<List<Value>> rows)
+      throws IOException {
+    try (FileStoreFixture store = new FileStoreFixture(version)) {
       var whole = List.of(FileStoreFixture.destination(RoutingInterval.ALL, 0));
-      DataFile file = store.writeAll(SHAPE, whole, List.of(batch)).files().getFirst().file();
-      Files.copy(store.synced(file), FOLDER.resolve("7-0-0.parquet"));
-      Files.writeString(FOLDER.resolve("checksum"), Integer.toString(file.checksum()));
+      DataFile file =
+          store
+              .writeAll(SHAPE, whole, List.of(Batch.ofRows(TYPES, rows)))
+              .files()
+              .getFirst()
+              .file();
+      Files.copy(store.synced(file), Files.createDirectories(folder).resolve("7-0-0.parquet"));
+      Files.writeString(folder.resolve("checksum"), Integer.toString(file.checksum()));
     }
   }
 
   @Test
   void aTablesFileKeepsItsNameItsStampAndItsRows() throws IOException {
-    Path recorded = FOLDER.resolve("7-0-0.parquet");
-    int checksum = Integer.parseInt(Files.readString(FOLDER.resolve("checksum")));
+    checkRecordedFile(FOLDER, ROWS);
+  }
+
+  @Test
+  void aFileWithNarrowColumnsKeepsItsRows() throws IOException {
+    checkRecordedFile(NARROW_FOLDER, NARROW_ROWS);
+  }
+
+  private static void checkRecordedFile(Path folder, List<List<Value>> rows) throws IOException {
+    Path recorded = folder.resolve("7-0-0.parquet");
+    int checksum = Integer.parseInt(Files.readString(folder.resolve("checksum")));
     var id = new FileId(7, 0, 0);
     var file =
         new DataFile(
-            id, RoutingInterval.ALL, 0, ROWS.size(), Files.size(recorded), checksum, List.of());
+            id, RoutingInterval.ALL, 0, rows.size(), Files.size(recorded), checksum, List.of());
     try (FileStoreFixture store = new FileStoreFixture()) {
       Files.copy(recorded, store.store().pathOf(id).resolveSibling(recorded.getFileName()));
-      assertSameRows(store.read(SHAPE, file), ROWS);
+      assertSameRows(store.read(SHAPE, file), rows);
     }
   }
 
@@ -102,5 +129,12 @@ class FileFormatCompatibilityTest {
         new Value.Text("é" + i),
         new Value.Whole(19_000 + i / 50),
         new Value.Whole(1_700_000_000_000_000L + i * 1_000_003L));
+  }
+
+  private static List<Value> narrowRow(int i) {
+    List<Value> row = new ArrayList<>(row(i));
+    row.set(5, new Value.Exact(BigDecimal.valueOf(-i).pow(5).setScale(2)));
+    row.set(9, new Value.Whole(1_700_000_000_000_000L + i * 1_003_000L));
+    return row;
   }
 }

@@ -17,6 +17,8 @@ import java.util.Optional;
  * @param sortedBy the declared order of each file
  * @param orderBy a top-level ORDER BY, over any of the input's columns. Reading the partitions one
  *     after another gives this order. It is present only if no layout is declared.
+ * @param readerKeys what later jobs are expected to exchange the table on. It only guides the
+ *     optimizer's choice of an undeclared layout, and is not sent to workers.
  */
 public record LogicalWrite(
     String table,
@@ -24,13 +26,33 @@ public record LogicalWrite(
     List<Column> columns,
     Optional<TablePartitioning> partitioning,
     List<SortField> sortedBy,
-    List<SortKey> orderBy)
+    List<SortKey> orderBy,
+    List<ReaderKeys> readerKeys)
     implements LogicalOperator {
   public LogicalWrite {
     fields = List.copyOf(fields);
     columns = List.copyOf(columns);
     sortedBy = List.copyOf(sortedBy);
     orderBy = List.copyOf(orderBy);
+    readerKeys = List.copyOf(readerKeys);
+  }
+
+  /** A write of whose readers nothing is known. */
+  public LogicalWrite(
+      String table,
+      List<Field> fields,
+      List<Column> columns,
+      Optional<TablePartitioning> partitioning,
+      List<SortField> sortedBy,
+      List<SortKey> orderBy) {
+    this(table, fields, columns, partitioning, sortedBy, orderBy, List.of());
+  }
+
+  /** The positions of fields on which readers of earlier such tables exchanged so many bytes. */
+  public record ReaderKeys(List<Integer> fields, long bytes) {
+    public ReaderKeys {
+      fields = List.copyOf(fields);
+    }
   }
 
   public boolean globallyOrdered() {
@@ -47,7 +69,12 @@ public record LogicalWrite(
   }
 
   public LogicalWrite withPartitioning(TablePartitioning other) {
-    return new LogicalWrite(table, fields, columns, Optional.of(other), sortedBy, orderBy);
+    return new LogicalWrite(
+        table, fields, columns, Optional.of(other), sortedBy, orderBy, readerKeys);
+  }
+
+  public LogicalWrite withReaderKeys(List<ReaderKeys> expected) {
+    return new LogicalWrite(table, fields, columns, partitioning, sortedBy, orderBy, expected);
   }
 
   @Override

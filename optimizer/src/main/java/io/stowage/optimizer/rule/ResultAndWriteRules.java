@@ -34,6 +34,12 @@ final class ResultAndWriteRules {
 
   private static final double PENALTY_WITHOUT_ORDER = 0.25;
 
+  /**
+   * The penalty for a routing that serves none of the known readers. It is below that for no
+   * routing, so the readers decide between keys of an exchange, and never cause one.
+   */
+  private static final double PENALTY_FOR_UNWANTED_ROUTING = 0.8 * PENALTY_WITHOUT_ROUTING;
+
   private final CostModel costs;
   private final RulePolicy policy;
 
@@ -70,8 +76,9 @@ final class ResultAndWriteRules {
                       0))
           .toList();
     }
+    ExpectedReaders readers = new ExpectedReaders(write, input.facts());
     List<PlanAlternative> alternatives = new ArrayList<>();
-    for (RequiredDistribution distribution : recordableDistributions(input, recorder)) {
+    for (RequiredDistribution distribution : recordableDistributions(input, recorder, readers)) {
       for (List<SortKey> order : recordableOrders(write, input, recorder)) {
         OptimizationGoal goal =
             OptimizationGoal.inPlace(input, new RequiredProperties(distribution, order));
@@ -79,7 +86,7 @@ final class ResultAndWriteRules {
             step(
                 goal,
                 recorder.table(write, partitioningOf(goal, recorder), order),
-                penaltyForLaterReaders(goal)));
+                penaltyForLaterReaders(goal, readers)));
       }
     }
     return alternatives;
@@ -136,11 +143,13 @@ final class ResultAndWriteRules {
   }
 
   private List<RequiredDistribution> recordableDistributions(
-      MemoGroup input, OutputLayoutRecorder recorder) {
+      MemoGroup input, OutputLayoutRecorder recorder, ExpectedReaders readers) {
     Stream<RequiredDistribution> routed =
         input.offers().routings().stream()
             .flatMap(offer -> offer.narrowedTo(recorder::has).stream())
-            .map(offer -> offer.asRequirement(true));
+            .flatMap(readers::withNarrowerVariants)
+            .<RequiredDistribution>map(offer -> offer.asRequirement(true))
+            .distinct();
     return policy.reuse()
         ? Stream.concat(routed, Stream.of(RequiredDistribution.ANY)).toList()
         : List.of(RequiredDistribution.ANY);
@@ -166,13 +175,13 @@ final class ResultAndWriteRules {
     };
   }
 
-  private static double penaltyForLaterReaders(OptimizationGoal goal) {
+  private static double penaltyForLaterReaders(OptimizationGoal goal, ExpectedReaders readers) {
     OutputEstimate rows = goal.group().estimate();
     double routing =
-        goal.distribution() instanceof RequiredDistribution.Routed
-            ? 0
-            : PENALTY_WITHOUT_ROUTING * OperatorCosts.route(rows);
-    return routing
+        goal.distribution() instanceof RequiredDistribution.Routed routed
+            ? PENALTY_FOR_UNWANTED_ROUTING * readers.shareNotServedBy(routed.keys())
+            : PENALTY_WITHOUT_ROUTING;
+    return routing * OperatorCosts.route(rows)
         + PENALTY_WITHOUT_ORDER
             * OperatorCosts.sort(rows, rows.rows())
             / Math.pow(4, goal.order().size());

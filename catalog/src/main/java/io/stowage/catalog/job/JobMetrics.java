@@ -28,11 +28,16 @@ public record JobMetrics(
 
   /** For a job of which only the number of rows is still known. */
   public static JobMetrics ofOutput(long rows) {
+    return ofLocalWork(TaskCounters.ZERO, rows, 0, 0);
+  }
+
+  /** For tasks that neither exchange nor sort rows. */
+  public static JobMetrics ofLocalWork(TaskCounters counters, long rows, int retries, int workers) {
     return new JobMetrics(
         0,
         0,
         0,
-        TaskCounters.ZERO,
+        counters,
         0,
         0,
         0,
@@ -40,8 +45,8 @@ public record JobMetrics(
         0,
         rows,
         0,
-        0,
-        0,
+        retries,
+        workers,
         Optional.empty(),
         Optional.empty());
   }

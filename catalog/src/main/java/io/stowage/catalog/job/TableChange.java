@@ -141,7 +141,7 @@ public sealed interface TableChange {
       implements TableChange {
     /** The part of the table whose files are replaced. */
     public TablePart part() {
-      return secondLayout.<TablePart>map(TablePart.InLayout::new).orElse(TablePart.WHOLE);
+      return TablePart.filesOf(secondLayout);
     }
   }
 

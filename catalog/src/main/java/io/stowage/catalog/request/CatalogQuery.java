@@ -7,6 +7,7 @@ import io.stowage.catalog.access.TableGrant;
 import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
@@ -110,6 +111,12 @@ public sealed interface CatalogQuery<R> extends CatalogRequest<R> {
 
   /** Up to {@code limit} files to repair, of current tables and pinned snapshots alike. */
   record FindRepairs(int limit) implements CatalogQuery<ReplicaRepairList> {}
+
+  /**
+   * Up to {@code limit} tables and second layouts that are due for compaction. It needs cluster
+   * version 3.
+   */
+  record FindFragmentedTables(int limit) implements CatalogQuery<List<FragmentedTable>> {}
 
   /**
    * Which of these files the worker may delete. Nothing, while collection is suspended.

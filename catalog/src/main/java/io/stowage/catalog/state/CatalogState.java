@@ -6,6 +6,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.reply.FragmentedTable;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.reply.ReadTablesReply;
@@ -17,6 +18,7 @@ import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.JobCommand;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.catalog.table.TableSummaryBuilder;
@@ -65,6 +67,7 @@ public final class CatalogState {
 
   private volatile CatalogOriginState originState;
   private @Nullable ReplicaRepairFinder repairFinder;
+  private @Nullable FragmentedTableFinder fragmentedTableFinder;
 
   public CatalogState() {
     this(CatalogImage.EMPTY);
@@ -203,6 +206,8 @@ public final class CatalogState {
           ready(accessControl.visibilityFor(user));
       case CatalogQuery.ReadOrigin() -> ready(originState.origin());
       case CatalogQuery.CountReplicasByWorker() -> ready(tables.replicaCounts());
+      case CatalogQuery.FindFragmentedTables(int limit) ->
+          fragmentedTables(Math.clamp(limit, 0, CatalogQuery.MAX_PAGE));
       case CatalogQuery.FindRepairs(int limit) -> repairs(Math.clamp(limit, 0, MAX_REPAIRS));
       case CatalogQuery.FindGarbage(WorkerId worker, long since, List<FileId> files) ->
           ready(replicas.garbage(worker, files, garbageHints.since(since)));
@@ -310,6 +315,16 @@ public final class CatalogState {
     BiPredicate<WorkerId, FileId> barred = replicas.barred();
     long asOf = sequence.last();
     return () -> new ReplicaRepairList(asOf, current.find(versionSets, limit, barred));
+  }
+
+  private Supplier<List<FragmentedTable>> fragmentedTables(int limit) {
+    if (fragmentedTableFinder == null
+        || fragmentedTableFinder.topologyVersion() != nodes.version()) {
+      fragmentedTableFinder = new FragmentedTableFinder(nodes.topology());
+    }
+    FragmentedTableFinder current = fragmentedTableFinder;
+    List<TableVersionSet> versionSets = List.copyOf(tables.versionSets().values());
+    return () -> current.find(versionSets, limit);
   }
 
   private static Supplier<Object> ready(Object reply) {

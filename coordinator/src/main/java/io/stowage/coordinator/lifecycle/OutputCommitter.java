@@ -48,17 +48,13 @@ record OutputCommitter(
   private static final int MOST_RECOPIES = 3;
   private static final Duration COPY_TIME = Duration.ofMinutes(1);
   private static final Duration REPLICATION_TIME = Duration.ofSeconds(5);
+  private static final Duration COMPACTION_COPY_TIME = Duration.ofHours(1);
   private static final Duration FIRST_DEFERRAL = Duration.ofMillis(10);
   private static final Duration LONGEST_DEFERRAL = Duration.ofSeconds(1);
   private static final Duration DEFERRAL_TIME = Duration.ofHours(1);
 
   AttemptOutcome publish(TableChange written, Optional<StatementRows.InMemory> answer) {
-    boolean replicated =
-        written
-            .targetLayout()
-            .filter(layout -> layout.partitioning() instanceof TablePartitioning.Replicated)
-            .isPresent();
-    TableChange change = replicated ? awaitAllReplicas(written) : written;
+    TableChange change = awaitReplicas(written);
     RetryBackoff deferrals = new RetryBackoff(FIRST_DEFERRAL, LONGEST_DEFERRAL, DEFERRAL_TIME);
     int recopies = 0;
     while (true) {
@@ -79,7 +75,7 @@ record OutputCommitter(
           if (++recopies > MOST_RECOPIES) {
             throw new WorkersUnavailableException(
                 SqlState.INSUFFICIENT_RESOURCES,
-                "the output could not be kept on two machines; try again when more workers are up");
+                "the output could not be kept on enough machines; try again when more workers are up");
           }
           change = copiedAgain(change, Set.copyOf(files));
         }
@@ -105,13 +101,31 @@ record OutputCommitter(
     return metrics.total(metrics.total().outputRows(), bytes);
   }
 
-  /** Waits a little for every worker's copy, so that the next job finds the table in place. */
-  private TableChange awaitAllReplicas(TableChange change) {
+  /**
+   * Most outputs are published as soon as they have two replicas. A compaction waits for all of
+   * them, because the files that it replaces have all theirs. A replicated table waits a little, so
+   * that the next job finds it on every worker.
+   */
+  private TableChange awaitReplicas(TableChange change) {
+    if (change instanceof TableChange.Compact) {
+      return awaitAllReplicas(change, COMPACTION_COPY_TIME);
+    }
+    boolean replicated =
+        change
+            .targetLayout()
+            .filter(layout -> layout.partitioning() instanceof TablePartitioning.Replicated)
+            .isPresent();
+    return replicated ? awaitAllReplicas(change, REPLICATION_TIME) : change;
+  }
+
+  private TableChange awaitAllReplicas(TableChange change, Duration timeout) {
     Map<FileId, DataFile> copied = new HashMap<>();
-    await(attemptContext.execution().finishCopies(), List.of(), REPLICATION_TIME)
+    await(attemptContext.execution().finishCopies(), List.of(), timeout)
         .forEach(file -> copied.put(file.id(), file));
     return change.withFiles(
-        change.files().stream().map(file -> copied.getOrDefault(file.id(), file)).toList());
+        change.files().stream()
+            .map(file -> file.heldBy(copied.getOrDefault(file.id(), file).holders()))
+            .toList());
   }
 
   private TableChange copiedAgain(TableChange change, Set<FileId> unsafe) {

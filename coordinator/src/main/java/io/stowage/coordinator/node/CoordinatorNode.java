@@ -5,6 +5,7 @@ import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.CompactionPlanner;
 import io.stowage.coordinator.maintenance.MaintenancePlanner;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import io.stowage.coordinator.membership.ClusterMembership;
@@ -183,6 +184,8 @@ public final class CoordinatorNode implements AutoCloseable {
   private Map<String, MaintenancePlanner> maintenancePlanners(
       CoordinatorConfig config, JobService jobs) {
     return Map.of(
+        "compaction",
+        new CompactionPlanner(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "choosing second layouts",
         new AutomaticLayoutPlanner(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));

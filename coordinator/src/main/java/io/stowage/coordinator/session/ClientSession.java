@@ -130,6 +130,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.CopyIn _,
           SqlStatement.DropTable _,
           SqlStatement.Administer _,
+          SqlStatement.CompactTable _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         StatementRequest request =

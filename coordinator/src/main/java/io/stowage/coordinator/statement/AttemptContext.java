@@ -1,5 +1,6 @@
 package io.stowage.coordinator.statement;
 
+import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
@@ -8,8 +9,14 @@ import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.DispatchClock;
+import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.coordinator.dispatch.TaskDispatcher;
 import io.stowage.coordinator.reply.RowPageCodec;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.stage.TaskCounters;
+import io.stowage.model.stage.TaskReport;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.DataType;
@@ -21,6 +28,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
@@ -116,6 +124,29 @@ public final class AttemptContext implements AutoCloseable {
           .flatMap(page -> RowPageCodec.decode(result.fields(), page).stream())
           .toList();
     }
+  }
+
+  /** Runs one stage that exchanges nothing, as the given tasks, and returns their reports. */
+  List<TaskReport> runStage(PhysicalPlan plan, List<TaskAssignment> tasks, TableManifest input)
+      throws InterruptedException {
+    AttemptDataTracker data =
+        new AttemptDataTracker(Map.of(input.table().name(), input), topologies);
+    TaskDispatcher dispatcher = new TaskDispatcher(attempt, execution, data, DispatchClock.REAL, 0);
+    StageExecution stage = new StageExecution(0, plan, Optional.empty(), tasks);
+    try {
+      dispatcher.run(List.of(stage), Integer.MAX_VALUE);
+    } finally {
+      damaged.addAll(data.damaged());
+    }
+    metrics.ran(
+        JobMetrics.ofLocalWork(
+            stage.reports().stream()
+                .map(TaskReport::counters)
+                .reduce(TaskCounters.ZERO, TaskCounters::plus),
+            stage.output().rows(),
+            dispatcher.retries(),
+            dispatcher.workers()));
+    return stage.reports();
   }
 
   private ExecutedPlan run(

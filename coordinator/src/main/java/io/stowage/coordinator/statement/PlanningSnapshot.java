@@ -6,12 +6,15 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.ReadTablesReply;
+import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
 import io.stowage.coordinator.systemtables.SystemTables;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.Field;
@@ -111,6 +114,25 @@ public record PlanningSnapshot(
           SqlState.INSUFFICIENT_RESOURCES,
           "table \"%s\" must be written to two machines, but workers are up on %d; start more and try again"
               .formatted(table, machines));
+    }
+  }
+
+  /** The snapshot lists only the second layouts that can be read, so this asks the catalog. */
+  Table tableWithAllLayouts(String name, Catalog catalog) {
+    return tables
+        .get(name)
+        .withSecondLayouts(
+            catalog.call(new CatalogQuery.ListSecondLayouts(Optional.of(name))).stream()
+                .map(SecondLayoutSummary::layout)
+                .toList());
+  }
+
+  void requireClusterVersion(int needed, String feature) {
+    if (topology.clusterVersion() < needed) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s needs cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
+              .formatted(feature, needed, topology.clusterVersion()));
     }
   }
 }

@@ -4,8 +4,6 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.catalog.reply.SecondLayoutSummary;
-import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.adaptive.PlanOutput;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -52,15 +50,8 @@ record SecondLayoutStatementPlanner(
     TargetTableChanges targets) {
 
   PlannedStatement plan(SqlStatement.ChangeSecondLayout statement) {
-    requireClusterVersion();
-    Table table = snapshot.tables().get(statement.table());
-    // The snapshot lists only the layouts that can be read, so the catalog is asked for all of
-    // them.
-    Table withAll =
-        table.withSecondLayouts(
-            catalog.call(new CatalogQuery.ListSecondLayouts(Optional.of(table.name()))).stream()
-                .map(SecondLayoutSummary::layout)
-                .toList());
+    snapshot.requireClusterVersion(SoftwareRelease.SECOND_LAYOUTS_VERSION, "a second layout");
+    Table withAll = snapshot.tableWithAllLayouts(statement.table(), catalog);
     return switch (statement) {
       case SqlStatement.AddLayout add -> add(add, withAll);
       case SqlStatement.RefreshLayout refresh ->
@@ -252,15 +243,5 @@ record SecondLayoutStatementPlanner(
                 .mapToLong(FieldStatistics::bytes)
                 .sum();
     return (long) (bytes * layout.remainderRows() / Math.max(1, statistics.rows()));
-  }
-
-  private void requireClusterVersion() {
-    int version = snapshot.topology().clusterVersion();
-    if (version < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
-      throw new StowageException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "second layouts need cluster version %d, and the cluster is at %d; upgrade every node, and then run `stowage upgrade --finalize`"
-              .formatted(SoftwareRelease.SECOND_LAYOUTS_VERSION, version));
-    }
   }
 }

@@ -66,6 +66,8 @@ public final class StatementPlanner {
           new PartitionSplitter(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())
               .planStatement();
+      case SqlStatement.CompactTable compact ->
+          new TableCompactor(catalog, snapshot, compact).planStatement();
       case SqlStatement.ChangeSecondLayout change ->
           new SecondLayoutStatementPlanner(catalog, snapshot, settings, targets).plan(change);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->

@@ -1,5 +1,7 @@
 package io.stowage.model.table;
 
+import java.util.Optional;
+
 /**
  * Which of a table's stored rows a scan reads. A {@link SecondLayout} divides the table into three
  * parts that together hold each row once: the rows in the layout, the rows that were inserted since
@@ -28,4 +30,9 @@ public sealed interface TablePart {
    * that the layout {@linkplain SecondLayout#omits omits}.
    */
   record OmittedKeys(String layout) implements OfLayout {}
+
+  /** The files of the second layout that is named, or else the table's own. */
+  static TablePart filesOf(Optional<String> secondLayout) {
+    return secondLayout.<TablePart>map(InLayout::new).orElse(WHOLE);
+  }
 }

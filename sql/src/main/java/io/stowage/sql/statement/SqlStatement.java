@@ -76,6 +76,10 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
 
+  /** ALTER TABLE ... COMPACT [LAYOUT name] [MINOR]. */
+  record CompactTable(String text, String table, Optional<String> secondLayout, boolean minor)
+      implements SqlStatement {}
+
   /** A statement about one second layout of a table. */
   sealed interface ChangeSecondLayout extends SqlStatement {
     String table();
@@ -138,6 +142,7 @@ public sealed interface SqlStatement {
       case DropTable drop -> Optional.of(drop.table());
       case SetLayout alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
+      case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
@@ -154,6 +159,7 @@ public sealed interface SqlStatement {
       case CopyOut copy -> copy.query().tables();
       case SetLayout alter -> Set.of(alter.table());
       case SplitPartition alter -> Set.of(alter.table());
+      case CompactTable alter -> Set.of(alter.table());
       case ChangeSecondLayout alter -> Set.of(alter.table());
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();

@@ -199,6 +199,11 @@ public final class StatementParser {
       return new SqlStatement.SplitPartition(
           text, table, tokens.integer("the partition's index", 0, Integer.MAX_VALUE));
     }
+    if (tokens.accept("compact")) {
+      Optional<String> layout =
+          tokens.accept("layout") ? Optional.of(tokens.name().value()) : Optional.empty();
+      return new SqlStatement.CompactTable(text, table, layout, tokens.accept("minor"));
+    }
     if (tokens.accept("add", "layout")) {
       return new SqlStatement.AddLayout(
           text, table, tokens.name().value(), columns(), requiredLayout());
@@ -217,7 +222,8 @@ public final class StatementParser {
     if (!tokens.accept("set")) {
       throw tokens
           .peek()
-          .syntaxError("SET, SPLIT PARTITION, ADD LAYOUT, REFRESH LAYOUT, DROP LAYOUT or OWNER TO");
+          .syntaxError(
+              "SET, SPLIT PARTITION, COMPACT, ADD LAYOUT, REFRESH LAYOUT, DROP LAYOUT or OWNER TO");
     }
     return new SqlStatement.SetLayout(text, table, requiredLayout());
   }

@@ -74,6 +74,12 @@ class StatementParserTest {
   @Test
   void readsTheShortStatements() {
     check("DROP TABLE IF EXISTS t", text -> new SqlStatement.DropTable(text, "t", true));
+    check(
+        "ALTER TABLE t COMPACT",
+        text -> new SqlStatement.CompactTable(text, "t", Optional.empty(), false));
+    check(
+        "ALTER TABLE t COMPACT LAYOUT minor MINOR",
+        text -> new SqlStatement.CompactTable(text, "t", Optional.of("minor"), true));
     check("ALTER TABLE t SPLIT PARTITION 3", text -> new SqlStatement.SplitPartition(text, "t", 3));
     check(
         "SET job_key = 'Night 1'", text -> new SqlStatement.SetSetting(text, "job_key", "Night 1"));

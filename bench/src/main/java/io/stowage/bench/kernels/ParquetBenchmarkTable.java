@@ -1,7 +1,5 @@
 package io.stowage.bench.kernels;
 
-import io.stowage.protocol.version.SoftwareRelease;
-
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -14,6 +12,7 @@ import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.storage.external.ExternalParquetReader;
 import io.stowage.storage.read.DataFileReader;
 import io.stowage.storage.read.DataFileScanner;
@@ -76,7 +75,9 @@ final class ParquetBenchmarkTable implements AutoCloseable {
 
   DataFile write(List<Batch> rows) {
     WriteDestination only = new WriteDestination(RoutingInterval.ALL, 0, List.of(), List.of());
-    try (TableWriter writer = new TableWriter(store, shape, List.of(only), 1, tasks++, SoftwareRelease.CURRENT.newestVersion())) {
+    try (TableWriter writer =
+        new TableWriter(
+            store, shape, List.of(only), 1, tasks++, SoftwareRelease.CURRENT.newestVersion())) {
       rows.forEach(writer::write);
       return writer.finish().files().getFirst().file();
     }

@@ -4,6 +4,7 @@ import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.stage.ImmutableBytes;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
@@ -48,6 +49,10 @@ final class RandomRecordGenerator {
   private Object of(Type type, int depth) {
     if (type instanceof ParameterizedType generic) {
       Type[] arguments = generic.getActualTypeArguments();
+      if (arguments[0].equals(LogicalWrite.ReaderKeys.class)) {
+        // They only guide the optimizer, and are not sent.
+        return List.of();
+      }
       int size = depth > DEEPEST ? 0 : random.nextInt(4);
       List<Object> items =
           Stream.generate(() -> of(arguments[arguments.length - 1], depth + 1))

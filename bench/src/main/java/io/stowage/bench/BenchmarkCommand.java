@@ -94,11 +94,18 @@ public final class BenchmarkCommand {
               names = "--budget",
               paramLabel = "N",
               description = "Alternatives that one search may cost.")
-          Optional<Long> budget) {
+          Optional<Long> budget,
+      @Option(
+              names = "--second-layouts",
+              defaultValue = "0",
+              paramLabel = "N",
+              description = "Second layouts of each table, half of them lagging.")
+          int secondLayouts) {
     System.out.print(
         PlanningBenchmark.run(
             jobs,
             seed,
+            secondLayouts,
             budget.map(OptimizerSettings.DEFAULT::withBudget).orElse(OptimizerSettings.DEFAULT)));
   }
 

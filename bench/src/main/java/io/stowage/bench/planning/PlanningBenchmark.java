@@ -37,17 +37,17 @@ public final class PlanningBenchmark {
       boolean exhausted,
       double cost) {}
 
-  private PlanningBenchmark(long seed, OptimizerSettings settings) {
+  private PlanningBenchmark(long seed, int secondLayouts, OptimizerSettings settings) {
     random = new Random(seed);
     shapes = new QueryShapeGenerator(random);
-    TableLookup tables = PlanningBenchmarkCatalog.tables(random);
+    TableLookup tables = PlanningBenchmarkCatalog.tables(random, secondLayouts);
     binder = new StatementBinder(tables, PlanningBenchmarkCatalog.CLUSTER, Instant.EPOCH);
     optimizer = new Optimizer(tables, PlanningBenchmarkCatalog.CLUSTER, settings);
   }
 
   /** The report. The warm-up plans other jobs than those that are timed. */
-  public static String run(int jobs, long seed, OptimizerSettings settings) {
-    PlanningBenchmark benchmark = new PlanningBenchmark(seed, settings);
+  public static String run(int jobs, long seed, int secondLayouts, OptimizerSettings settings) {
+    PlanningBenchmark benchmark = new PlanningBenchmark(seed, secondLayouts, settings);
     benchmark.time(Math.min(jobs, WARM_UP_JOBS));
     List<Timing> timings = benchmark.time(jobs);
     StringBuilder report =

@@ -9,12 +9,15 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldStatistics;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
@@ -38,9 +41,44 @@ final class PlanningBenchmarkCatalog {
 
   private PlanningBenchmarkCatalog() {}
 
-  static TableLookup tables(Random random) {
+  static TableLookup tables(Random random, int secondLayouts) {
     return TableLookup.of(
-        IntStream.range(0, TABLES).mapToObj(i -> table("t" + i, random)).toList());
+        IntStream.range(0, TABLES)
+            .mapToObj(i -> withSecondLayouts(table("t" + i, random), secondLayouts))
+            .toList());
+  }
+
+  /**
+   * Adds layouts of all columns, each by another key, which gives the search the most to try. Every
+   * other one lags by 1% of the rows. It draws no random numbers, so the jobs stay the same.
+   */
+  private static Table withSecondLayouts(Table table, int count) {
+    List<Integer> fields = IntStream.range(0, FIELDS.size()).boxed().toList();
+    int first = Math.floorMod(table.name().hashCode(), KEYS);
+    List<SecondLayout> layouts = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      int key = (first + i) % KEYS;
+      SecondLayout built =
+          new LayoutProposal(
+                  table.name(),
+                  fields,
+                  List.of(key),
+                  List.of(new SortField(key, SortDirection.ASC)))
+              .asIfBuilt(table, CLUSTER, "layout" + i);
+      boolean lags = key % 2 == 1;
+      layouts.add(
+          new SecondLayout(
+              built.name(),
+              fields,
+              built.layout(),
+              built.version(),
+              built.statistics(),
+              built.omittedKeys(),
+              lags ? table.statistics().rows() / 100 : 0,
+              lags ? CLUSTER.slices() : 0,
+              true));
+    }
+    return table.withSecondLayouts(layouts);
   }
 
   private static Table table(String name, Random random) {

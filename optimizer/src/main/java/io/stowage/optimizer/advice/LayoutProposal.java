@@ -2,6 +2,7 @@ package io.stowage.optimizer.advice;
 
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
@@ -24,6 +25,14 @@ public record LayoutProposal(
     fields = List.copyOf(fields);
     keys = List.copyOf(keys);
     order = List.copyOf(order);
+  }
+
+  /** Whether an existing layout has these keys and at least these fields, in whatever order. */
+  public boolean isServedBy(SecondLayout layout) {
+    return layout.fields().containsAll(fields)
+        && layout.layoutInTable().partitioning() instanceof TablePartitioning.Partitioned stored
+        && stored.keys().equals(keys)
+        && stored.scheme().routing() instanceof Routing.Hash;
   }
 
   /** What follows {@code ALTER TABLE t ADD LAYOUT name} in the statement that builds it. */

@@ -13,6 +13,7 @@ import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.optimizer.advice.LayoutCandidate;
 import io.stowage.optimizer.advice.LayoutCandidates;
@@ -86,9 +87,17 @@ public final class PlanExplanation {
         candidate.share() < 1
             ? "would keep its rows out of this exchange"
             : "would remove this exchange";
+    Table table = tables.get(proposal.table());
     String text =
-        "a layout of %s %s: %s"
-            .formatted(proposal.table(), effect, proposal.sql(tables.get(proposal.table())));
+        table.secondLayouts().stream()
+            .filter(proposal::isServedBy)
+            .findFirst()
+            .map(
+                existing ->
+                    "layout %s of %s %s, but it is estimated to cost more or second layouts are not in use"
+                        .formatted(existing.name(), table.name(), effect))
+            .orElseGet(
+                () -> "a layout of %s %s: %s".formatted(table.name(), effect, proposal.sql(table)));
     suggestions.computeIfAbsent(candidate.exchange(), _ -> new LinkedHashSet<>()).add(text);
   }
 

@@ -8,6 +8,7 @@ import io.stowage.bench.faults.FaultTestCommand;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.hostile.HostileStatementFuzzer;
 import io.stowage.bench.kernels.KernelBenchmarksCommand;
+import io.stowage.bench.multinight.MultiNightCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.SkewedKeyWorkload;
 import io.stowage.bench.tpch.TpchWorkload;
@@ -26,6 +27,7 @@ import picocli.CommandLine.ScopeType;
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
     subcommands = {
+      MultiNightCommand.class,
       JobArrivalsCommand.class,
       ReferenceChecksumsCommand.class,
       FaultTestCommand.class,

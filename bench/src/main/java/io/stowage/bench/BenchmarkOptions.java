@@ -230,6 +230,11 @@ final class BenchmarkOptions {
         !clusterOptions.sharedLink || clusterOptions.capsLinks(),
         "--shared-link needs --link-mbit, and works only with the temporary cluster.");
     require(
+        clusterOptions.layoutBudget == null
+            || !(clusterOptions.namesRunningCluster()
+                || (clusterOptions.capsLinks() && !clusterOptions.sharedLink)),
+        "--layout-budget works only with the temporary cluster, and not with a link for each worker.");
+    require(
         clusterOptions.cpus == null || !clusterOptions.namesRunningCluster(),
         "--cpus cannot pin a running cluster: start it, and the benchmark, under taskset.");
     require(

@@ -96,6 +96,13 @@ final class ClusterOptions {
   @Nullable String workerMemory;
 
   @Option(
+      names = "--layout-budget",
+      paramLabel = "PERCENT",
+      description =
+          "Passed to `up` for the temporary cluster. 0 turns automatic second layouts off.")
+  @Nullable Integer layoutBudget;
+
+  @Option(
       names = "--launcher",
       paramLabel = "FILE",
       defaultValue = "${sys:stowage.launcher:-./stowage}",
@@ -185,6 +192,9 @@ final class ClusterOptions {
                 Integer.toString(cores())));
     if (workerMemory != null) {
       options.addAll(List.of("--worker-memory", workerMemory));
+    }
+    if (layoutBudget != null) {
+      options.addAll(List.of("--layout-budget", layoutBudget.toString()));
     }
     return options;
   }

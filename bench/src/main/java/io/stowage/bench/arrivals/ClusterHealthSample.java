@@ -17,19 +17,12 @@ record ClusterHealthSample(
     String up = "SELECT count(*) FROM system.nodes WHERE state = 'up' AND role = '%s'";
     return new ClusterHealthSample(
         at,
-        number(cluster, up.formatted("worker")),
-        number(cluster, up.formatted("coordinator")),
-        number(
-            cluster,
+        cluster.number(up.formatted("worker")),
+        cluster.number(up.formatted("coordinator")),
+        cluster.number(
             "SELECT min(min_copies) FROM system.tables WHERE name NOT LIKE '%s%%'"
                 .formatted(outputPrefix)),
-        number(cluster, "SELECT sum(pending_copy_bytes) FROM system.tables"));
-  }
-
-  private static long number(StowageSystemUnderTest cluster, String sql) throws SQLException {
-    return cluster.query(sql).values().getFirst().getFirst() instanceof Number number
-        ? number.longValue()
-        : 0;
+        cluster.number("SELECT sum(pending_copy_bytes) FROM system.tables"));
   }
 
   boolean sameStateAs(ClusterHealthSample other) {

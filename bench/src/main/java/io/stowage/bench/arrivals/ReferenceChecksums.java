@@ -33,7 +33,7 @@ record ReferenceChecksums(double scale, long seed, List<TableChecksum> checksums
       for (WorkloadJob job : jobs) {
         reference.execute("CREATE TABLE " + job.name() + " AS " + job.query());
         checksums.add(
-            TableChecksum.of(job.name(), columns(reference, job.name()), reference::query));
+            TableChecksum.of(job.name(), reference.columns(job.name()), reference::query));
         for (String spent : readers.finish(job)) {
           reference.execute("DROP TABLE " + spent);
         }
@@ -67,15 +67,5 @@ record ReferenceChecksums(double scale, long seed, List<TableChecksum> checksums
   /** The answer to the job at this index of {@link #jobs}. */
   TableChecksum of(int index) {
     return checksums.get(index % checksums.size());
-  }
-
-  private static List<WorkloadTable.Column> columns(DuckDbDatabase reference, String table)
-      throws SQLException {
-    return reference.query("DESCRIBE " + table).values().stream()
-        .map(
-            row ->
-                new WorkloadTable.Column(
-                    String.valueOf(row.getFirst()), String.valueOf(row.get(1))))
-        .toList();
   }
 }

@@ -2,9 +2,11 @@ package io.stowage.bench.controlplane;
 
 import io.stowage.bench.reference.TemporaryFolder;
 import io.stowage.bench.runner.JobStatistics;
+import io.stowage.bench.systems.CpuTimeByRoleMeter;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.SystemUnderTest;
+import io.stowage.bench.systems.TemporaryClusterOptions;
 import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;

@@ -2,6 +2,7 @@ package io.stowage.bench.freight;
 
 import io.stowage.bench.workload.WorkloadTable;
 import java.time.LocalDate;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -12,6 +13,22 @@ import java.util.stream.LongStream;
 final class FreightTables {
   static final LocalDate FIRST_DAY = LocalDate.of(2024, 1, 1);
   static final int DAYS = FIRST_DAY.lengthOfYear();
+
+  /** The column that says on which day a row arrives, for the tables that have one. */
+  private static final Map<String, String> DATE_COLUMNS =
+      Map.ofEntries(
+          Map.entry("shipments", "booked_at"),
+          Map.entry("legs", "departed_at"),
+          Map.entry("scans", "scanned_at"),
+          Map.entry("trips", "departed_at"),
+          Map.entry("readings", "read_at"),
+          Map.entry("fuel_purchases", "purchased_on"),
+          Map.entry("shifts", "shift_date"),
+          Map.entry("invoices", "issued_on"),
+          Map.entry("invoice_lines", "posted_on"),
+          Map.entry("payments", "paid_on"),
+          Map.entry("claims", "filed_on"),
+          Map.entry("tracking_views", "viewed_at"));
 
   private final double scale;
   private final RandomSqlExpressions draws;
@@ -30,6 +47,20 @@ final class FreightTables {
             table ->
                 new WorkloadTable.Computed(table.name(), fill(table.layout()), fill(table.sql())))
         .toList();
+  }
+
+  /** A few rows are dated after the year's end. They arrive with its last day. */
+  Map<String, String> rowAges() {
+    Map<String, String> ages = new HashMap<>();
+    DATE_COLUMNS.forEach(
+        (table, column) ->
+            ages.put(
+                table,
+                "GREATEST(0, DATE '%s' - CAST(%s AS DATE))"
+                    .formatted(FIRST_DAY.plusDays(DAYS - 1), column)));
+    // A parcel has no date of its own, but shipment ids rise evenly through the year.
+    ages.put("parcels", fill("(%d - shipment_id * %d / ${shipments})".formatted(DAYS - 1, DAYS)));
+    return ages;
   }
 
   private String fill(String template) {

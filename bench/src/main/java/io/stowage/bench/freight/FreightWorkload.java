@@ -3,11 +3,14 @@ package io.stowage.bench.freight;
 import io.stowage.bench.workload.Workload;
 import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.bench.workload.WorkloadTable;
+import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * The freight workload. A night consists of rounds, each of which has one job of every template, so
@@ -22,6 +25,8 @@ public record FreightWorkload(double scale, long dataSeed) implements Workload {
    * nights are about equally heavy.
    */
   private static final double GOLDEN_RATIO = (Math.sqrt(5) - 1) / 2;
+
+  private static final Pattern DATE_LITERAL = Pattern.compile("DATE '(.*?)'");
 
   @Override
   public List<WorkloadTable> tables() {
@@ -41,6 +46,19 @@ public record FreightWorkload(double scale, long dataSeed) implements Workload {
       }
     }
     return List.copyOf(jobs.subList(0, count));
+  }
+
+  @Override
+  public Map<String, String> rowAges() {
+    return new FreightTables(scale, dataSeed).rowAges();
+  }
+
+  @Override
+  public WorkloadJob daysEarlier(WorkloadJob job, int days) {
+    return job.withQuery(
+        DATE_LITERAL
+            .matcher(job.query())
+            .replaceAll(date -> "DATE '" + LocalDate.parse(date.group(1)).minusDays(days) + "'"));
   }
 
   /** A random order in which each template follows those it reads. */

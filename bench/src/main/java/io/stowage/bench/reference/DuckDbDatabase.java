@@ -70,6 +70,15 @@ public final class DuckDbDatabase implements AutoCloseable {
     }
   }
 
+  public List<WorkloadTable.Column> columns(String table) throws SQLException {
+    return query("DESCRIBE " + table).values().stream()
+        .map(
+            row ->
+                new WorkloadTable.Column(
+                    String.valueOf(row.getFirst()), String.valueOf(row.get(1))))
+        .toList();
+  }
+
   public void load(WorkloadTable table) throws SQLException {
     String create = "CREATE OR REPLACE TABLE " + table.name() + " AS ";
     switch (table) {

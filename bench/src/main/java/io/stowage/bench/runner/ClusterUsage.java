@@ -16,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param copyBytes {@code replica_bytes}: the second and third copies of the outputs
  * @param backlogBytes the part of those that was still pending when the last job ended
  * @param repeatedBytes {@code retry_bytes}
+ * @param backgroundBytes all bytes of the system's own jobs that ended during the round. They build
+ *     second layouts and compact tables.
  * @param workersLost those that were declared dead, even if they came back
  * @param usefulShare of the links' capacity, from the first job until all copies existed. Useful
  *     are the copies, and the exchanges without deliveries to self. Where the cluster does not
@@ -36,6 +38,7 @@ public record ClusterUsage(
     long copyBytes,
     @Nullable Long backlogBytes,
     long repeatedBytes,
+    long backgroundBytes,
     long totalBytes,
     long tasksRestarted,
     List<String> workersLost,
@@ -58,6 +61,7 @@ public record ClusterUsage(
         .add("copy_mb=" + megabytes(copyBytes))
         .add("of_which_pending_mb=" + megabytes(backlogBytes))
         .add("repeated_mb=" + megabytes(repeatedBytes))
+        .add("background_mb=" + megabytes(backgroundBytes))
         .add("total_mb=" + megabytes(totalBytes))
         .add("repeated_pct=" + percent((double) repeatedBytes / Math.max(1, totalBytes)))
         .add("tasks_restarted=" + tasksRestarted)

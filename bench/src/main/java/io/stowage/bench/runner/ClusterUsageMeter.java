@@ -1,8 +1,8 @@
 package io.stowage.bench.runner;
 
 import io.stowage.bench.network.ClusterNetworkLinks;
-import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.bench.systems.JobCostMetric;
+import io.stowage.bench.systems.JobHistoryReader;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import java.io.IOException;
@@ -70,7 +70,7 @@ public record ClusterUsageMeter(
   }
 
   /** The measurement of one round, which also tells {@code inner} when the jobs start and end. */
-  public Measurement around(WorkloadRunner.TimingListener inner) {
+  public Measurement around(WorkloadRunner.TimingListener inner) throws SQLException {
     return new Measurement(inner);
   }
 
@@ -85,8 +85,11 @@ public record ClusterUsageMeter(
     private Sample copiesEnded = start;
     private Optional<Long> backlog = Optional.empty();
     private boolean copied;
+    private final JobHistoryReader history;
+    private long backgroundBytes;
 
-    private Measurement(WorkloadRunner.TimingListener inner) {
+    private Measurement(WorkloadRunner.TimingListener inner) throws SQLException {
+      history = new JobHistoryReader(cluster);
       this.inner = inner;
     }
 
@@ -109,6 +112,7 @@ public record ClusterUsageMeter(
       jobsEnded = sample();
       copied = awaitCopies();
       copiesEnded = sample();
+      backgroundBytes = ReportedJobCosts.sum(history.next().backgroundJobs()).networkBytes();
       Map<String, Worker> now = workersUp();
       workersLost =
           workers.entrySet().stream()
@@ -121,9 +125,9 @@ public record ClusterUsageMeter(
 
     /** {@code costs} are those of all the round's jobs. */
     public ClusterUsage result(ReportedJobCosts costs) {
-      long exchanges = amount(costs, JobCostMetric.WIRE_BYTES);
-      long copies = amount(costs, JobCostMetric.REPLICA_BYTES);
-      long repeated = amount(costs, JobCostMetric.RETRY_BYTES);
+      long exchanges = costs.amount(JobCostMetric.WIRE_BYTES);
+      long copies = costs.amount(JobCostMetric.REPLICA_BYTES);
+      long repeated = costs.amount(JobCostMetric.RETRY_BYTES);
       Optional<Long> toSelf = costs.of(JobCostMetric.LOCAL_WIRE_BYTES).map(Double::longValue);
       double betweenWorkers = (double) (exchanges - toSelf.orElse(0L));
       double jobsSeconds = jobsEnded.secondsSince(start);
@@ -139,8 +143,9 @@ public record ClusterUsageMeter(
           copies,
           backlog.orElse(null),
           repeated,
-          exchanges + copies + repeated,
-          amount(costs, JobCostMetric.RETRIES),
+          backgroundBytes,
+          exchanges + copies + repeated + backgroundBytes,
+          costs.amount(JobCostMetric.RETRIES),
           workersLost,
           copied ? linkShare(betweenWorkers + copies, copiesEnded) : null,
           linkShare(betweenWorkers + copies - backlog.orElse(copies / (COPIES - 1)), jobsEnded),
@@ -172,8 +177,7 @@ public record ClusterUsageMeter(
     if (!cluster.hasColumn("system.tables", "pending_copy_bytes")) {
       return Optional.empty();
     }
-    JdbcResultRows sum = cluster.query("SELECT sum(pending_copy_bytes) FROM system.tables");
-    return Optional.of(number(sum.values().getFirst().getFirst()));
+    return Optional.of(cluster.number("SELECT sum(pending_copy_bytes) FROM system.tables"));
   }
 
   private long tablesLackingCopies() throws SQLException {
@@ -183,7 +187,7 @@ public record ClusterUsageMeter(
         SELECT count(*) FROM system.tables
         WHERE files > 0 AND min_copies < CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END"""
             .formatted(machines, Math.min(COPIES, machines));
-    return number(cluster.query(count).values().getFirst().getFirst());
+    return cluster.number(count);
   }
 
   private Map<String, Worker> workersUp() throws SQLException {
@@ -198,10 +202,6 @@ public record ClusterUsageMeter(
                 row ->
                     new Worker(
                         String.valueOf(row.get(1)), number(row.get(2)), number(row.get(3)))));
-  }
-
-  private static long amount(ReportedJobCosts costs, JobCostMetric cost) {
-    return costs.of(cost).orElse(0.0).longValue();
   }
 
   private static long number(@Nullable Object value) {

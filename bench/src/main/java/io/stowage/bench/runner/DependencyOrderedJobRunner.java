@@ -20,13 +20,13 @@ import org.jspecify.annotations.Nullable;
  * Runs jobs in list order, a fixed number at a time. It skips a job until the jobs that it reads
  * have finished.
  */
-final class DependencyOrderedJobRunner {
-  interface JobAction {
+public final class DependencyOrderedJobRunner {
+  public interface JobAction {
     void run(WorkloadJob job) throws SQLException, IOException;
   }
 
   /** When one job ran, in milliseconds from the start of the first, and why it failed if it did. */
-  record JobRun(WorkloadJob job, double startMs, double endMs, @Nullable String failure) {}
+  public record JobRun(WorkloadJob job, double startMs, double endMs, @Nullable String failure) {}
 
   private final long startNanos = System.nanoTime();
   private final Map<String, JobRun> finished = new HashMap<>();
@@ -40,7 +40,7 @@ final class DependencyOrderedJobRunner {
    * Runs the jobs, and returns their runs in the order given. A job whose input failed fails
    * without being run.
    */
-  static List<JobRun> run(List<WorkloadJob> jobs, int concurrency, JobAction action)
+  public static List<JobRun> run(List<WorkloadJob> jobs, int concurrency, JobAction action)
       throws InterruptedException {
     try (ExecutorService threads = Executors.newFixedThreadPool(concurrency)) {
       Map<String, JobRun> runs =

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import com.google.common.collect.Maps;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,6 +18,22 @@ public record ReportedJobCosts(Map<JobCostMetric, Double> amounts) {
 
   public Optional<Double> of(JobCostMetric cost) {
     return Optional.ofNullable(amounts.get(cost));
+  }
+
+  /** As {@link #of}, but zero if the cost is not reported. */
+  public long amount(JobCostMetric cost) {
+    return of(cost).orElse(0.0).longValue();
+  }
+
+  /** Exchanges, replicas of outputs and repeated work together. */
+  public long networkBytes() {
+    return amount(JobCostMetric.WIRE_BYTES)
+        + amount(JobCostMetric.REPLICA_BYTES)
+        + amount(JobCostMetric.RETRY_BYTES);
+  }
+
+  public static ReportedJobCosts sum(List<ReportedJobCosts> costs) {
+    return costs.stream().reduce(NONE, ReportedJobCosts::plus);
   }
 
   public ReportedJobCosts plus(ReportedJobCosts other) {

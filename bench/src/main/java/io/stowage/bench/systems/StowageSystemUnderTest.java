@@ -61,7 +61,7 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
         connections.submit(
             "CREATE OR REPLACE TABLE %s (%s) %s"
                 .formatted(streamed.name(), streamed.columnDefinitions(), streamed.layout()));
-        connections.borrow(connection -> copyIn(connection, streamed));
+        connections.borrow(connection -> copyIn(connection, streamed.name(), streamed.parts()));
       }
     }
   }
@@ -90,6 +90,19 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
   @Override
   public void drop(String table) throws SQLException {
     connections.submit("DROP TABLE IF EXISTS " + table);
+  }
+
+  /** Adds the rows of a CSV file to a table, as one job. */
+  public void append(String table, Path csv) throws SQLException, IOException {
+    connections.borrow(
+        connection -> copyIn(connection, table, List.of(out -> out.write(Files.readString(csv)))));
+  }
+
+  /** The result of a query that returns one number. NULL counts as 0. */
+  public long number(String sql) throws SQLException {
+    return query(sql).values().getFirst().getFirst() instanceof Number number
+        ? number.longValue()
+        : 0;
   }
 
   /** Runs a statement exactly once. */
@@ -169,18 +182,17 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
   }
 
   /** One COPY for all the parts, so that each partition ends up as a single sorted run. */
-  private static long copyIn(Connection connection, WorkloadTable.Streamed table)
+  private static long copyIn(Connection connection, String table, List<WorkloadTable.Part> parts)
       throws SQLException, IOException {
     // Such a COPY is not sent again, so it must not be given up on while the table is sorted.
     int silenceMillis = connection.getNetworkTimeout();
     connection.setNetworkTimeout(Runnable::run, 0);
     PGCopyOutputStream copy =
         new PGCopyOutputStream(
-            connection.unwrap(PGConnection.class),
-            "COPY " + table.name() + " FROM STDIN (FORMAT csv)");
+            connection.unwrap(PGConnection.class), "COPY " + table + " FROM STDIN (FORMAT csv)");
     // Not closed on failure, since closing would publish the rows sent so far.
     Writer out = new BufferedWriter(new OutputStreamWriter(copy, UTF_8));
-    for (WorkloadTable.Part part : table.parts()) {
+    for (WorkloadTable.Part part : parts) {
       part.writeCsv(out);
     }
     out.flush();
@@ -203,8 +215,8 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
     long last = lastCostedJob;
     // In order of id, so that the latest job to write a table is the one that counts.
     String query =
-        "SELECT * FROM system.jobs WHERE id > %d AND target IS NOT NULL ORDER BY id"
-            .formatted(last);
+        "SELECT * FROM system.jobs WHERE id > %d AND target IS NOT NULL AND user_name <> '%s' ORDER BY id"
+            .formatted(last, JobHistoryReader.BACKGROUND_USER);
     try (Statement statement = connection.createStatement();
         ResultSet jobs = statement.executeQuery(query)) {
       Set<JobCostMetric> reported = costsAmong(jobs.getMetaData());

@@ -7,6 +7,7 @@ import io.trino.tpch.TpchTable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -17,6 +18,9 @@ import java.util.stream.IntStream;
  */
 public record TpchWorkload(double scale) implements Workload {
   private static final int QUERIES = 22;
+
+  /** The orders are dated from 1992-01-01 to 1998-08-02. */
+  private static final int ORDER_DAYS = 2406;
 
   @Override
   public List<WorkloadTable> tables() {
@@ -48,5 +52,11 @@ public record TpchWorkload(double scale) implements Workload {
       }
     }
     return List.copyOf(jobs.subList(0, count));
+  }
+
+  /** As in the specification's refresh function, new orders have dates from all years. */
+  @Override
+  public Map<String, String> rowAges() {
+    return Map.of("orders", "o_orderkey % " + ORDER_DAYS, "lineitem", "l_orderkey % " + ORDER_DAYS);
   }
 }

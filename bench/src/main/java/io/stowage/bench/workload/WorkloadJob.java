@@ -29,8 +29,12 @@ public record WorkloadJob(
    * This job with only those inputs that are in {@code unfinished}, for when the others exist
    * already.
    */
-  WorkloadJob waitingOnlyFor(Set<String> unfinished) {
+  public WorkloadJob waitingOnlyFor(Set<String> unfinished) {
     List<String> awaited = inputs.stream().filter(unfinished::contains).toList();
     return new WorkloadJob(name, template, group, layout, query, ordered, awaited);
+  }
+
+  public WorkloadJob withQuery(String other) {
+    return new WorkloadJob(name, template, group, layout, other, ordered, inputs);
   }
 }

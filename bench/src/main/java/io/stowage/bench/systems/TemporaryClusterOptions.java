@@ -1,12 +1,11 @@
-package io.stowage.bench.controlplane;
+package io.stowage.bench.systems;
 
 import io.stowage.bench.reference.TemporaryFolder;
-import io.stowage.bench.systems.LocalClusterController;
 import java.nio.file.Path;
 import picocli.CommandLine.Option;
 
 /** The options that say where a temporary cluster runs. */
-final class TemporaryClusterOptions {
+public final class TemporaryClusterOptions {
   @Option(
       names = "--scratch",
       paramLabel = "FOLDER",
@@ -21,11 +20,16 @@ final class TemporaryClusterOptions {
       description = "The command that starts the cluster.")
   Path launcher;
 
-  TemporaryFolder scratch() {
+  public TemporaryFolder scratch() {
     return TemporaryFolder.in(scratch);
   }
 
-  LocalClusterController cluster(TemporaryFolder in) {
+  public LocalClusterController cluster(TemporaryFolder in) {
     return new LocalClusterController(launcher, in.folder().resolve("cluster"));
+  }
+
+  /** A cluster that someone else has started. Closing the controller leaves it running. */
+  public LocalClusterController runningCluster(Path folder) {
+    return new LocalClusterController(launcher, folder);
   }
 }

@@ -1,6 +1,5 @@
-package io.stowage.bench.controlplane;
+package io.stowage.bench.systems;
 
-import io.stowage.bench.systems.LocalClusterController;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -11,25 +10,25 @@ import java.util.Map;
  * Measures the processor time that a cluster's nodes have used since this meter was created, by
  * role.
  */
-final class CpuTimeByRoleMeter {
+public final class CpuTimeByRoleMeter {
   /** The role under which the benchmark's own process is counted. */
-  static final String SELF = "benchmark";
+  public static final String SELF = "benchmark";
 
   private final Map<String, List<Long>> processes = new HashMap<>();
   private final Map<String, Long> before = new HashMap<>();
 
-  CpuTimeByRoleMeter(List<LocalClusterController.Node> nodes) {
+  public CpuTimeByRoleMeter(List<LocalClusterController.Node> nodes) {
     processes.put(SELF, List.of(ProcessHandle.current().pid()));
     nodes.forEach(
         node -> processes.computeIfAbsent(node.role(), _ -> new ArrayList<>()).add(node.pid()));
     processes.keySet().forEach(role -> before.put(role, total(role)));
   }
 
-  int count(String role) {
+  public int count(String role) {
     return processes.getOrDefault(role, List.of()).size();
   }
 
-  double millis(String role) {
+  public double millis(String role) {
     return (double) (total(role) - before.getOrDefault(role, 0L));
   }
 

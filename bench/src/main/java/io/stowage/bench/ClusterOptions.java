@@ -17,6 +17,8 @@ import picocli.CommandLine.Option;
 /** The command-line options that describe the cluster, the cores and the peers' settings. */
 final class ClusterOptions {
   private static final String SPARK_MEMORY = "6g";
+  private static final String SPARK_LARGE_MEMORY = "10g";
+  private static final int SPARK_LARGE_SCALE = 10;
   static final String ROUTED_MEMORY = "1g";
 
   @Option(
@@ -90,6 +92,10 @@ final class ClusterOptions {
       description =
           "Memory of each, as 2g. Spark's default: "
               + SPARK_MEMORY
+              + ", and "
+              + SPARK_LARGE_MEMORY
+              + " from scale "
+              + SPARK_LARGE_SCALE
               + ". With a link for each: "
               + ROUTED_MEMORY
               + ".")
@@ -166,17 +172,18 @@ final class ClusterOptions {
 
   /**
    * Each of Spark's tasks has a high fixed cost, so it does best with few buckets: enough for the
-   * jobs at a time to have two tasks a core, and more as the tables grow.
+   * jobs at a time to have one task a core, and more as the tables grow.
    */
   SparkClusterSettings spark(double scale, int concurrency) {
-    int buckets =
-        Math.ceilDiv(2 * workers * cores(), concurrency) * (int) Math.ceil(Math.sqrt(scale));
+    boolean large = scale >= SPARK_LARGE_SCALE;
+    int buckets = Math.ceilDiv(workers * cores(), concurrency) * (int) Math.ceil(Math.sqrt(scale));
     return new SparkClusterSettings(
         launcher.toAbsolutePath().resolveSibling("").normalize(),
         workers,
         cores(),
-        Objects.requireNonNullElse(workerMemory, SPARK_MEMORY),
+        Objects.requireNonNullElse(workerMemory, large ? SPARK_LARGE_MEMORY : SPARK_MEMORY),
         Objects.requireNonNullElse(sparkBuckets, buckets),
+        large,
         sparkSettings);
   }
 

@@ -15,6 +15,8 @@ import java.util.Properties;
  * @param project the root of Stowage's sources, under which Spark is fetched and its driver built
  * @param memory of each executor, and of the driver, as {@code 6g}
  * @param buckets of every bucketed table: Spark joins in place only if the counts agree
+ * @param largeTables whether to use the settings that were best at scale 10, and not those of scale
+ *     1
  * @param overrides Spark's own settings, which replace those chosen here
  */
 public record SparkClusterSettings(
@@ -23,13 +25,13 @@ public record SparkClusterSettings(
     int cores,
     String memory,
     int buckets,
+    boolean largeTables,
     Map<String, String> overrides) {
   Map<String, String> settings() throws IOException {
-    Properties tuned = new Properties();
-    try (InputStream in = Resources.getResource(getClass(), "spark.properties").openStream()) {
-      tuned.load(in);
+    Map<String, String> settings = new HashMap<>(read("spark.properties"));
+    if (largeTables) {
+      settings.putAll(read("spark-large.properties"));
     }
-    Map<String, String> settings = new HashMap<>(Maps.fromProperties(tuned));
     settings.put("spark.cores.max", Integer.toString(workers * cores));
     settings.put("spark.sql.shuffle.partitions", Integer.toString(buckets));
     settings.put("spark.executor.memory", memory);
@@ -38,5 +40,14 @@ public record SparkClusterSettings(
         "-Xms%s -XX:+UseParallelGC -XX:ActiveProcessorCount=%s".formatted(memory, cores));
     settings.putAll(overrides);
     return settings;
+  }
+
+  private static Map<String, String> read(String resource) throws IOException {
+    Properties properties = new Properties();
+    try (InputStream in =
+        Resources.getResource(SparkClusterSettings.class, resource).openStream()) {
+      properties.load(in);
+    }
+    return Maps.fromProperties(properties);
   }
 }

@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 
 /**
@@ -15,14 +16,35 @@ import java.util.Map;
  * scans can skip row groups.
  */
 public final class DuckDbSystemUnderTest implements SystemUnderTest {
+  /**
+   * The fastest settings that were found; journal/peers.md has the measurements. Spilling is turned
+   * off because, with several jobs at a time, it now and then makes a hash table ten times as
+   * large.
+   */
+  private static final Map<String, String> TUNED =
+      Map.of(
+          "parquet_metadata_cache",
+          "true",
+          "preserve_insertion_order",
+          "false",
+          "allocator_background_threads",
+          "true",
+          "allocator_flush_threshold",
+          "4GB",
+          "allocator_bulk_deallocation_flush_threshold",
+          "16GB",
+          "temp_directory",
+          "");
+
   private final DuckDbDatabase database;
 
   /** The {@code settings} are DuckDB's own, and replace those chosen here. */
   public DuckDbSystemUnderTest(Path folder, int threads, Map<String, String> settings)
       throws SQLException {
     database = new DuckDbDatabase(folder, threads);
-    database.execute("SET GLOBAL parquet_metadata_cache = true");
-    for (Map.Entry<String, String> setting : settings.entrySet()) {
+    Map<String, String> all = new HashMap<>(TUNED);
+    all.putAll(settings);
+    for (Map.Entry<String, String> setting : all.entrySet()) {
       database.execute("SET GLOBAL %s = '%s'".formatted(setting.getKey(), setting.getValue()));
     }
   }
@@ -48,10 +70,12 @@ public final class DuckDbSystemUnderTest implements SystemUnderTest {
     return Map.of();
   }
 
+  /** DuckDB has been told not to preserve the order of a scan, so this asks for it. */
   @Override
   public void export(String table, Path csv) throws SQLException {
     database.execute(
-        "COPY %s TO %s (FORMAT csv, HEADER false)".formatted(table, DuckDbDatabase.literal(csv)));
+        "COPY (SELECT * EXCLUDE (file_row_number) FROM read_parquet(%s, file_row_number = true) ORDER BY file_row_number) TO %s (FORMAT csv, HEADER false)"
+            .formatted(DuckDbDatabase.literal(file(table)), DuckDbDatabase.literal(csv)));
   }
 
   @Override

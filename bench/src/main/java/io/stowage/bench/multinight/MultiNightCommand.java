@@ -119,7 +119,7 @@ public final class MultiNightCommand implements Callable<Integer> {
       names = "--baseline",
       paramLabel = "FILE",
       description =
-          "The JSON of an earlier run of the same jobs. Figures are given as shares of its.")
+          "The JSON of an earlier run with the same options. Figures are also given as shares of its, per job. It may have fewer --jobs: best a multiple of the jobs in the distinct rounds.")
   Optional<Path> baselineFile = Optional.empty();
 
   @Override
@@ -166,11 +166,10 @@ public final class MultiNightCommand implements Callable<Integer> {
   }
 
   private String setup() {
-    return "%s scenario=%s jobs=%d distinct_rounds=%d%s"
+    return "%s scenario=%s distinct_rounds=%d%s"
         .formatted(
             data(),
             scenario,
-            jobs,
             distinctRounds,
             scenario == NightScenario.GROWING ? " days=" + days : "")
         .toLowerCase(Locale.ROOT);

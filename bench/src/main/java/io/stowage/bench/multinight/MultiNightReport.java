@@ -25,29 +25,49 @@ record MultiNightReport(String setup, List<PeriodCosts> periods) {
 
   private static final List<Figure> FIGURES =
       List.of(
-          new Figure("jobs", 0, false, PeriodCosts::jobs),
-          new Figure("wrong or failed", 0, false, PeriodCosts::problems),
-          new Figure("background jobs", 0, false, PeriodCosts::backgroundJobs),
-          new Figure("exchanges, MB", 1, true, costs -> costs.exchangeBytes() / 1e6),
-          new Figure("background, MB", 1, false, costs -> costs.backgroundBytes() / 1e6),
-          new Figure("both, MB", 1, true, costs -> costs.exchangeAndBackgroundBytes() / 1e6),
-          new Figure("total with copies, MB", 1, true, costs -> costs.totalBytes() / 1e6),
-          new Figure("sorted rows, millions", 1, true, costs -> costs.sortedRows() / 1e6),
-          new Figure("workers' CPU, s", 1, true, PeriodCosts::workerCpuSeconds),
-          new Figure("running the jobs, s", 1, true, PeriodCosts::jobSeconds),
-          new Figure("planning p99, ms", 0, false, PeriodCosts::planningP99Ms),
-          new Figure("second layouts", 0, false, costs -> (double) costs.storage().layouts()),
-          new Figure("their disk, %", 1, false, costs -> costs.storage().extraDiskPercent()),
-          new Figure("tables' files", 0, false, costs -> (double) costs.storage().files()));
+          new Figure("jobs", 0, Comparison.NONE, PeriodCosts::jobs),
+          new Figure("wrong or failed", 0, Comparison.NONE, PeriodCosts::problems),
+          new Figure("background jobs", 0, Comparison.NONE, PeriodCosts::backgroundJobs),
+          new Figure("exchanges, MB", 1, Comparison.PER_JOB, costs -> costs.exchangeBytes() / 1e6),
+          new Figure("background, MB", 1, Comparison.NONE, costs -> costs.backgroundBytes() / 1e6),
+          new Figure(
+              "both, MB", 1, Comparison.PER_JOB, costs -> costs.exchangeAndBackgroundBytes() / 1e6),
+          new Figure(
+              "total with copies, MB", 1, Comparison.PER_JOB, costs -> costs.totalBytes() / 1e6),
+          new Figure(
+              "sorted rows, millions", 1, Comparison.PER_JOB, costs -> costs.sortedRows() / 1e6),
+          new Figure(
+              "workers' CPU, s", 1, Comparison.IF_EQUALLY_LONG, PeriodCosts::workerCpuSeconds),
+          new Figure("running the jobs, s", 1, Comparison.IF_EQUALLY_LONG, PeriodCosts::jobSeconds),
+          new Figure("planning p99, ms", 0, Comparison.NONE, PeriodCosts::planningP99Ms),
+          new Figure(
+              "second layouts", 0, Comparison.NONE, costs -> (double) costs.storage().layouts()),
+          new Figure(
+              "their disk, %", 1, Comparison.NONE, costs -> costs.storage().extraDiskPercent()),
+          new Figure(
+              "tables' files", 0, Comparison.NONE, costs -> (double) costs.storage().files()));
+
+  /** How a figure is compared with a baseline's, whose nights may have fewer jobs. */
+  private enum Comparison {
+    NONE,
+    PER_JOB,
+    /** For times, since a shorter night spends more of its time on compiling code. */
+    IF_EQUALLY_LONG;
+
+    boolean allows(PeriodCosts ours, PeriodCosts theirs) {
+      return this == PER_JOB || (this == IF_EQUALLY_LONG && ours.jobs() == theirs.jobs());
+    }
+  }
 
   private record Figure(
-      String title, int decimals, boolean compared, ToDoubleFunction<PeriodCosts> value) {
+      String title, int decimals, Comparison comparison, ToDoubleFunction<PeriodCosts> value) {
     String format(PeriodCosts costs, Optional<PeriodCosts> baseline) {
       double ours = value.applyAsDouble(costs);
       String share =
           baseline
-              .map(value::applyAsDouble)
-              .filter(theirs -> compared && theirs > 0)
+              .filter(theirs -> comparison.allows(costs, theirs))
+              .map(theirs -> value.applyAsDouble(theirs) * costs.jobs() / theirs.jobs())
+              .filter(theirs -> theirs > 0)
               .map(theirs -> String.format(Locale.ROOT, "(%.1f%%)", 100 * ours / theirs))
               .orElse("");
       return String.format(Locale.ROOT, "%12." + decimals + "f %-9s", ours, share);

@@ -21,6 +21,7 @@ import org.postgresql.PGConnection;
  */
 public final class SystemTableAuditor implements AutoCloseable {
   private static final int COPIES = 3;
+  private static final int LAYOUT_COPIES = 2;
   private static final Duration CLOCK_TOLERANCE = Duration.ofMinutes(1);
   private static final Duration SILENCE = Duration.ofSeconds(20);
 
@@ -75,12 +76,16 @@ public final class SystemTableAuditor implements AutoCloseable {
     return single("SELECT sum(retries) FROM system.jobs WHERE job_key = '%s'".formatted(key));
   }
 
-  /** The bytes that the live tables should take on disk, with all their replicas. */
+  /**
+   * The bytes that the live tables and their second layouts should take on disk, with all their
+   * replicas.
+   */
   public long liveBytes(int workers) throws IOException, InterruptedException {
     return single(
         """
-      SELECT sum(bytes * CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END) FROM system.tables"""
-            .formatted(workers, COPIES));
+      SELECT (SELECT sum(bytes * CASE WHEN layout LIKE 'REPLICATED%%' THEN %d ELSE %d END) FROM system.tables)
+        + (SELECT coalesce(sum(bytes), 0) * %d FROM system.layouts)"""
+            .formatted(workers, COPIES, LAYOUT_COPIES));
   }
 
   /** Sends a small job, which leaves a key and a time in the catalog. */

@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** A cluster on this machine whose node processes the fault test controls one by one. */
 public final class FaultTestCluster implements AutoCloseable {
@@ -74,9 +75,16 @@ public final class FaultTestCluster implements AutoCloseable {
 
   /** Gives the workers time to delete their garbage, and records what is left. */
   public void recordDiskUse(SystemTableAuditor auditor) throws IOException, InterruptedException {
-    long live = auditor.liveBytes(nodes(FaultTargetRole.WORKER).size());
-    ConditionPoller.until(TO_COLLECT_GARBAGE, () -> workersBytes() <= live);
-    recorder.add(new HistoryEvent.DiskUse(workersBytes(), live));
+    // Background jobs may still be building layouts and compacting, so both sizes are read anew.
+    int workers = nodes(FaultTargetRole.WORKER).size();
+    AtomicReference<HistoryEvent.DiskUse> use = new AtomicReference<>();
+    ConditionPoller.until(
+        TO_COLLECT_GARBAGE,
+        () -> {
+          use.set(new HistoryEvent.DiskUse(workersBytes(), auditor.liveBytes(workers)));
+          return use.get().usedBytes() <= use.get().liveBytes();
+        });
+    recorder.add(use.get());
   }
 
   /** Waits until every file has two replicas again, so that it is safe to destroy another disk. */

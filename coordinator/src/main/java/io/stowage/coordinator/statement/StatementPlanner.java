@@ -15,7 +15,9 @@ import io.stowage.coordinator.systemtables.SystemTables;
 import io.stowage.coordinator.workload.LayoutUsageRecorder;
 import io.stowage.coordinator.workload.WorkloadHistory;
 import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
@@ -85,13 +87,24 @@ public final class StatementPlanner {
   }
 
   private LogicalQuery bind(SqlStatement.Planned statement, StatementRequest request) {
-    return targets.placed(
-        statement,
-        SystemTables.inline(
-            snapshot.binder().bind(statement, request.parameters()),
-            new SystemTableSources(catalog, workload, snapshot.cluster()),
-            snapshot.user(),
-            reader));
+    LogicalQuery query =
+        targets.placed(
+            statement,
+            SystemTables.inline(
+                snapshot.binder().bind(statement, request.parameters()),
+                new SystemTableSources(catalog, workload, snapshot.cluster()),
+                snapshot.user(),
+                reader));
+    return settings.planner() == PlannerMode.BLIND ? query : withReaderKeys(query);
+  }
+
+  /** Tells a write without a declared layout what the readers of such tables have wanted. */
+  private LogicalQuery withReaderKeys(LogicalQuery query) {
+    if (query.root().operator() instanceof LogicalWrite write && write.partitioning().isEmpty()) {
+      LogicalWrite informed = write.withReaderKeys(workload.profile().readerKeys(write.fields()));
+      return new LogicalQuery(query.shared(), new LogicalPlan(informed, query.root().inputs()));
+    }
+    return query;
   }
 
   private PlannedStatement query(SqlStatement.Planned statement, LogicalQuery query) {

@@ -1,8 +1,10 @@
 package io.stowage.coordinator.workload;
 
 import io.stowage.catalog.job.LayoutUsage;
+import io.stowage.model.plan.LogicalWrite.ReaderKeys;
 import io.stowage.model.table.Field;
 import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,6 +18,9 @@ import java.util.function.UnaryOperator;
  */
 public final class WorkloadProfile {
   private static final int MOST_ENTRIES = 20_000;
+
+  /** Each set of keys adds alternatives to the search for a write's plan. */
+  private static final int MOST_READER_KEYS = 4;
 
   private record DemandKey(LayoutProposal layout, long layoutVersion) {}
 
@@ -81,10 +86,16 @@ public final class WorkloadProfile {
 
   /**
    * The keys on which jobs have repartitioned tables with exactly these field names, and the bytes
-   * that they moved for each. Those tables may have been dropped since.
+   * that they moved for each, the most first. Those tables may have been dropped since.
    */
-  public synchronized Map<List<Integer>, Long> readerKeys(List<Field> fields) {
-    return Map.copyOf(readerKeys.getOrDefault(hashOfNames(fields), Map.of()));
+  public synchronized List<ReaderKeys> readerKeys(List<Field> fields) {
+    return readerKeys.getOrDefault(hashOfNames(fields), Map.of()).entrySet().stream()
+        .map(keys -> new ReaderKeys(keys.getKey(), keys.getValue()))
+        // Other names may have the same hash.
+        .filter(keys -> keys.fields().stream().allMatch(field -> field < fields.size()))
+        .sorted(Comparator.comparingLong(ReaderKeys::bytes).reversed())
+        .limit(MOST_READER_KEYS)
+        .toList();
   }
 
   /** This is stored in the job history, and Java specifies how both lists and strings hash. */

@@ -39,7 +39,10 @@ final class AutomaticLayoutsClusterTest {
                   "SELECT user_name, shuffled_bytes > 1000000, replica_bytes > 0 FROM system.jobs ORDER BY id DESC LIMIT 2"))
           .containsExactly("admin|f|f", "system|t|t");
 
-      cluster.execute("SELECT 1;".repeat((int) Recurrence.SHORTEST_IDLE_JOBS + 1));
+      cluster.execute(
+          "CREATE TABLE small AS SELECT 1 AS k;"
+              + "INSERT INTO small SELECT k FROM small WHERE k = 0;"
+                  .repeat((int) Recurrence.SHORTEST_IDLE_JOBS + 1));
       await(cluster, LAYOUTS, List.of());
     }
   }

@@ -47,7 +47,10 @@ public record LayoutChooser(
   /** A demand that has come this often is taken for a job that repeats. */
   private static final int REPEATS = 3;
 
-  /** The share of all shuffled bytes that may be risked on demands which have not repeated. */
+  /**
+   * The share of all shuffled bytes that may be risked on a layout that several different jobs have
+   * each wanted once.
+   */
   private static final double SPECULATION_SHARE = 0.04;
 
   /** Each build of a layout that did not pay multiplies the evidence that the next one needs. */
@@ -161,7 +164,8 @@ public record LayoutChooser(
     double needed =
         cost * Math.pow(UNPAID_BUILD_PENALTY, workload.account(table.name(), name).unpaidBuilds());
     boolean maySpeculate =
-        cost <= SPECULATION_SHARE * workload.shuffledBytes() + workload.netSavedBytes();
+        design.exchanges().count() >= REPEATS
+            && cost <= SPECULATION_SHARE * workload.shuffledBytes() + workload.netSavedBytes();
     long evidence =
         design.served().stream()
             .map(LayoutDemand::exchanges)

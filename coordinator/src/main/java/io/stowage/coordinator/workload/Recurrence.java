@@ -9,7 +9,7 @@ package io.stowage.coordinator.workload;
  */
 public record Recurrence(long count, long bytes, long first, long last, long longestGap) {
   /** Nothing counts as stopped before this many jobs have run without it. */
-  public static final long SHORTEST_IDLE_JOBS = 300;
+  public static final long SHORTEST_IDLE_JOBS = 200;
 
   private static final int GAPS_UNTIL_IDLE = 4;
 
@@ -38,7 +38,7 @@ public record Recurrence(long count, long bytes, long first, long last, long lon
   }
 
   /**
-   * Whether it seems to have stopped. Something that happened every 40 jobs has stopped after 300
+   * Whether it seems to have stopped. Something that happened every 40 jobs has stopped after 200
    * jobs without it, but something that happened once in each night of 9,000 only after 36,000.
    */
   public boolean hasStopped(long now) {

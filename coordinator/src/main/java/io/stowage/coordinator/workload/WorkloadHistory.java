@@ -76,6 +76,16 @@ public final class WorkloadHistory {
     return profile;
   }
 
+  /**
+   * Only these jobs make an unread layout older. Otherwise, looking at a night's outputs and
+   * dropping them would pass for a change of workload, and the next night would build all again.
+   */
+  private static boolean isPartOfTheWorkload(JobRecord job) {
+    boolean derivesTable = job.target().isPresent() && !job.inputs().isEmpty();
+    return !job.submission().principal().equals(UserIdentity.SYSTEM)
+        && (derivesTable || job.metrics().layoutUsage().isPresent());
+  }
+
   private long newestJobId() {
     return catalog.call(new CatalogQuery.ListJobs(NOT_FAILED, true, false, 1)).stream()
         .mapToLong(JobRecord::id)
@@ -93,7 +103,7 @@ public final class WorkloadHistory {
       profile.addBuild(add.table(), add.name(), shuffled);
     } else if (statement.orElse(null) instanceof SqlStatement.RefreshLayout refresh) {
       profile.addRefresh(refresh.table(), refresh.name(), shuffled);
-    } else if (!job.submission().principal().equals(UserIdentity.SYSTEM)) {
+    } else if (isPartOfTheWorkload(job)) {
       profile.addJob(shuffled, job.metrics().layoutUsage().orElse(LayoutUsage.NONE));
     }
   }

@@ -80,6 +80,14 @@ final class LayoutChooserTest {
   }
 
   @Test
+  void oneJobIsNeverEvidenceEnough() {
+    workload.addJob(3000 * MB, LayoutUsage.NONE);
+    exchange(BY_A, 100 * MB, 1);
+
+    assertThat(choose()).isEmpty();
+  }
+
+  @Test
   void theBudgetGoesToWhatSavesMostForItsSize() {
     budget = LayoutSizes.storedBytes(table(), BY_A) * 3 / 2;
     exchange(BY_A, 10 * MB, 4);

@@ -56,7 +56,12 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
     maintain();
     assertThat(client.run(LAYOUTS)).endsWith("|0|9");
 
-    client.run("SELECT 1;".repeat((int) Recurrence.SHORTEST_IDLE_JOBS + 1));
+    int many = (int) Recurrence.SHORTEST_IDLE_JOBS + 1;
+    client.run("CREATE TABLE small AS SELECT 1 AS k;" + "SELECT 1;".repeat(many));
+    maintain();
+    assertThat(client.run(LAYOUTS)).as("trivial jobs are no change of workload").isNotEmpty();
+
+    client.run("INSERT INTO small SELECT k FROM small WHERE k = 0;".repeat(many));
     maintain();
     assertThat(client.run(LAYOUTS)).isEmpty();
   }

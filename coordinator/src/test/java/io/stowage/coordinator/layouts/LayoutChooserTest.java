@@ -118,7 +118,7 @@ final class LayoutChooserTest {
   void aLayoutIsDroppedWhenItsReadsStop() {
     exchange(BY_A, 10 * MB, 4);
     carryOut();
-    otherJobs(50);
+    otherJobs(40);
     read("auto_a", 10 * MB, 0);
     otherJobs(Recurrence.SHORTEST_IDLE_JOBS);
     assertThat(choose()).isEmpty();

@@ -16,6 +16,8 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 
 /**
@@ -36,6 +38,12 @@ public final class WorkloadHistory {
   private final Catalog catalog;
   private final WorkloadProfile profile = new WorkloadProfile();
 
+  /**
+   * Is held during calls to the catalog, so it is not a monitor, which the simulation cannot wait
+   * in.
+   */
+  private final Lock catchingUp = new ReentrantLock();
+
   /** Jobs do not end in the order of their ids. These had not ended when they were listed. */
   private final Set<Long> unfinished = new TreeSet<>();
 
@@ -51,7 +59,17 @@ public final class WorkloadHistory {
   }
 
   /** Adds the jobs that have ended since the last call, and returns the profile. */
-  public synchronized WorkloadProfile catchUp() {
+  public WorkloadProfile catchUp() {
+    catchingUp.lock();
+    try {
+      addEndedJobs();
+      return profile;
+    } finally {
+      catchingUp.unlock();
+    }
+  }
+
+  private void addEndedJobs() {
     if (!unfinished.isEmpty()) {
       new TreeMap<>(catalog.call(new CatalogQuery.FindEndedJobs(List.copyOf(unfinished))))
           .forEach(
@@ -73,7 +91,6 @@ public final class WorkloadHistory {
                 unfinished.add(job.id());
               }
             });
-    return profile;
   }
 
   /**

@@ -8,12 +8,22 @@ import java.util.List;
  * A plan that the checker has accepted.
  *
  * @param assumptions the table versions that it relies on
+ * @param transformations the names of the transformation rules that changed its logical plan
  * @param alternativesTried how many alternatives the search costed
  * @param budgetExhausted whether the search stopped before it had seen every join order
  */
 public record CheckedPlan(
     JobPlan plan,
     List<TableVersionAssumption> assumptions,
+    List<String> transformations,
     double cost,
     long alternativesTried,
-    boolean budgetExhausted) {}
+    boolean budgetExhausted) {
+
+  /** A line for EXPLAIN that names the transformations, or nothing if there are none. */
+  public String describeTransformations() {
+    return transformations.isEmpty()
+        ? ""
+        : "Transformed by " + String.join(", ", transformations) + ".\n";
+  }
+}

@@ -24,16 +24,30 @@ public final class Optimizer {
     this.settings = settings;
   }
 
+  /**
+   * Chooses the logical plan, and then the physical plan for it. One search does both if it can. It
+   * cannot if a transformed plan wins, because it planned the operators above that with what it
+   * knew of the original's columns, some of which may no longer exist.
+   */
   public CheckedPlan plan(LogicalQuery query) {
     SearchBudget budget = budget();
     DraftJobPlan draft = DraftJobPlan.of(query);
     OptimizerSettings ordering = settingsForJoinOrder();
+    PlanningPass first = planning(draft, ordering, RuntimeFeedback.NONE, budget);
+    DraftJobPlan chosen;
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
-      return checked(planning(draft, settings, RuntimeFeedback.NONE, budget).build(true), budget);
+      PlanningPass.Outcome outcome = first.build(true);
+      if (first.transformations().isEmpty()) {
+        return checked(outcome, List.of(), budget);
+      }
+      chosen = first.logicalPlanOf(outcome);
+    } else {
+      chosen = first.chooseSharedLayouts(true);
     }
-    DraftJobPlan ordered =
-        planning(draft, ordering, RuntimeFeedback.NONE, budget).chooseSharedLayouts(true);
-    return checked(withJoinsAsWritten(ordered, settings, RuntimeFeedback.NONE, budget), budget);
+    return checked(
+        withJoinsAsWritten(chosen, settings, RuntimeFeedback.NONE, budget),
+        first.transformations(),
+        budget);
   }
 
   /**
@@ -66,7 +80,13 @@ public final class Optimizer {
     PlannerMode planner =
         settings.planner() == PlannerMode.NAIVE ? PlannerMode.AWARE : settings.planner();
     return new OptimizerSettings(
-        planner, true, settings.secondLayouts(), true, settings.widths(), settings.budget());
+        planner,
+        true,
+        settings.secondLayouts(),
+        true,
+        settings.widths(),
+        settings.budget(),
+        settings.transformations());
   }
 
   private PlanningPass.Outcome withJoinsAsWritten(
@@ -83,10 +103,16 @@ public final class Optimizer {
     return new PlanningPass(draft, feedback.view(tables), cluster, with, feedback, budget);
   }
 
-  private CheckedPlan checked(PlanningPass.Outcome outcome, SearchBudget budget) {
+  private CheckedPlan checked(
+      PlanningPass.Outcome outcome, List<String> transformations, SearchBudget budget) {
     List<TableVersionAssumption> assumptions = PlanChecker.check(outcome.plan(), tables);
     return new CheckedPlan(
-        outcome.plan(), assumptions, outcome.cost(), budget.spent(), budget.isExhausted());
+        outcome.plan(),
+        assumptions,
+        transformations,
+        outcome.cost(),
+        budget.spent(),
+        budget.isExhausted());
   }
 
   private SearchBudget budget() {

@@ -1,6 +1,7 @@
 package io.stowage.optimizer;
 
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
+import io.stowage.optimizer.transform.TransformationMode;
 
 /**
  * How to plan one job.
@@ -16,33 +17,50 @@ public record OptimizerSettings(
     boolean secondLayouts,
     boolean trustContents,
     ExchangeWidthPolicy widths,
-    long budget) {
+    long budget,
+    TransformationMode transformations) {
   public static final OptimizerSettings DEFAULT =
       new OptimizerSettings(
-          PlannerMode.AWARE, true, true, true, ExchangeWidthPolicy.DEFAULT, 10_000);
+          PlannerMode.AWARE,
+          true,
+          true,
+          true,
+          ExchangeWidthPolicy.DEFAULT,
+          10_000,
+          TransformationMode.ON);
 
   public OptimizerSettings with(PlannerMode other) {
-    return new OptimizerSettings(other, broadcast, secondLayouts, trustContents, widths, budget);
+    return new OptimizerSettings(
+        other, broadcast, secondLayouts, trustContents, widths, budget, transformations);
   }
 
   public OptimizerSettings with(ExchangeWidthPolicy other) {
-    return new OptimizerSettings(planner, broadcast, secondLayouts, trustContents, other, budget);
+    return new OptimizerSettings(
+        planner, broadcast, secondLayouts, trustContents, other, budget, transformations);
+  }
+
+  public OptimizerSettings with(TransformationMode other) {
+    return new OptimizerSettings(
+        planner, broadcast, secondLayouts, trustContents, widths, budget, other);
   }
 
   public OptimizerSettings withBroadcast(boolean allowed) {
-    return new OptimizerSettings(planner, allowed, secondLayouts, trustContents, widths, budget);
+    return new OptimizerSettings(
+        planner, allowed, secondLayouts, trustContents, widths, budget, transformations);
   }
 
   public OptimizerSettings withSecondLayouts(boolean allowed) {
-    return new OptimizerSettings(planner, broadcast, allowed, trustContents, widths, budget);
+    return new OptimizerSettings(
+        planner, broadcast, allowed, trustContents, widths, budget, transformations);
   }
 
   public OptimizerSettings withBudget(long alternatives) {
     return new OptimizerSettings(
-        planner, broadcast, secondLayouts, trustContents, widths, alternatives);
+        planner, broadcast, secondLayouts, trustContents, widths, alternatives, transformations);
   }
 
   public OptimizerSettings distrustingContents() {
-    return new OptimizerSettings(planner, broadcast, secondLayouts, false, widths, budget);
+    return new OptimizerSettings(
+        planner, broadcast, secondLayouts, false, widths, budget, transformations);
   }
 }

@@ -3,6 +3,7 @@ package io.stowage.optimizer;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.type.DataSize;
@@ -19,11 +20,16 @@ import io.stowage.optimizer.search.CostedPlan;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.SearchBudget;
 import io.stowage.optimizer.search.TopDownSearch;
+import io.stowage.optimizer.transform.TransformationExplorer;
+import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Function;
 
 /** One pass of the search over a whole job, with its own memo. */
@@ -33,6 +39,8 @@ final class PlanningPass {
   private final SearchBudget budget;
   private final Memo memo;
   private final ImplementationRules rules;
+  private final TransformationExplorer explorer;
+  private final SortedSet<String> transformations = new TreeSet<>();
 
   /** A job's plan and the cost of what is still to run. */
   record Outcome(JobPlan plan, double cost) {}
@@ -54,6 +62,8 @@ final class PlanningPass {
             tables, aware, aware && settings.secondLayouts(), settings.trustContents() && reuse);
     memo =
         new Memo(tableView, new CostModel(cluster, settings.widths()), draft.firstFreeColumnId());
+    explorer =
+        new TransformationExplorer(memo, TransformationRules.ALL, settings.transformations());
     rules =
         new ImplementationRules(
             memo,
@@ -68,10 +78,10 @@ final class PlanningPass {
    * Chooses a distribution and order for each shared subplan. It plans the readers first, to learn
    * which properties they prefer.
    *
-   * @param reorder whether join orders are chosen too
+   * @param reorder whether the logical plan is chosen too: the join orders and the transformations
    */
   DraftJobPlan chooseSharedLayouts(boolean reorder) {
-    Function<LogicalPlan, MemoGroup> add = reorder ? memo::addReordering : memo::addAsWritten;
+    Function<LogicalPlan, MemoGroup> add = reorder ? explorer::add : memo::addAsWritten;
     Map<Integer, MemoGroup> groups = new HashMap<>();
     draft
         .materialized()
@@ -100,10 +110,10 @@ final class PlanningPass {
                 CostedPlan shared = best(group, vote.winner(id));
                 vote.addVotesOf(shared, memo);
                 winners.put(id, vote.winner(id));
-                materialized.put(id, logical(shared));
+                materialized.put(id, logical(shared.plan()));
               }
             });
-    return new DraftJobPlan(materialized, logical(root), draft.finished(), winners);
+    return new DraftJobPlan(materialized, logical(root.plan()), draft.finished(), winners);
   }
 
   /**
@@ -129,14 +139,24 @@ final class PlanningPass {
     }
     CostedPlan root =
         best(
-            reorder ? memo.addReordering(draft.root()) : memo.addAsWritten(draft.root()),
+            reorder ? explorer.add(draft.root()) : memo.addAsWritten(draft.root()),
             RequiredProperties.NOTHING);
     return new Outcome(new JobPlan(materialized, root.plan()), cost + root.cost());
   }
 
+  /** The names of the transformation rules whose proposals this pass has chosen so far. */
+  List<String> transformations() {
+    return List.copyOf(transformations);
+  }
+
+  /** The logical plan that was chosen for a job without shared subplans. */
+  DraftJobPlan logicalPlanOf(Outcome outcome) {
+    return DraftJobPlan.of(LogicalQuery.of(logical(outcome.plan().root())));
+  }
+
   /** A pass that chooses between second layouts leaves that choice open for the next pass. */
-  private LogicalPlan logical(CostedPlan chosen) {
-    LogicalPlan plan = PhysicalToLogical.of(chosen.plan());
+  private LogicalPlan logical(PhysicalPlan chosen) {
+    LogicalPlan plan = PhysicalToLogical.of(chosen);
     return memo.tableView().secondLayouts() ? PhysicalToLogical.withWholeScans(plan) : plan;
   }
 
@@ -158,11 +178,17 @@ final class PlanningPass {
 
   /** The best plan that has the preferred properties, or the best plan of all if none has them. */
   private CostedPlan best(MemoGroup group, RequiredProperties preferred) {
-    return TopDownSearch.best(OptimizationGoal.inPlace(group, preferred), rules, budget)
-        .or(() -> TopDownSearch.best(OptimizationGoal.unconstrained(group), rules, budget))
-        .orElseThrow(
-            () ->
-                new IllegalStateException(
-                    "the search found no plan, although repartitioning every input always gives one"));
+    CostedPlan best =
+        TopDownSearch.best(OptimizationGoal.inPlace(group, preferred), rules, explorer, budget)
+            .or(
+                () ->
+                    TopDownSearch.best(
+                        OptimizationGoal.unconstrained(group), rules, explorer, budget))
+            .orElseThrow(
+                () ->
+                    new IllegalStateException(
+                        "the search found no plan, although repartitioning every input always gives one"));
+    best.nodes().forEach(node -> transformations.addAll(node.transformations()));
+    return best;
   }
 }

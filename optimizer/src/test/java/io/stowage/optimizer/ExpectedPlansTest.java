@@ -2,6 +2,7 @@ package io.stowage.optimizer;
 
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.optimizer.explain.PlanExplanation;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.sql.cases.GoldenCaseFile;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -49,6 +50,11 @@ final class ExpectedPlansTest {
   }
 
   @TestFactory
+  Stream<DynamicTest> appliesTransformationRules() throws IOException {
+    return cases("transformations.txt");
+  }
+
+  @TestFactory
   Stream<DynamicTest> matchesTheDocumentation() throws IOException {
     return cases("walkthrough.txt");
   }
@@ -66,6 +72,8 @@ final class ExpectedPlansTest {
             switch (name) {
               case "planner" -> settings.with(PlannerMode.valueOf(value.toUpperCase(Locale.ROOT)));
               case "second_layouts" -> settings.withSecondLayouts(value.equals("on"));
+              case "transformations" ->
+                  settings.with(TransformationMode.valueOf(value.toUpperCase(Locale.ROOT)));
               default -> settings.withBroadcast(value.equals("on"));
             };
       }
@@ -79,6 +87,7 @@ final class ExpectedPlansTest {
     }
     CheckedPlan checked = optimizer.plan(PlannerTestTables.bind(statements.getLast()));
     return PlanPrinter.tree(checked.plan())
+        + checked.describeTransformations()
         + checked.assumptions().stream()
             .filter(assumption -> assumption.dataVersion().isPresent())
             .map(assumption -> "relies on the contents of " + assumption.table() + "\n")

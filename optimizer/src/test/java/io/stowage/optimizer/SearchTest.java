@@ -17,6 +17,7 @@ import io.stowage.optimizer.search.AlternativeGenerator;
 import io.stowage.optimizer.search.OperatorAlternative;
 import io.stowage.optimizer.search.OptimizationGoal;
 import io.stowage.optimizer.search.PlanAlternative;
+import io.stowage.optimizer.transform.TransformationMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -43,7 +44,8 @@ final class SearchTest {
       String sql = jobs.next(1 + i % 3);
       LogicalQuery query = PlannerTestTables.bind(sql);
       CheckedPlan pruned =
-          PlannerTestTables.optimizer(OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE))
+          PlannerTestTables.optimizer(
+                  OptimizerSettings.DEFAULT.withBudget(Long.MAX_VALUE).with(TransformationMode.OFF))
               .plan(query);
       Exhaustive exhaustive = new Exhaustive(query);
       assertThat(pruned.cost()).as(sql).isCloseTo(exhaustive.cost(), withinPercentage(1e-9));
@@ -67,6 +69,23 @@ final class SearchTest {
             .as("%s: %s", planner, sql)
             .doesNotThrowAnyException();
       }
+    }
+  }
+
+  @Test
+  void theCheckerAcceptsEveryTransformedPlanAndNaiveIsTransformedAlike() {
+    RandomQueryGenerator jobs = new RandomQueryGenerator(5);
+    OptimizerSettings forced = OptimizerSettings.DEFAULT.with(TransformationMode.ALWAYS);
+    for (int i = 0; i < 100; i++) {
+      String sql = jobs.next(2 + i % 8);
+      LogicalQuery query = PlannerTestTables.bind(sql);
+      Optimizer optimizer = PlannerTestTables.optimizer(forced);
+      assertThatCode(() -> optimizer.replan(optimizer.plan(query).plan(), RuntimeFeedback.NONE))
+          .as(sql)
+          .doesNotThrowAnyException();
+      assertThat(joins(query, forced.with(PlannerMode.NAIVE)))
+          .as(sql)
+          .isEqualTo(joins(query, forced));
     }
   }
 

@@ -14,6 +14,7 @@ import io.stowage.model.type.Value;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
+import io.stowage.optimizer.transform.TransformationMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,7 +42,14 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
     long budget = random.percent(10) ? random.between(1, 300) : OptimizerSettings.DEFAULT.budget();
     return new JobRunConditions(
         pinned,
-        new OptimizerSettings(PlannerMode.AWARE, true, true, random.percent(90), widths, budget),
+        new OptimizerSettings(
+            PlannerMode.AWARE,
+            true,
+            true,
+            random.percent(90),
+            widths,
+            budget,
+            TransformationMode.ON),
         new AdaptiveThresholds(
             random.oneOf(3, 20, 1 << 19),
             256 << 20,

@@ -12,6 +12,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.sql.bind.ParameterValue;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -31,6 +32,7 @@ public final class JobSubmissionCodec {
   public static final String PLANNER = "planner";
   public static final String ENGINE = "engine";
   private static final String BROADCAST = "broadcast";
+  private static final String TRANSFORMATIONS = "transformations";
   private static final String SECOND_LAYOUTS = "second_layouts";
 
   private JobSubmissionCodec() {}
@@ -67,6 +69,8 @@ public final class JobSubmissionCodec {
             PlannerMode.valueOf(settings.getOrDefault(PLANNER, "aware").toUpperCase(Locale.ROOT)),
             Boolean.parseBoolean(settings.getOrDefault(BROADCAST, "true")),
             Boolean.parseBoolean(settings.getOrDefault(SECOND_LAYOUTS, "true")),
+            TransformationMode.valueOf(
+                settings.getOrDefault(TRANSFORMATIONS, "on").toUpperCase(Locale.ROOT)),
             settings.getOrDefault(ENGINE, JobSettings.NATIVE));
     List<ParameterValue> parameters =
         submission.parameters().stream().map(JobSubmissionCodec::decode).toList();
@@ -160,6 +164,8 @@ public final class JobSubmissionCodec {
         Boolean.toString(jobSettings.broadcast()),
         SECOND_LAYOUTS,
         Boolean.toString(jobSettings.secondLayouts()),
+        TRANSFORMATIONS,
+        jobSettings.transformations().name().toLowerCase(Locale.ROOT),
         ENGINE,
         jobSettings.engine());
   }

@@ -45,6 +45,7 @@ public record StatementRequest(
             jobSettings.planner(),
             jobSettings.broadcast(),
             jobSettings.secondLayouts(),
+            jobSettings.transformations(),
             jobSettings.engine()),
         statement,
         parameters,

@@ -9,6 +9,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import io.stowage.sql.statement.SqlStatement;
 import java.time.Duration;
 import java.util.HashMap;
@@ -83,6 +84,7 @@ final class SessionSettings {
         PlannerMode.valueOf(get(SettingDefinition.PLANNER).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.BROADCAST).equals("on"),
         get(SettingDefinition.SECOND_LAYOUTS).equals("on"),
+        TransformationMode.valueOf(get(SettingDefinition.TRANSFORMATIONS).toUpperCase(Locale.ROOT)),
         get(SettingDefinition.ENGINE));
   }
 

@@ -28,6 +28,7 @@ record SettingDefinition(
   static final SettingDefinition PLANNER = oneOf("planner", "aware", "blind", "naive");
   static final SettingDefinition BROADCAST = flag("broadcast", "on");
   static final SettingDefinition SECOND_LAYOUTS = flag("second_layouts", "on");
+  static final SettingDefinition TRANSFORMATIONS = oneOf("transformations", "on", "off", "always");
   static final SettingDefinition JOB_KEY = free("job_key", "");
   static final SettingDefinition ENGINE = oneOf("engine", JobSettings.NATIVE, "spark");
   static final SettingDefinition TIMEOUT =
@@ -40,6 +41,7 @@ record SettingDefinition(
           PLANNER,
           BROADCAST,
           SECOND_LAYOUTS,
+          TRANSFORMATIONS,
           JOB_KEY,
           ENGINE,
           TIMEOUT,

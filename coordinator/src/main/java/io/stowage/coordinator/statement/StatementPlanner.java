@@ -14,18 +14,18 @@ import io.stowage.coordinator.systemtables.SystemTableSources;
 import io.stowage.coordinator.systemtables.SystemTables;
 import io.stowage.coordinator.workload.LayoutUsageRecorder;
 import io.stowage.coordinator.workload.WorkloadHistory;
-import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.plan.ResultSink;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
 import io.stowage.optimizer.explain.PlanExplanation;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.Optional;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
@@ -124,7 +124,7 @@ public final class StatementPlanner {
                 run(
                     statement,
                     query,
-                    executed ->
+                    (_, executed) ->
                         executed.output() instanceof PlanOutput.Rows rows
                             ? new StatementRows.OnWorkers(rows.fields(), rows.taskOutputs())
                             : StatementRows.NONE));
@@ -135,18 +135,24 @@ public final class StatementPlanner {
       return run(
           explain.statement(),
           query,
-          executed -> StatementRows.plan(ExplainAnalyzeText.of(executed, snapshot.tables())));
+          (checked, executed) ->
+              explained(ExplainAnalyzeText.of(executed, snapshot.tables()), checked));
     }
-    JobPlan plan = snapshot.plan(query, settings).checked().plan();
+    CheckedPlan checked = snapshot.plan(query, settings).checked();
     return PlannedStatement.withKnownResult(
         Optional.empty(),
-        AttemptResult.of(StatementRows.plan(new PlanExplanation(plan, snapshot.tables()).text())));
+        AttemptResult.of(
+            explained(new PlanExplanation(checked.plan(), snapshot.tables()).text(), checked)));
+  }
+
+  private static StatementRows explained(String text, CheckedPlan checked) {
+    return StatementRows.plan(text.stripTrailing() + "\n" + checked.describeTransformations());
   }
 
   private PlannedStatement run(
       SqlStatement.Planned statement,
       LogicalQuery query,
-      Function<ExecutedPlan, StatementRows> answer) {
+      BiFunction<CheckedPlan, ExecutedPlan, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
     RunnablePlan plan = snapshot.plan(query, settings);
@@ -163,7 +169,8 @@ public final class StatementPlanner {
                         executed, snapshot.tables(), snapshot.cluster().slices()));
           }
           return new AttemptResult(
-              targets.change(statement, query, executed, attemptContext), answer.apply(executed));
+              targets.change(statement, query, executed, attemptContext),
+              answer.apply(plan.checked(), executed));
         });
   }
 

@@ -96,6 +96,19 @@ public record ColumnEstimate(
     return top;
   }
 
+  /**
+   * The share of this column's range of values that lies within another's; all if either is
+   * unknown.
+   */
+  public double shareWithinRangeOf(ColumnEstimate other) {
+    if (span.isEmpty() || other.span.isEmpty() || span.get().min() == span.get().max()) {
+      return 1;
+    }
+    MinMax own = span.get();
+    MinMax common = own.cutAt(other.span.get().min(), false).cutAt(other.span.get().max(), true);
+    return (common.max() - common.min()) / (own.max() - own.min());
+  }
+
   public ColumnEstimate withDistinct(double values) {
     return values >= distinct
         ? this

@@ -27,6 +27,7 @@ import io.stowage.optimizer.property.OfferedProperties;
 import io.stowage.optimizer.property.PropertyMatcher;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +44,8 @@ public final class Memo {
   private final Map<Integer, MaterializedSubplan> materialized = new HashMap<>();
   private final Map<Aggregate, Aggregate.PartialStates> states = new HashMap<>();
   private final SecondLayoutReads secondLayoutReads = new SecondLayoutReads(this);
+  private final IdentityHashMap<LogicalPlan, MemoGroup> groupsByPlan = new IdentityHashMap<>();
+  private final Map<MemoGroup, LogicalPlan> plansByGroup = new HashMap<>();
   private int nextColumnId;
 
   /** A memo that numbers the columns that it has to invent from {@code firstFreeColumnId}. */
@@ -83,6 +86,38 @@ public final class Memo {
 
   /** The group of a plan whose inner joins may be reordered. */
   public MemoGroup addReordering(LogicalPlan plan) {
+    MemoGroup group = groupsByPlan.get(plan);
+    if (group == null) {
+      group = newReorderingGroup(plan);
+      groupsByPlan.put(plan, group);
+    }
+    return group;
+  }
+
+  /** Whether this very node has a group already, which {@link #addReordering} would return. */
+  public boolean contains(LogicalPlan plan) {
+    return groupsByPlan.containsKey(plan);
+  }
+
+  /**
+   * The plan made of the first, and most promising, expression of a group and of those below it.
+   */
+  public LogicalPlan planOf(MemoGroup group) {
+    LogicalPlan plan = plansByGroup.get(group);
+    if (plan == null) {
+      MemoExpression first = group.expressions(1).getFirst();
+      plan = new LogicalPlan(first.operator(), first.inputs().stream().map(this::planOf).toList());
+      plansByGroup.put(group, plan);
+      groupsByPlan.put(plan, group);
+    }
+    return plan;
+  }
+
+  public Column newColumn(String name, DataType type) {
+    return new Column(nextColumnId++, name, type);
+  }
+
+  private MemoGroup newReorderingGroup(LogicalPlan plan) {
     if (JoinGraph.isInnerJoin(plan)) {
       return new JoinGroupBuilder(JoinGraph.of(plan, this::addReordering), this).whole();
     }
@@ -98,14 +133,9 @@ public final class Memo {
             aggregate,
             _ ->
                 new Aggregate.PartialStates(
-                    new Column(nextColumnId++, "is_state", DataType.BOOLEAN),
+                    newColumn("is_state", DataType.BOOLEAN),
                     aggregate.calls().stream()
-                        .map(
-                            call ->
-                                new Column(
-                                    nextColumnId++,
-                                    call.output().name() + "_state",
-                                    call.stateType()))
+                        .map(call -> newColumn(call.output().name() + "_state", call.stateType()))
                         .toList()));
     return new Aggregate(aggregate.keys(), aggregate.calls(), Optional.of(columns));
   }

@@ -54,6 +54,15 @@ public final class SearchBudget {
         || spent / OVERDRAFTS_PER_JOB - OVERDRAFT > maxAlternatives;
   }
 
+  /**
+   * Whether a pass over the transformed plans, begun when {@code spentAtStart} had been spent, may
+   * go on. They can save far more than further join orders do, so a cheap job may spend as much on
+   * them as an expensive one.
+   */
+  boolean allowsTransformations(long spentAtStart) {
+    return spent - spentAtStart < maxAlternatives / 2 && !isOverdrawn(spentAtStart);
+  }
+
   public boolean isExhausted() {
     return spent
         > maxAlternatives * Math.clamp(firstPlanCost / COST_WORTH_EVERYTHING, LEAST_SHARE, 1);

@@ -2,6 +2,7 @@ package io.stowage.optimizer.search;
 
 import io.stowage.optimizer.memo.MemoExpression;
 import io.stowage.optimizer.memo.MemoGroup;
+import io.stowage.optimizer.search.LogicalAlternatives.Transformed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,7 +14,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the cheapest plan for a goal, top-down, with memoization and branch-and-bound pruning. The
  * first pass considers one join order for each group and always finishes, so there is a complete
- * plan from the start. Each later pass considers more orders, and keeps the previous plan unless it
+ * plan from the start. If transformation rules have proposed other logical plans, a second pass
+ * adds those. Each later pass considers more join orders, and keeps the previous plan unless it
  * finds a cheaper one within the budget.
  *
  * <p>Even one join order can have very many goals, when many windows and joins each pass on the
@@ -22,9 +24,17 @@ import org.jspecify.annotations.Nullable;
  * with the lowest cost bounds first.
  */
 public final class TopDownSearch {
-  private static final List<Integer> BREADTHS = List.of(1, 2, 4, 16, Integer.MAX_VALUE);
+  private static final List<Integer> BREADTHS = List.of(2, 4, 16, Integer.MAX_VALUE);
+
+  /**
+   * A transformed plan must cut the cost of exchanges to this share, or the whole cost to the next.
+   */
+  private static final double MOST_EXCHANGE_COST_LEFT = 0.95;
+
+  private static final double MOST_COST_LEFT = 0.5;
 
   private final AlternativeGenerator rules;
+  private final LogicalAlternatives logicalAlternatives;
   private final SearchBudget budget;
   private final long spentAtStart;
 
@@ -33,27 +43,41 @@ public final class TopDownSearch {
 
   private Map<OptimizationGoal, Optional<CostedPlan>> earlierWinners = Map.of();
   private int breadth = 1;
+  private boolean firstPass = true;
+  private long spentAfterFirstPass;
   private boolean passedOverExpressions;
+  private boolean passedOverTransformations;
 
-  private TopDownSearch(AlternativeGenerator rules, SearchBudget budget) {
+  private TopDownSearch(
+      AlternativeGenerator rules, LogicalAlternatives logicalAlternatives, SearchBudget budget) {
     this.rules = rules;
+    this.logicalAlternatives = logicalAlternatives;
     this.budget = budget;
     this.spentAtStart = budget.spent();
   }
 
   /** The best plan found, or nothing if the goal cannot be met. */
   public static Optional<CostedPlan> best(
-      OptimizationGoal goal, AlternativeGenerator rules, SearchBudget budget) {
-    TopDownSearch search = new TopDownSearch(rules, budget);
-    Optional<CostedPlan> best = Optional.empty();
-    for (int breadth : BREADTHS) {
-      best = search.pass(goal, breadth);
-      if (breadth == 1) {
-        best.ifPresent(first -> budget.recordFirstPlanCost(first.cost()));
-      }
-      if (!search.passedOverExpressions || budget.isExhausted()) {
+      OptimizationGoal goal,
+      AlternativeGenerator rules,
+      LogicalAlternatives logicalAlternatives,
+      SearchBudget budget) {
+    return new TopDownSearch(rules, logicalAlternatives, budget).allPasses(goal);
+  }
+
+  private Optional<CostedPlan> allPasses(OptimizationGoal goal) {
+    Optional<CostedPlan> best = pass(goal, 1);
+    best.ifPresent(first -> budget.recordFirstPlanCost(first.cost()));
+    firstPass = false;
+    spentAfterFirstPass = budget.spent();
+    if (passedOverTransformations && budget.allowsTransformations(spentAfterFirstPass)) {
+      best = pass(goal, 1);
+    }
+    for (int wider : BREADTHS) {
+      if (!passedOverExpressions || budget.isExhausted()) {
         break;
       }
+      best = pass(goal, wider);
     }
     return best;
   }
@@ -78,14 +102,58 @@ public final class TopDownSearch {
   private @Nullable CostedPlan explore(OptimizationGoal goal) {
     CostedPlan best = earlierWinners.getOrDefault(goal, Optional.empty()).orElse(null);
     if (!goal.mayMove()) {
-      passedOverExpressions |= goal.group().hasMoreThan(breadth);
-      for (MemoExpression expression : goal.group().expressions(breadth)) {
-        if (!mustStop() && lowerBound(expression) < costOf(best)) {
-          best = cheapest(rules.implementations(goal, expression), best);
-        }
+      List<Transformed> transformed = logicalAlternatives.of(goal.group());
+      if (transformed.isEmpty() || !logicalAlternatives.areForced()) {
+        best = cheapestExpression(goal, best);
+      }
+      if (!firstPass || logicalAlternatives.areForced()) {
+        best = cheapestTransformed(goal, transformed, best);
+      } else {
+        passedOverTransformations |= !transformed.isEmpty();
       }
     }
     return mustStop() ? best : cheapest(rules.enforcers(goal), best);
+  }
+
+  private @Nullable CostedPlan cheapestExpression(
+      OptimizationGoal goal, @Nullable CostedPlan incumbent) {
+    CostedPlan best = incumbent;
+    passedOverExpressions |= goal.group().hasMoreThan(breadth);
+    for (MemoExpression expression : goal.group().expressions(breadth)) {
+      if (!mustStop() && lowerBound(expression) < costOf(best)) {
+        best = cheapest(rules.implementations(goal, expression), best);
+      }
+    }
+    return best;
+  }
+
+  /** An equivalent group has the same columns, so it can be asked for the same properties. */
+  private @Nullable CostedPlan cheapestTransformed(
+      OptimizationGoal goal, List<Transformed> alternatives, @Nullable CostedPlan incumbent) {
+    CostedPlan best = incumbent;
+    for (Transformed alternative : alternatives) {
+      if (mustStop() || (best != null && isGreedy())) {
+        break;
+      }
+      budget.spend();
+      CostedPlan candidate =
+          costAlternative(
+              OptimizationGoal.inPlace(alternative.group(), goal.required()), costOf(best));
+      if (candidate != null && (best == null || isClearlyBetter(candidate, best))) {
+        best = candidate.proposedBy(alternative.rule());
+      }
+    }
+    return best;
+  }
+
+  /**
+   * Whether a transformed plan that is estimated to be cheaper should replace another. Its
+   * estimates were derived along a different path, and the cost model does not know what run-time
+   * filters save, so a small gain in CPU time alone means nothing.
+   */
+  private static boolean isClearlyBetter(CostedPlan transformed, CostedPlan other) {
+    return transformed.exchangeCost() < MOST_EXCHANGE_COST_LEFT * other.exchangeCost()
+        || transformed.cost() < MOST_COST_LEFT * other.cost();
   }
 
   private @Nullable CostedPlan cheapest(
@@ -134,7 +202,7 @@ public final class TopDownSearch {
       inputs.add(input);
       cost += input.cost();
     }
-    return cost < bound ? new CostedPlan(step, inputs, cost) : null;
+    return cost < bound ? new CostedPlan(step, inputs, cost, List.of()) : null;
   }
 
   private double lowerBound(PlanAlternative alternative) {
@@ -166,10 +234,13 @@ public final class TopDownSearch {
   }
 
   private boolean isGreedy() {
-    return breadth == 1 && budget.isOverdrawn(spentAtStart);
+    return firstPass && budget.isOverdrawn(spentAtStart);
   }
 
   private boolean mustStop() {
-    return breadth > 1 && budget.isExhausted();
+    if (firstPass) {
+      return false;
+    }
+    return breadth > 1 ? budget.isExhausted() : !budget.allowsTransformations(spentAfterFirstPass);
   }
 }

@@ -1,0 +1,121 @@
+package io.stowage.optimizer.transform.rules;
+
+import io.stowage.model.expr.AggregateCall;
+import io.stowage.model.expr.AggregateFunction;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.plan.Aggregate;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.type.DataType;
+import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.TransformationContext;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Splits aggregate calls in two: a lower aggregate computes them for finer groups, and an upper one
+ * combines those results. For example, {@code count(x)} becomes the sum of the lower counts.
+ */
+final class AggregateSplitter {
+  /** A lower sum must hold the largest value 10^13 times over. No cluster stores so many rows. */
+  private static final int SPARE_DIGITS = 13;
+
+  private final TransformationContext context;
+  private final List<AggregateCall> lower = new ArrayList<>();
+  private final List<AggregateCall> upper = new ArrayList<>();
+  private final List<Project.Assignment> beforeUpper = new ArrayList<>();
+  private final List<Project.Assignment> afterUpper = new ArrayList<>();
+
+  AggregateSplitter(TransformationContext context) {
+    this.context = context;
+  }
+
+  /**
+   * Whether two levels give exactly the same value, and the lower one cannot overflow. A sum of
+   * DOUBLEs would be rounded twice, and variances cannot be combined from their results at all.
+   */
+  static boolean canSplit(AggregateCall call) {
+    return switch (call.function()) {
+      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> true;
+      case VAR_POP, VAR_SAMP -> false;
+      case SUM -> {
+        DataType type = call.argument().orElseThrow().type();
+        yield !type.equals(DataType.DOUBLE)
+            && InfallibleExpressions.wholeDigits(type) + type.scale() + SPARE_DIGITS
+                <= DataType.MAX_PRECISION;
+      }
+    };
+  }
+
+  /** Whether a call's result stays the same if some of its input rows are repeated. */
+  static boolean ignoresDuplicates(AggregateCall call) {
+    return switch (call.function()) {
+      case MIN, MAX, BOOL_AND, BOOL_OR -> true;
+      case COUNT, SUM, VAR_POP, VAR_SAMP -> false;
+    };
+  }
+
+  /**
+   * Computes a call in both levels.
+   *
+   * @param padded whether an outer join between the levels may add rows that have no lower group
+   */
+  void split(AggregateCall call, boolean padded) {
+    Column output = call.output();
+    DataType type =
+        call.function() == AggregateFunction.SUM
+            ? DataType.decimal(DataType.MAX_PRECISION, output.type().scale())
+            : output.type();
+    Column partial = context.newColumn("partial_" + output.name(), type);
+    lower.add(new AggregateCall(partial, call.function(), call.argument(), call.filter()));
+    if (call.function() != AggregateFunction.COUNT) {
+      upper.add(combining(output, call.function(), partial));
+      return;
+    }
+    // A padded row is one row for count(*). The other counts skip it, as a sum skips its NULL.
+    Column counted = partial;
+    if (padded && call.inputs().findAny().isEmpty()) {
+      counted = context.newColumn("rows", DataType.BIGINT);
+      beforeUpper.add(new Project.Assignment(counted, orElse(partial, 1)));
+    }
+    Column sum = context.newColumn("summed_" + output.name(), DataType.BIGINT);
+    upper.add(combining(sum, AggregateFunction.SUM, counted));
+    afterUpper.add(new Project.Assignment(output, orElse(sum, 0)));
+  }
+
+  /** Computes a call in the upper level only. */
+  void keepInUpper(AggregateCall call) {
+    upper.add(call);
+  }
+
+  LogicalPlan lowerAggregate(List<Column> keys, LogicalPlan input) {
+    return LogicalPlan.of(Aggregate.of(keys, lower), input);
+  }
+
+  /** The columns in which the lower aggregate returns its results. */
+  List<Column> partialColumns() {
+    return lower.stream().map(AggregateCall::output).toList();
+  }
+
+  /** A plan that has the keys and the original calls' outputs. */
+  LogicalPlan upperAggregate(List<Column> keys, LogicalPlan input) {
+    return LogicalPlans.extend(
+        LogicalPlan.of(Aggregate.of(keys, upper), LogicalPlans.extend(input, beforeUpper)),
+        afterUpper);
+  }
+
+  private static AggregateCall combining(
+      Column output, AggregateFunction function, Column partial) {
+    return new AggregateCall(output, function, Optional.of(partial), Optional.empty());
+  }
+
+  private static Expr orElse(Column count, long fallback) {
+    return FunctionCall.of(
+        ScalarFunction.COALESCE, DataType.BIGINT, count, Literal.bigint(fallback));
+  }
+}

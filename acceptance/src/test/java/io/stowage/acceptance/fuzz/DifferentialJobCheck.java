@@ -18,6 +18,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.table.TableManifest;
 import io.stowage.optimizer.OptimizerSettings;
 import io.stowage.optimizer.PlannerMode;
+import io.stowage.optimizer.transform.TransformationMode;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -38,11 +39,30 @@ record DifferentialJobCheck(
     LogicalQuery query = new TestbedJobRunner(testbed).bind(job.statement(), conditions);
     OptimizerSettings aware = conditions.settings();
     FuzzJobOutcome naive = run(query, conditions, aware.with(PlannerMode.NAIVE), Optional.empty());
-    return List.of(
-        naive,
-        run(query, conditions, aware, Optional.of(naive)),
-        run(query, conditions, aware.withBroadcast(false), Optional.of(naive)),
-        run(query, conditions, aware.with(PlannerMode.BLIND), Optional.empty()));
+    List<FuzzJobOutcome> outcomes =
+        List.of(
+            naive,
+            run(query, conditions, aware, Optional.of(naive)),
+            run(query, conditions, aware.withBroadcast(false), Optional.of(naive)),
+            run(query, conditions, aware.with(PlannerMode.BLIND), Optional.empty()));
+    runTransformed(query, conditions.with(aware.with(TransformationMode.ALWAYS), Optional.empty()));
+    return outcomes;
+  }
+
+  /**
+   * Transformations seldom pay on such small tables, so a job that allows any is run with them
+   * forced.
+   */
+  private void runTransformed(LogicalQuery query, JobRunConditions conditions)
+      throws InterruptedException {
+    List<String> rules =
+        new TestbedJobRunner(testbed).checkedPlan(query, conditions).transformations();
+    if (!rules.isEmpty()) {
+      OptimizerSettings naive = conditions.settings().with(PlannerMode.NAIVE);
+      FuzzJobOutcome bound = run(query, conditions.with(naive, Optional.empty()), Optional.empty());
+      run(query, conditions, Optional.of(bound));
+      coverage.countTransformations(rules);
+    }
   }
 
   private FuzzJobOutcome run(
@@ -51,8 +71,13 @@ record DifferentialJobCheck(
       OptimizerSettings settings,
       Optional<FuzzJobOutcome> bound)
       throws InterruptedException {
+    return run(query, common.with(settings, adversity.crash()), bound);
+  }
+
+  private FuzzJobOutcome run(
+      LogicalQuery query, JobRunConditions conditions, Optional<FuzzJobOutcome> bound)
+      throws InterruptedException {
     TestbedJobRunner jobs = new TestbedJobRunner(testbed);
-    JobRunConditions conditions = common.with(settings, adversity.crash());
     Supplier<String> progress = () -> "logical plan:\n" + PlanPrinter.tree(query);
     try {
       JobPlan plan = jobs.plan(query, conditions);
@@ -72,7 +97,12 @@ record DifferentialJobCheck(
     } catch (RuntimeException | AssertionError e) {
       throw new AssertionError(
           "%s%nunder %s, %s, %s%n%s"
-              .formatted(e, settings, conditions.limits(), conditions.crash(), progress.get()),
+              .formatted(
+                  e,
+                  conditions.settings(),
+                  conditions.limits(),
+                  conditions.crash(),
+                  progress.get()),
           e);
     }
   }

@@ -39,6 +39,14 @@ final class FuzzCoverageCounts {
     return "runs with " + adaptation + (belowSkippedExchange ? " below a skipped exchange" : "");
   }
 
+  static String transformedBy(String rule) {
+    return "jobs transformed by " + rule;
+  }
+
+  void countTransformations(List<String> rules) {
+    rules.forEach(rule -> add(transformedBy(rule), true));
+  }
+
   void countJob() {
     long jobs = counts.merge(JOBS, 1L, Long::sum);
     if (jobs % JOBS_PER_REPORT == 0) {

@@ -3,6 +3,7 @@ package io.stowage.acceptance.fuzz;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.fuzz.check.PlanAdaptationKind;
+import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -32,6 +33,8 @@ class LayoutFuzzTest {
       events.add(FuzzCoverageCounts.nameOf(adaptation, false));
       events.add(FuzzCoverageCounts.nameOf(adaptation, true));
     }
+    TransformationRules.ALL.forEach(
+        rule -> events.add(FuzzCoverageCounts.transformedBy(rule.name())));
     assertThat(events)
         .as("what must have happened, in%n%s", coverage)
         .allMatch(event -> coverage.of(event) > 0);

@@ -19,6 +19,7 @@ final class SqlFuzzResults {
   private final int mostExamples;
   private final Multiset<ComparisonVerdict> verdicts = EnumMultiset.create(ComparisonVerdict.class);
   private final Multiset<SqlFeature> features = EnumMultiset.create(SqlFeature.class);
+  private final Multiset<String> transformations = TreeMultiset.create();
   private final Multiset<String> symptoms = TreeMultiset.create();
   private final List<String> failures = new ArrayList<>();
   private int withRows;
@@ -53,6 +54,15 @@ final class SqlFuzzResults {
     return verdict != ComparisonVerdict.RIGHT
         && symptoms.add(comparison.symptom(), 1) < mostExamples
         && verdict != ComparisonVerdict.DISCARDED;
+  }
+
+  synchronized void countTransformations(List<String> rules) {
+    transformations.addAll(rules);
+  }
+
+  /** The number of queries that were also run as a transformation rule rewrote them. */
+  synchronized int transformedBy(String rule) {
+    return transformations.count(rule);
   }
 
   synchronized void report(String example, ComparisonVerdict verdict) {
@@ -97,6 +107,7 @@ final class SqlFuzzResults {
         .limit(MOST_SYMPTOMS_SHOWN)
         .forEach(entry -> lines.add("%8d %.150s".formatted(entry.getCount(), entry.getElement())));
     lines.add("Queries by feature: " + features);
+    lines.add("Queries by transformation: " + transformations);
     lines.add(
         "%d queries were judged, of %d characters on average; %d have rows"
             .formatted(judged(), characters / Math.max(1, judged()), withRows));

@@ -11,9 +11,12 @@ import io.stowage.acceptance.sqlfuzz.generate.RandomSqlQuery;
 import io.stowage.acceptance.sqlfuzz.generate.TinyRandomTable;
 import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.model.error.SqlState;
+import io.stowage.optimizer.transform.TransformationRule;
+import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -70,15 +73,21 @@ final class SqlFuzzScenario implements AutoCloseable {
     stowage.set("broadcast", broadcast);
     QueryFeatureProfile profile = QueryFeatureProfile.draw(choices);
     ChoiceTree tree = choicesForQuery(profile);
-    QueryComparison original =
-        compare(RandomSqlQuery.draw(RecordedChoices.replaying(tree), profile, tables));
+    RandomSqlQuery query = RandomSqlQuery.draw(RecordedChoices.replaying(tree), profile, tables);
+    stowage.set("transformations", "on");
+    QueryComparison byCost = compare(query);
+    Optional<QueryComparison> forced =
+        byCost.verdict() == ComparisonVerdict.RIGHT && number % 2 == 0
+            ? compareTransformed(query, results)
+            : Optional.empty();
+    QueryComparison original = forced.orElse(byCost);
     if (results.count(original)) {
       QueryComparison shown =
           original.verdict() == ComparisonVerdict.SLOW_PLAN
               ? original
               : shrink(original, tree, profile);
       results.report(
-          "-- %s in query %d of `scripts/fuzz-sql %d`, on %d workers%n%sSET planner = %s; SET broadcast = %s;%n%s"
+          "-- %s in query %d of `scripts/fuzz-sql %d`, on %d workers%n%sSET planner = %s; SET broadcast = %s; SET transformations = %s;%n%s"
               .formatted(
                   original.verdict(),
                   number,
@@ -87,9 +96,33 @@ final class SqlFuzzScenario implements AutoCloseable {
                   definitions(shown.query()),
                   planner,
                   broadcast,
+                  forced.isPresent() ? "always" : "on",
                   shown),
           original.verdict());
     }
+  }
+
+  /**
+   * Transformations seldom pay on such small tables, so every other query that allows any is run
+   * again with them forced. Returns that comparison unless it was right.
+   */
+  private Optional<QueryComparison> compareTransformed(
+      RandomSqlQuery query, SqlFuzzResults results) {
+    stowage.set("transformations", "always");
+    if (stowage.run("EXPLAIN " + query.sql()).answer()
+        instanceof QueryAnswer.Rows(List<String> plan)) {
+      List<String> rules =
+          TransformationRules.ALL.stream()
+              .map(TransformationRule::name)
+              .filter(plan.getLast()::contains)
+              .toList();
+      if (rules.isEmpty()) {
+        return Optional.empty();
+      }
+      results.countTransformations(rules);
+    }
+    return Optional.of(compare(query))
+        .filter(forced -> forced.verdict() != ComparisonVerdict.RIGHT);
   }
 
   private QueryComparison shrink(

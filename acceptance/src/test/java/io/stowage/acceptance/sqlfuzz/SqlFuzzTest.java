@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.stowage.acceptance.sqlfuzz.database.PostgresServer;
 import io.stowage.acceptance.sqlfuzz.generate.SqlFeature;
+import io.stowage.optimizer.transform.rules.TransformationRules;
 import java.nio.file.Path;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
@@ -31,5 +32,8 @@ class SqlFuzzTest {
     assertThat(SqlFeature.values())
         .as("%s", results)
         .allMatch(feature -> results.using(feature) > QUERIES / 20);
+    assertThat(TransformationRules.ALL)
+        .as("%s", results)
+        .allMatch(rule -> results.transformedBy(rule.name()) > 0);
   }
 }

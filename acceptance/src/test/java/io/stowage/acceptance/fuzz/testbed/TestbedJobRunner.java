@@ -18,6 +18,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
+import io.stowage.optimizer.CheckedPlan;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.engine.ResultRowFormat;
@@ -46,8 +47,12 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
   }
 
   public JobPlan plan(LogicalQuery query, JobRunConditions conditions) {
+    return checkedPlan(query, conditions).plan();
+  }
+
+  public CheckedPlan checkedPlan(LogicalQuery query, JobRunConditions conditions) {
     ClusterShape cluster = testbed.cluster(conditions.limits().workerMemory());
-    return new Optimizer(conditions.tables(), cluster, conditions.settings()).plan(query).plan();
+    return new Optimizer(conditions.tables(), cluster, conditions.settings()).plan(query);
   }
 
   /**

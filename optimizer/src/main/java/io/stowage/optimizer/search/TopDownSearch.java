@@ -26,12 +26,11 @@ import org.jspecify.annotations.Nullable;
 public final class TopDownSearch {
   private static final List<Integer> BREADTHS = List.of(2, 4, 16, Integer.MAX_VALUE);
 
-  /**
-   * A transformed plan must cut the cost of exchanges to this share, or the whole cost to the next.
-   */
-  private static final double MOST_EXCHANGE_COST_LEFT = 0.95;
+  /** The share of a plan's cost that a transformation must save in exchanges. */
+  private static final double LEAST_SAVING_IN_EXCHANGES = 0.02;
 
-  private static final double MOST_COST_LEFT = 0.5;
+  /** The share that it must save if it does not. */
+  private static final double LEAST_SAVING_OTHERWISE = 0.5;
 
   private final AlternativeGenerator rules;
   private final LogicalAlternatives logicalAlternatives;
@@ -44,6 +43,7 @@ public final class TopDownSearch {
   private Map<OptimizationGoal, Optional<CostedPlan>> earlierWinners = Map.of();
   private int breadth = 1;
   private boolean firstPass = true;
+  private boolean transforming;
   private long spentAfterFirstPass;
   private boolean passedOverExpressions;
   private boolean passedOverTransformations;
@@ -54,6 +54,7 @@ public final class TopDownSearch {
     this.logicalAlternatives = logicalAlternatives;
     this.budget = budget;
     this.spentAtStart = budget.spent();
+    this.transforming = logicalAlternatives.areForced();
   }
 
   /** The best plan found, or nothing if the goal cannot be met. */
@@ -71,7 +72,7 @@ public final class TopDownSearch {
     firstPass = false;
     spentAfterFirstPass = budget.spent();
     if (passedOverTransformations && budget.allowsTransformations(spentAfterFirstPass)) {
-      best = pass(goal, 1);
+      best = passWithTransformations(goal, best);
     }
     for (int wider : BREADTHS) {
       if (!passedOverExpressions || budget.isExhausted()) {
@@ -80,6 +81,20 @@ public final class TopDownSearch {
       best = pass(goal, wider);
     }
     return best;
+  }
+
+  /** Unless the plan as a whole is clearly better with them, the search goes on without them. */
+  private Optional<CostedPlan> passWithTransformations(
+      OptimizationGoal goal, Optional<CostedPlan> asWritten) {
+    transforming = true;
+    Optional<CostedPlan> transformed = pass(goal, 1);
+    if (transformed.isPresent()
+        && (asWritten.isEmpty() || isClearlyBetter(transformed.get(), asWritten.get()))) {
+      return transformed;
+    }
+    transforming = false;
+    winners = earlierWinners;
+    return asWritten;
   }
 
   private Optional<CostedPlan> pass(OptimizationGoal goal, int expressionsPerGroup) {
@@ -106,7 +121,7 @@ public final class TopDownSearch {
       if (transformed.isEmpty() || !logicalAlternatives.areForced()) {
         best = cheapestExpression(goal, best);
       }
-      if (!firstPass || logicalAlternatives.areForced()) {
+      if (transforming) {
         best = cheapestTransformed(goal, transformed, best);
       } else {
         passedOverTransformations |= !transformed.isEmpty();
@@ -152,8 +167,9 @@ public final class TopDownSearch {
    * filters save, so a small gain in CPU time alone means nothing.
    */
   private static boolean isClearlyBetter(CostedPlan transformed, CostedPlan other) {
-    return transformed.exchangeCost() < MOST_EXCHANGE_COST_LEFT * other.exchangeCost()
-        || transformed.cost() < MOST_COST_LEFT * other.cost();
+    return other.exchangeCost() - transformed.exchangeCost()
+            > LEAST_SAVING_IN_EXCHANGES * other.cost()
+        || other.cost() - transformed.cost() > LEAST_SAVING_OTHERWISE * other.cost();
   }
 
   private @Nullable CostedPlan cheapest(

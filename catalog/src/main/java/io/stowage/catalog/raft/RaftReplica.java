@@ -83,7 +83,7 @@ public final class RaftReplica implements AutoCloseable {
 
   private final CatalogRaftGroup group;
 
-  private final Supplier<RejoinStatus> standing;
+  private final Supplier<RejoinStatus> status;
   private final RatisStateMachine machine;
   private final RatisTransportAdapter rpc;
   private final RaftServer server;
@@ -102,16 +102,16 @@ public final class RaftReplica implements AutoCloseable {
    * @throws StowageException with DATA_CORRUPTED if they cannot be used
    */
   public RaftReplica(
-      CatalogRaftGroup group, Path folder, RpcTransport transport, Supplier<RejoinStatus> standing)
+      CatalogRaftGroup group, Path folder, RpcTransport transport, Supplier<RejoinStatus> status)
       throws IOException {
     this.group = group;
-    this.standing = standing;
+    this.status = status;
     // A lone member could elect itself before it has rejoined, in a term below that of its log.
     if (group.members().size() > 1) {
       restoreEmptyMetadata(groupFolder(group, folder));
     }
     machine = new RatisStateMachine(new RaftSnapshotStorage(groupFolder(group, folder)));
-    rpc = new RatisTransportAdapter(group, transport, standing);
+    rpc = new RatisTransportAdapter(group, transport, status);
     server =
         RaftServer.newBuilder()
             .setServerId(group.peer(group.self()))
@@ -224,7 +224,7 @@ public final class RaftReplica implements AutoCloseable {
             group,
             receiver,
             transfer.fence(),
-            () -> standing.get().maySendLog(transfer, term(), logEnd()))
+            () -> status.get().maySendLog(transfer, term(), logEnd()))
         .sendUpTo(logEnd().index());
   }
 
@@ -313,7 +313,7 @@ public final class RaftReplica implements AutoCloseable {
   }
 
   private boolean leads() {
-    return isAlive() && standing.get().votes() && division.getInfo().isLeaderReady();
+    return isAlive() && status.get().votes() && division.getInfo().isLeaderReady();
   }
 
   /**
@@ -364,7 +364,7 @@ public final class RaftReplica implements AutoCloseable {
     try {
       if (!header.getReplyId().equals(server.getId().toByteString())
           || !isAlive()
-          || !allowed.test(standing.get())) {
+          || !allowed.test(status.get())) {
         throw new IOException("this member is rejoining, or is not the one addressed");
       }
       return delivery.toRatis().toByteArray();

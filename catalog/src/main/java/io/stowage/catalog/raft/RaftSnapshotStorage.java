@@ -64,21 +64,21 @@ final class RaftSnapshotStorage implements StateMachineStorage {
    * Completes Ratis's handling of a received snapshot chunk. It deletes transfers that broke off,
    * and after the last chunk it syncs the rename.
    */
-  void received(SnapshotChunkProto piece) throws IOException {
-    if (piece.getRequestIndex() == 0) {
+  void received(SnapshotChunkProto chunk) throws IOException {
+    if (chunk.getRequestIndex() == 0) {
       try (Stream<Path> entries = Files.list(scratch)) {
         for (Path abandoned :
             entries
                 .filter(
                     entry ->
                         Files.isDirectory(entry)
-                            && !entry.toString().endsWith(piece.getRequestId()))
+                            && !entry.toString().endsWith(chunk.getRequestId()))
                 .toList()) {
           MoreFiles.deleteRecursively(abandoned);
         }
       }
     }
-    if (piece.getDone()) {
+    if (chunk.getDone()) {
       DurableFileOperations.sync(Objects.requireNonNull(folder.getParent()));
       scan();
     }

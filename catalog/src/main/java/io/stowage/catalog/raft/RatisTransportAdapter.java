@@ -62,13 +62,13 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
 
   private final CatalogRaftGroup group;
   private final RpcTransport transport;
-  private final Supplier<RejoinStatus> standing;
+  private final Supplier<RejoinStatus> status;
 
   RatisTransportAdapter(
-      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> standing) {
+      CatalogRaftGroup group, RpcTransport transport, Supplier<RejoinStatus> status) {
     this.group = group;
     this.transport = transport;
-    this.standing = standing;
+    this.status = status;
   }
 
   Parameters asParameters() {
@@ -79,7 +79,7 @@ public final class RatisTransportAdapter implements RaftServerRpc, ServerFactory
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    if (!standing.get().votes()) {
+    if (!status.get().votes()) {
       throw new IOException("this member has not caught up, so it does not stand for election");
     }
     return RequestVoteReplyProto.parseFrom(

@@ -31,27 +31,27 @@ final class RejoinLogSender {
 
   private final RaftServer.Division division;
   private final CatalogRaftGroup group;
-  private final int pupil;
+  private final int receiver;
   private final long fence;
-  private final BooleanSupplier entitled;
+  private final BooleanSupplier maySend;
 
   /**
    * Prepares a transfer of the log.
    *
-   * @param entitled whether this member may still send. It is checked after reading each chunk and
+   * @param maySend whether this member may still send. It is checked after reading each chunk and
    *     before sending it.
    */
   RejoinLogSender(
       RaftServer.Division division,
       CatalogRaftGroup group,
-      int pupil,
+      int receiver,
       long fence,
-      BooleanSupplier entitled) {
+      BooleanSupplier maySend) {
     this.division = division;
     this.group = group;
-    this.pupil = pupil;
+    this.receiver = receiver;
     this.fence = fence;
-    this.entitled = entitled;
+    this.maySend = maySend;
   }
 
   /** Starts an AppendEntries request in the fence's term. */
@@ -71,9 +71,9 @@ final class RejoinLogSender {
         continue;
       }
       AppendEntriesRequestProto.Builder request =
-          under(fence, group, pupil).addAllEntries(entries(next, last));
+          under(fence, group, receiver).addAllEntries(entries(next, last));
       previous.ifPresent(entry -> request.setPreviousLog(entry.toProto()));
-      require(entitled.getAsBoolean());
+      require(maySend.getAsBoolean());
       AppendEntriesReplyProto reply =
           division.getRaftServer().getServerRpc().appendEntries(request.build());
       if (reply.getResult() == AppendEntriesReplyProto.AppendResult.SUCCESS) {
@@ -116,25 +116,25 @@ final class RejoinLogSender {
     FileInfo file = snapshot.getFiles().getFirst();
     Path relative =
         division.getRaftStorage().getStorageDir().getRoot().toPath().relativize(file.getPath());
-    var piece =
+    var message =
         InstallSnapshotRequestProto.SnapshotChunkProto.newBuilder()
             .setRequestId(UUID.randomUUID().toString())
             .setTermIndex(snapshot.getTermIndex().toProto())
             .setTotalSize(file.getFileSize());
     try (FileChunkReader reader = FileChunkReader.newInstance(file, relative)) {
-      for (int index = 0; !piece.getDone(); index++) {
+      for (int index = 0; !message.getDone(); index++) {
         FileChunkProto chunk = reader.readFileChunk(CHUNK_BYTES);
-        piece
+        message
             .setRequestIndex(index)
             .clearFileChunks()
             .addFileChunks(chunk)
             .setDone(chunk.getDone());
         var request =
             InstallSnapshotRequestProto.newBuilder()
-                .setServerRequest(header(group, pupil))
+                .setServerRequest(header(group, receiver))
                 .setLeaderTerm(fence)
-                .setSnapshotChunk(piece);
-        require(entitled.getAsBoolean());
+                .setSnapshotChunk(message);
+        require(maySend.getAsBoolean());
         require(
             division
                 .getRaftServer()

@@ -72,11 +72,11 @@ final class RejoinRpcClient {
     return reports;
   }
 
-  Future<?> requestLogTransfer(RejoinStatus.CatchingUp standing) {
+  Future<?> requestLogTransfer(RejoinStatus.CatchingUp status) {
     return call(
-        standing.source(),
+        status.source(),
         RaftPeerRpcMethods.TEACH,
-        LOG_TRANSFER.encode(new LogTransferRequest(group.self(), standing)),
+        LOG_TRANSFER.encode(new LogTransferRequest(group.self(), status)),
         LOG_TRANSFER_DEADLINE);
   }
 

@@ -76,14 +76,14 @@ public final class CatalogImage {
    */
   public CatalogImage restoredAt(long now) {
     long skipped = Math.max(head.counter(), now * NUMBERS_PER_MS) + 1;
-    NodeRegistry.Image roster = head.nodes();
+    NodeRegistry.Image nodes = head.nodes();
     var absent =
         new NodeRegistry.Image(
             skipped,
-            roster.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
-            roster.coordinators().stream().map(RegisteredCoordinator::dead).toList(),
-            roster.placement(),
-            roster.clusterVersion(),
+            nodes.workers().stream().map(worker -> worker.in(WorkerState.DEAD, now)).toList(),
+            nodes.coordinators().stream().map(RegisteredCoordinator::dead).toList(),
+            nodes.placement(),
+            nodes.clusterVersion(),
             List.of());
     // Forget the revocations: a revoked replica may since have become one of the last.
     var copies = new ReplicaTracker.Image(true, List.of(), Map.of());

@@ -61,7 +61,7 @@ final class JobCommandProcessor {
       CatalogSequence sequence,
       NodeRegistry nodes,
       TableMetadataStore tables,
-      JobRecordStore book,
+      JobRecordStore jobStore,
       GarbageHintLog garbageHints,
       AccessControl accessControl) {
     this.accessControl = accessControl;
@@ -69,9 +69,9 @@ final class JobCommandProcessor {
     this.sequence = sequence;
     this.nodes = nodes;
     this.tables = tables;
-    this.jobStore = book;
-    quotas = new UserQuotaChecker(accessControl, tables, book);
-    book.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
+    this.jobStore = jobStore;
+    quotas = new UserQuotaChecker(accessControl, tables, jobStore);
+    jobStore.unfinished().forEach(job -> job.liveAttempt().ifPresent(this::open));
   }
 
   /** A read-only view of the live attempts, by number. */
@@ -114,9 +114,9 @@ final class JobCommandProcessor {
             switch (newJob) {
               case JobCommand.Submit(
                       JobSubmission submission,
-                      Optional<JobReadWriteSet> intent) -> {
+                      Optional<JobReadWriteSet> readWriteSet) -> {
                 Optional<BeginReply> beginning =
-                    intent.map(
+                    readWriteSet.map(
                         plan ->
                             begin(
                                 new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),

@@ -275,12 +275,12 @@ final class NodeRegistry {
    * their places.
    */
   private void adjustPlacement(Predicate<RegisteredWorker> awaited) {
-    Set<WorkerId> seated = placedWorkers();
+    Set<WorkerId> placed = placedWorkers();
     List<WorkerSpec> specs =
         specs(
             worker ->
                 !worker.leaving()
-                    && (worker.serves() || (seated.contains(worker.id()) && awaited.test(worker))));
+                    && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
     Optional<ClusterPlacement> adjusted = placement.map(fixed -> fixed.adjustedTo(specs));
     if (!adjusted.equals(placement)) {
       recordSubstitutions(placement.orElseThrow(), adjusted.orElseThrow());

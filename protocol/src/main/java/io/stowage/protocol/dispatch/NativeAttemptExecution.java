@@ -111,8 +111,8 @@ final class NativeAttemptExecution implements AttemptExecution {
 
   @Override
   public Stream<EncodedResultRows> read(
-      TaskOutput piece, List<DataType> types, ResultRowFormat form) {
-    return ResultPageReader.stream(workers.link(piece.worker()), attempt, piece, form);
+      TaskOutput output, List<DataType> types, ResultRowFormat form) {
+    return ResultPageReader.stream(workers.link(output.worker()), attempt, output, form);
   }
 
   @Override

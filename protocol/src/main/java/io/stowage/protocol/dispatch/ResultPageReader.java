@@ -29,27 +29,28 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
 
   private final WorkerApi holder;
   private final long attempt;
-  private final TaskOutput piece;
+  private final TaskOutput output;
   private final ResultRowFormat form;
   private final Deque<CompletableFuture<ResultPage>> ahead = new ArrayDeque<>();
   private int asked;
   private int pages = 1;
   private long rows;
 
-  private ResultPageReader(WorkerApi holder, long attempt, TaskOutput piece, ResultRowFormat form) {
+  private ResultPageReader(
+      WorkerApi holder, long attempt, TaskOutput output, ResultRowFormat form) {
     super(Long.MAX_VALUE, Spliterator.ORDERED);
     this.holder = holder;
     this.attempt = attempt;
-    this.piece = piece;
+    this.output = output;
     this.form = form;
     ask();
   }
 
   static Stream<EncodedResultRows> stream(
-      WorkerApi holder, long attempt, TaskOutput piece, ResultRowFormat form) {
-    return piece.measure().rows() == 0
+      WorkerApi holder, long attempt, TaskOutput output, ResultRowFormat form) {
+    return output.measure().rows() == 0
         ? Stream.empty()
-        : StreamSupport.stream(new ResultPageReader(holder, attempt, piece, form), false);
+        : StreamSupport.stream(new ResultPageReader(holder, attempt, output, form), false);
   }
 
   @Override
@@ -67,23 +68,23 @@ final class ResultPageReader extends Spliterators.AbstractSpliterator<EncodedRes
     while (asked < pages && ahead.size() < wanted) {
       ask();
     }
-    if (ahead.isEmpty() && asked >= pages && rows != piece.measure().rows()) {
+    if (ahead.isEmpty() && asked >= pages && rows != output.measure().rows()) {
       throw TaskFaultException.lost(
-          piece.worker(), "sent %d of %d rows".formatted(rows, piece.measure().rows()), null);
+          output.worker(), "sent %d of %d rows".formatted(rows, output.measure().rows()), null);
     }
     action.accept(page.rows());
     return true;
   }
 
   private void ask() {
-    ahead.add(holder.read(attempt, piece.task(), asked++, form));
+    ahead.add(holder.read(attempt, output.task(), asked++, form));
   }
 
   private ResultPage await(CompletableFuture<ResultPage> page) {
     try {
       return page.join();
     } catch (CompletionException e) {
-      throw TaskFaultClassifier.ofHolder(e, piece.worker());
+      throw TaskFaultClassifier.ofHolder(e, output.worker());
     }
   }
 }

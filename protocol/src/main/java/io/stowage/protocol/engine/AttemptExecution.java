@@ -41,7 +41,7 @@ public interface AttemptExecution extends AutoCloseable {
    * ahead by a bounded amount, and throws a {@link StowageException} rather than return too few
    * rows.
    */
-  Stream<EncodedResultRows> read(TaskOutput piece, List<DataType> types, ResultRowFormat form);
+  Stream<EncodedResultRows> read(TaskOutput output, List<DataType> types, ResultRowFormat form);
 
   /** Has a worker that holds a file copy it to another; false if either fails. */
   CompletableFuture<Boolean> copy(DataFile file, WorkerId from, WorkerId to);

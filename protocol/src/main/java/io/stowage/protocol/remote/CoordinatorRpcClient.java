@@ -57,9 +57,9 @@ public final class CoordinatorRpcClient implements CoordinatorApi {
             .addAllCopying(load.copying());
     RpcStub route = heartbeatOverdue ? stub.over(TrafficClass.SINGLE_CALL) : stub;
     try {
-      var standing = route.call(CoordinatorRpcMethods.HEARTBEAT, beat.build(), FROM_MEMORY);
+      var status = route.call(CoordinatorRpcMethods.HEARTBEAT, beat.build(), FROM_MEMORY);
       heartbeatOverdue = false;
-      return MembershipMessageCodec.decode(standing);
+      return MembershipMessageCodec.decode(status);
     } catch (RpcDeadlineException e) {
       heartbeatOverdue = true;
       throw e;

@@ -154,7 +154,7 @@ final class ExpressionDecoder {
     return new DeliveredProperties(distribution, order(message.getOrderList()));
   }
 
-  TablePartitioning spread(PlanProto.TablePartitioning message) {
+  TablePartitioning partitioning(PlanProto.TablePartitioning message) {
     var partitioned = message.getPartitioned();
     return message.hasPartitioned()
         ? new TablePartitioning.Partitioned(
@@ -166,7 +166,7 @@ final class ExpressionDecoder {
 
   Layout layout(PlanProto.Layout message) {
     return new Layout(
-        spread(message.getPartitioning()),
+        partitioning(message.getPartitioning()),
         each(message.getOrderList(), LayoutMessageCodec::decode));
   }
 

@@ -168,7 +168,7 @@ final class ExpressionEncoder {
     return message.build();
   }
 
-  PlanProto.TablePartitioning spread(TablePartitioning partitioning) {
+  PlanProto.TablePartitioning partitioning(TablePartitioning partitioning) {
     var message = PlanProto.TablePartitioning.newBuilder();
     if (partitioning
         instanceof
@@ -186,7 +186,7 @@ final class ExpressionEncoder {
 
   PlanProto.Layout layout(Layout layout) {
     return PlanProto.Layout.newBuilder()
-        .setPartitioning(spread(layout.partitioning()))
+        .setPartitioning(partitioning(layout.partitioning()))
         .addAllOrder(each(layout.order(), LayoutMessageCodec::encode))
         .build();
   }

@@ -130,7 +130,7 @@ public final class LayoutMessageCodec {
       }
       case UNPARTITIONED -> new TablePartitioning.Unpartitioned(message.getUnpartitioned());
       case REPLICATED -> new TablePartitioning.Replicated();
-      case KIND_NOT_SET -> throw ValueMessageCodec.missing("spread");
+      case KIND_NOT_SET -> throw ValueMessageCodec.missing("partitioning");
     };
   }
 

@@ -208,7 +208,7 @@ final class PlanDecoder {
             message.getTable(),
             each(message.getFieldsList(), TableMessageCodec::decode),
             terms.columns(message.getColumnsList()),
-            given(message.hasPartitioning(), message.getPartitioning()).map(terms::spread),
+            given(message.hasPartitioning(), message.getPartitioning()).map(terms::partitioning),
             each(message.getSortedByList(), LayoutMessageCodec::decode),
             terms.order(message.getOrderByList()));
     return new TableWrite(

@@ -249,7 +249,7 @@ final class PlanEncoder {
             .addAllSortedBy(each(write.sortedBy(), LayoutMessageCodec::encode))
             .addAllOrderBy(terms.order(write.orderBy()))
             .setLayout(terms.layout(operator.layout()));
-    write.partitioning().map(terms::spread).ifPresent(message::setPartitioning);
+    write.partitioning().map(terms::partitioning).ifPresent(message::setPartitioning);
     operator.uniqueKeys().forEach(key -> message.addUniqueKeysBuilder().addAllFields(key));
     return message;
   }

@@ -51,11 +51,11 @@ public final class ShuffleMessageCodec {
   public static List<ShufflePartitionData> decode(WorkerProto.ShufflePartitions message) {
     return each(
         message.getPartitionsList(),
-        portion ->
+        partition ->
             new ShufflePartitionData(
-                ValueMessageCodec.decode(portion.getMeasure()),
-                portion.getSizesList(),
-                each(portion.getBlocksList(), ShuffleMessageCodec::decode)));
+                ValueMessageCodec.decode(partition.getMeasure()),
+                partition.getSizesList(),
+                each(partition.getBlocksList(), ShuffleMessageCodec::decode)));
   }
 
   public static WorkerProto.ShuffleBlockRange encode(ShuffleBlockRange range) {

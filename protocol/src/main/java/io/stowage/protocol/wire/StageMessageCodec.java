@@ -138,13 +138,13 @@ public final class StageMessageCodec {
   private static StageProto.TaskOutputs encode(
       List<TaskOutput> outputs, ValueDictionary<WorkerId> workers) {
     var message = StageProto.TaskOutputs.newBuilder();
-    for (TaskOutput piece : outputs) {
+    for (TaskOutput output : outputs) {
       message.addOutputs(
           StageProto.TaskOutput.newBuilder()
-              .setTask(piece.task())
-              .setWorker(workers.of(piece.worker()))
-              .setInterval(LayoutMessageCodec.encode(piece.interval()))
-              .setMeasure(ValueMessageCodec.encode(piece.measure())));
+              .setTask(output.task())
+              .setWorker(workers.of(output.worker()))
+              .setInterval(LayoutMessageCodec.encode(output.interval()))
+              .setMeasure(ValueMessageCodec.encode(output.measure())));
     }
     return message.build();
   }
@@ -152,12 +152,12 @@ public final class StageMessageCodec {
   private static List<TaskOutput> decode(StageProto.TaskOutputs message, List<WorkerId> workers) {
     return each(
         message.getOutputsList(),
-        piece ->
+        output ->
             new TaskOutput(
-                piece.getTask(),
-                workers.get(piece.getWorker()),
-                LayoutMessageCodec.decode(piece.getInterval()),
-                ValueMessageCodec.decode(piece.getMeasure())));
+                output.getTask(),
+                workers.get(output.getWorker()),
+                LayoutMessageCodec.decode(output.getInterval()),
+                ValueMessageCodec.decode(output.getMeasure())));
   }
 
   private static StageProto.TaskInput encode(TaskInput source, ValueDictionary<WorkerId> workers) {

@@ -123,17 +123,19 @@ record SecondLayoutStatementPlanner(
   }
 
   /** Whether the layout covers nothing, or a key has become too frequent since it was built. */
-  private boolean needsRebuild(Table table, String name) {
+  private static boolean needsRebuild(Table table, String name) {
     SecondLayout layout = table.secondLayout(name);
     return layout.remainderFiles() == table.statistics().files()
-        || !layout.omittedKeys().containsAll(keysToOmit(table, layout));
+        || hotKeySampler(table, layout)
+            .filter(sampler -> !layout.omittedKeys().containsAll(sampler.hotByStatistics()))
+            .isPresent();
   }
 
   private AttemptResult build(
       SecondLayout layout, OptionalLong replaces, AttemptContext context, Table table)
       throws InterruptedException {
     TableManifest source = context.input(table.name());
-    SecondLayout built = layout.omitting(keysToOmit(source.table(), layout));
+    SecondLayout built = layout.omitting(findKeysToOmit(source, layout, context));
     return AttemptResult.of(
         new TableChange.BuildLayout(
             built.name(),
@@ -189,14 +191,7 @@ record SecondLayoutStatementPlanner(
                     layout.layout().order(),
                     List.of()),
                 LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter))));
-    RunnablePlan plan =
-        context
-            .metrics()
-            .planning(
-                () ->
-                    snapshot
-                        .with(table)
-                        .plan(query, settings.distrustingContents().withSecondLayouts(false)));
+    RunnablePlan plan = planOver(table, query, context);
     TableChange.TableContents written =
         ((PlanOutput.Files) context.run(plan, source, 0).output()).contents();
     // The files may be sorted further than the layout is. Without files, no range bounds are
@@ -211,26 +206,28 @@ record SecondLayoutStatementPlanner(
             written.files());
   }
 
-  /**
-   * The values of the first partition key whose rows would pile up in one slice. With several keys
-   * that can happen only if each of them has such a value.
-   */
-  private List<Value> keysToOmit(Table table, SecondLayout layout) {
-    if (!(layout.layoutInTable().partitioning()
-        instanceof TablePartitioning.Partitioned partitioned)) {
+  private List<Value> findKeysToOmit(
+      TableManifest source, SecondLayout layout, AttemptContext context)
+      throws InterruptedException {
+    Optional<HotKeySampler> sampler = hotKeySampler(source.table(), layout);
+    if (sampler.isEmpty() || source.files().isEmpty()) {
       return List.of();
     }
-    TableStatistics statistics = table.statistics();
-    List<List<Value>> hot =
-        partitioned.keys().stream()
-            .map(
-                key ->
-                    SecondLayout.keysToOmit(
-                        statistics.fields().get(key),
-                        statistics.rows(),
-                        snapshot.cluster().slices()))
-            .toList();
-    return hot.contains(List.of()) ? List.of() : hot.getFirst();
+    RunnablePlan plan = planOver(source.table(), sampler.get().query(), context);
+    return sampler.get().keysToOmit(context.runSideQuery(plan, source));
+  }
+
+  private static Optional<HotKeySampler> hotKeySampler(Table table, SecondLayout layout) {
+    return layout.layoutInTable().partitioning()
+            instanceof TablePartitioning.Partitioned partitioned
+        ? Optional.of(
+            new HotKeySampler(table, partitioned.keys(), partitioned.slices().partitions()))
+        : Optional.empty();
+  }
+
+  private RunnablePlan planOver(Table table, LogicalQuery query, AttemptContext context) {
+    OptimizerSettings plain = settings.distrustingContents().withSecondLayouts(false);
+    return context.metrics().planning(() -> snapshot.with(table).plan(query, plain));
   }
 
   /** About how many bytes of the layout's fields the rows that it does not cover have. */

@@ -103,6 +103,22 @@ class SecondLayoutStatementsTest extends InMemoryClusterTestBase {
         .isEqualTo("1000|0|1");
   }
 
+  /**
+   * A table's statistics do not show a key with so few rows, but it would fill six slices of 300.
+   */
+  @Test
+  void aKeyWithTwoPercentOfTheRowsIsOmittedFromALayoutOfManySlices() {
+    client.run(
+        "CREATE TABLE t AS SELECT i AS k, CASE WHEN i % 50 = 0 THEN -1 ELSE i END AS v, 0 AS w FROM generate_series(1, 100000) g(i)");
+    for (String keys : List.of("v", "v, w")) {
+      client.run(
+          "ALTER TABLE t ADD LAYOUT by_v PARTITIONED BY RANGE (%s) PARTITIONS 300".formatted(keys));
+      assertThat(client.run("SELECT row_count, omitted_keys FROM system.layouts"))
+          .isEqualTo("98000|1");
+      client.run("ALTER TABLE t DROP LAYOUT by_v");
+    }
+  }
+
   @Test
   void onlyTheOwnerChangesLayoutsAndOnlyTheTablesUsersSeeThem() {
     makeT("PARTITIONED BY HASH (k)");

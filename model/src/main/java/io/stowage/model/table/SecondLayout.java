@@ -53,7 +53,7 @@ public record SecondLayout(
    * the values, NULL included, that have more than a third of a percent of the rows.
    */
   public static List<Value> keysToOmit(FieldStatistics key, long rows, int slices) {
-    double tooMany = Math.max(1, (double) HOT_KEY_SLICES * rows / slices);
+    double tooMany = mostRowsOfOneKey(rows, slices);
     return Stream.concat(
             Stream.of(new FieldStatistics.HeavyValue(Value.NULL, key.nulls())),
             key.heavy().stream())
@@ -66,6 +66,11 @@ public record SecondLayout(
   /** The name under which a layout's files are written and read. No table has a dot in its name. */
   public static String storedName(String table, String layout) {
     return table + "." + layout;
+  }
+
+  /** A key that has more than this many of the rows is omitted. */
+  public static double mostRowsOfOneKey(long rows, int slices) {
+    return Math.max(1, (double) HOT_KEY_SLICES * rows / slices);
   }
 
   /** Whether this is the {@link #storedName} of a second layout, and not the name of a table. */

@@ -137,7 +137,6 @@ The whole hour on 600 workers; planning the whole night; and MERGE, views, schem
 - A full scan of 600,000 rows of `system.jobs` takes 13 to 17 s, and workers of 1 GB refuse it for more than one short column.
 - Stored bytes are checked against a user's limit only at commit. A worker that cannot write still shows as `up`.
 - On a full and lossy link, `system.nodes` once showed a healthy catalog member as `down`.
-- A catalog of one member does not start if a full disk has emptied its term and vote.
 - Cancelling a write to a million range partitions took 2.4 s to free the cluster.
 
 ### Security and upgrades

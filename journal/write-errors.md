@@ -31,13 +31,15 @@ a term, a vote or a received snapshot end the run of Ratis too, since it changes
 into place when it is closed, even if the write failed. The member then found an empty file, took its log for damaged and set it aside. Another member's
 log had really been damaged in the same second, so two of three were blank, and the catalog rightly refused to start.
 
-An empty file is now written again with term 0 and no vote, and the log is kept. [Rejoining](rejoin.md) invalidates all earlier
+An empty file is now written again, with no vote, and the log is kept. [Rejoining](rejoin.md) invalidates all earlier
 terms and votes at every start, and the epochs that it needs are promised in our own file. Restoring the term from memory would
 not survive a kill. The simulation does not model a member that forgets only its term, so this rests on that argument and on one
 test in `CatalogServerTest`.
 
-A review found no way for this to lose a write with three or five members. But a lone member could elect itself in term 1 before it has rejoined,
-so it still refuses to start on an empty file. It writes that file only when it starts, just after it has found its disk writable.
+A review found no way for this to lose a write with three or five members. But the term was at first restored as 0, and a lone member could
+then elect itself in term 1 before it had rejoined, below the term of its own log. So a lone member refused to start on an empty file. The
+term is now restored as the highest in the log or the snapshot (`RaftTermFileRepair`), and a lone member starts too. It may use a term
+again in which it wrote nothing, which is harmless when nobody else votes.
 
 ## The fault
 `WRITE_ERRORS` sets the running process's limit on file size to 0 with `prlimit`. Every write to a file then fails, also into allocated

@@ -19,7 +19,6 @@ import io.stowage.protocol.version.VersionedMessageCodec;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Optional;
@@ -106,11 +105,13 @@ public final class RaftReplica implements AutoCloseable {
       throws IOException {
     this.group = group;
     this.status = status;
-    // A lone member could elect itself before it has rejoined, in a term below that of its log.
-    if (group.members().size() > 1) {
-      restoreEmptyMetadata(groupFolder(group, folder));
+    var snapshots = new RaftSnapshotStorage(groupFolder(group, folder));
+    try {
+      RaftTermFileRepair.restoreIfEmpty(groupFolder(group, folder), snapshots);
+    } catch (IOException | RuntimeException e) {
+      throw explain(e, folder);
     }
-    machine = new RatisStateMachine(new RaftSnapshotStorage(groupFolder(group, folder)));
+    machine = new RatisStateMachine(snapshots);
     rpc = new RatisTransportAdapter(group, transport, status);
     server =
         RaftServer.newBuilder()
@@ -131,19 +132,6 @@ public final class RaftReplica implements AutoCloseable {
     } catch (IOException | RuntimeException e) {
       server.close();
       throw explain(e, folder);
-    }
-  }
-
-  /**
-   * Repairs an empty file of term and vote. If Ratis fails to write that file, it still renames the
-   * empty file over the previous one. The log can be kept, because rejoining voids every earlier
-   * term and vote anyway, and the promised epochs that it relies on are stored in another file.
-   */
-  private static void restoreEmptyMetadata(Path groupFolder) throws IOException {
-    Path metadata = groupFolder.resolve("current").resolve("raft-meta");
-    if (Files.exists(metadata) && Files.size(metadata) == 0) {
-      Path restored = groupFolder.resolve("raft-meta.new");
-      DurableFileOperations.move(Files.writeString(restored, "term=0\nvotedFor=\n"), metadata);
     }
   }
 

@@ -107,6 +107,12 @@ final class RaftSnapshotStorage implements StateMachineStorage {
     CatalogImageFile.write(image, describe(upTo).getFile().getPath());
   }
 
+  /** The term of the snapshot's last entry, or 0 if there is no snapshot. */
+  long termOnDisk() throws IOException {
+    SingleFileSnapshotInfo found = Files.exists(folder) ? scan() : null;
+    return found == null ? 0 : found.getTerm();
+  }
+
   long latestBytes() {
     SingleFileSnapshotInfo snapshot = latest;
     return snapshot == null ? 0 : snapshot.getFile().getFileSize();

@@ -45,6 +45,7 @@ import java.util.UUID;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +84,21 @@ class StoredLogCompatibilityTest {
               tuple("m2", WorkerState.UP));
       verifyWork(member, "in_snapshot");
       verifyWork(member, "in_log");
+    }
+  }
+
+  /** Without rejoining, nothing but the restored term keeps the log's terms from falling. */
+  @Test
+  void aMemberWithAnEmptiedTermFileIsElectedInATermAboveItsLog(@TempDir Path folder)
+      throws IOException {
+    copy(recorded(1).resolve("raft"), folder);
+    long lastTerm = 0;
+    for (int start = 0; start < 3; start++) {
+      try (SoleMember member = new SoleMember(folder)) {
+        assertThat(member.replica.term()).isGreaterThan(lastTerm);
+        lastTerm = member.replica.logEnd().term();
+      }
+      Files.writeString(folder.resolve(GROUP.cluster() + "/current/raft-meta"), "");
     }
   }
 

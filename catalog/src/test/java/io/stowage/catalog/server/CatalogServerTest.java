@@ -247,6 +247,20 @@ class CatalogServerTest {
   }
 
   @Test
+  void aLoneMemberWhoseVoteWasEmptiedByAFullDiskStartsAgain() throws IOException {
+    try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 1).found()) {
+      CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
+      for (String table : List.of("a", "b")) {
+        s.write(table, w(0), w(1));
+        group.stop(0);
+        Files.writeString(group.files(0, "raft-meta").getFirst(), "");
+        group.start(0);
+      }
+      assertThat(names(group)).containsExactly("a", "b");
+    }
+  }
+
+  @Test
   void aBackupRestoresWithCollectionSuspended() throws IOException {
     try (InProcessCatalogGroup group = new InProcessCatalogGroup(root, 3).found()) {
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);

@@ -168,7 +168,7 @@ class SqlStatementExecutionTest extends InMemoryClusterTestBase {
         };
     client.run("CREATE TABLE u AS SELECT * FROM t");
     assertThat(List.copyOf(calls))
-        .filteredOn(call -> !call.equals("AddCopies"))
+        .filteredOn(call -> !call.equals("AddReplicas"))
         .containsExactly("ReadTables", "Submit", "Commit");
   }
 }

@@ -14,6 +14,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.placement.ClusterPlacement;
+import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
@@ -115,6 +116,42 @@ public final class CatalogTestDriver {
         Optional.of(target));
   }
 
+  /**
+   * Adds a second layout of all rows to a table that {@link #writeHashed} made. It has one file in
+   * each slice, on the first two members of the slice's home.
+   */
+  public void addLayout(String table, String name, ClusterPlacement placement) {
+    Layout layout = table(table).layout();
+    RunningJob job = start(table, table);
+    List<DataFile> files =
+        filesAtHome(job, placement, layout).stream()
+            .map(file -> file.heldBy(file.holders().subList(0, Copyset.SAFE_COPIES)))
+            .toList();
+    var build =
+        new TableChange.BuildLayout(
+            name,
+            OptionalLong.empty(),
+            List.of(0),
+            List.of(Value.NULL),
+            false,
+            contents(layout, files));
+    assertThat(commit(job, build)).isInstanceOf(CommitReply.Published.class);
+  }
+
+  /** Appends one file in each slice to a table that {@link #writeHashed} made. */
+  public void appendHashed(String table, ClusterPlacement placement) {
+    Table before = table(table);
+    RunningJob job = start(table);
+    var append =
+        new TableChange.Append(
+            before.layoutVersion(),
+            before.layout(),
+            List.of(),
+            statistics(0, 9),
+            filesAtHome(job, placement, before.layout()));
+    assertThat(commit(job, append)).isInstanceOf(CommitReply.Published.class);
+  }
+
   public RunningJob start(String target, String... inputs) {
     var recorded =
         (SubmitReply.Recorded)
@@ -152,16 +189,20 @@ public final class CatalogTestDriver {
   /** Creates a table with one file at home in each of the placement's slices. */
   public void writeHashed(String table, ClusterPlacement placement, Layout layout) {
     RunningJob job = start(table);
-    Scheme slices = ((TablePartitioning.Partitioned) layout.partitioning()).slices();
-    List<DataFile> files =
-        IntStream.range(0, slices.partitions())
-            .mapToObj(
-                i ->
-                    file(job, i, slices.interval(i))
-                        .heldBy(placement.homeOfSlice(slices, i).members()))
-            .toList();
-    assertThat(commit(job, new TableChange.Create(contents(layout, files))))
+    assertThat(
+            commit(
+                job, new TableChange.Create(contents(layout, filesAtHome(job, placement, layout)))))
         .isInstanceOf(CommitReply.Published.class);
+  }
+
+  private static List<DataFile> filesAtHome(
+      RunningJob job, ClusterPlacement placement, Layout layout) {
+    Scheme slices = ((TablePartitioning.Partitioned) layout.partitioning()).slices();
+    return IntStream.range(0, slices.partitions())
+        .mapToObj(
+            i ->
+                file(job, i, slices.interval(i)).heldBy(placement.homeOfSlice(slices, i).members()))
+        .toList();
   }
 
   public Table table(String name) {

@@ -14,6 +14,7 @@ import io.stowage.catalog.codec.SampleRecordGenerator;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.node.WorkerState;
+import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.rejoin.RejoinStatus;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
@@ -28,7 +29,10 @@ import io.stowage.model.access.ScramVerifier;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
@@ -84,6 +88,10 @@ class StoredLogCompatibilityTest {
               tuple("m2", WorkerState.UP));
       verifyWork(member, "in_snapshot");
       verifyWork(member, "in_log");
+      if (version >= SoftwareRelease.SECOND_LAYOUTS_VERSION) {
+        verifyLaggingLayout(member, "in_snapshot_lagging");
+        verifyLaggingLayout(member, "in_log_lagging");
+      }
     }
   }
 
@@ -118,6 +126,11 @@ class StoredLogCompatibilityTest {
 
   private static void doWork(CatalogTestDriver s, String name) {
     s.writeHashed(name, s.catalog.topology().placement(), HASHED);
+    ClusterPlacement placement = s.catalog.topology().placement();
+    s.writeHashed(name + "_lagging", placement, HASHED);
+    s.addLayout(name + "_lagging", "second", placement);
+    s.appendHashed(name + "_lagging", placement);
+    s.addLayout(name, "second", placement);
     s.write(name + "_loose", w(2), w(0));
     s.cancel(s.start(name + "_cancelled").job());
     s.start(name + "_running", name);
@@ -132,6 +145,18 @@ class StoredLogCompatibilityTest {
     }
     var keyed = new JobCommand.Submit(s.submission("keyed", Optional.of(name)), Optional.empty());
     s.cancel(((SubmitReply.Recorded) s.catalog.call(keyed)).job().id());
+  }
+
+  private static void verifyLaggingLayout(Catalog catalog, String name) {
+    TableManifest manifest = catalog.call(new CatalogQuery.ReadManifest(name)).orElseThrow();
+    assertThat(manifest.table().secondLayout("second").omittedKeys()).containsExactly(Value.NULL);
+    assertThat(manifest.part(new TablePart.InLayout("second")).files())
+        .hasSize(3)
+        .doesNotContainAnyElementsOf(manifest.files());
+    long appendedBy = manifest.files().getLast().id().attempt();
+    assertThat(manifest.part(new TablePart.Remainder("second")).files())
+        .extracting(file -> file.id().attempt())
+        .containsExactly(appendedBy, appendedBy, appendedBy);
   }
 
   private static void verifyWork(Catalog catalog, String name) {

@@ -5,6 +5,7 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import com.google.common.io.MoreFiles;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogTestDriver;
+import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.disk.CatalogImageFile;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.request.CatalogCommand;
@@ -23,8 +24,10 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.InstantSource;
 import java.util.Collections;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -35,9 +38,9 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * Prints the figures in the journal: {@code latency}, {@code restart}, {@code backup COUNT
- * hash|range FILE}, or {@code tables COUNT hash|range MEMBERS}. The members share this process, but
- * not their sockets or folders.
+ * Prints the figures in the journal: {@code latency}, {@code layouts}, {@code restart}, {@code
+ * backup COUNT hash|range FILE}, or {@code tables COUNT hash|range MEMBERS}. The members share this
+ * process, but not their sockets or folders.
  */
 final class CatalogBenchmark {
   private CatalogBenchmark() {}
@@ -47,6 +50,7 @@ final class CatalogBenchmark {
     try {
       switch (args[0]) {
         case "latency" -> latency(root);
+        case "layouts" -> secondLayouts();
         case "restart" -> restart(root);
         case "backup" ->
             build(Integer.parseInt(args[1]), args[2].equals("range"), Path.of(args[3]));
@@ -76,6 +80,26 @@ final class CatalogBenchmark {
             clients,
             () -> s.writeHashed("h" + names.incrementAndGet(), placement, layout));
       }
+    }
+  }
+
+  /** The state machine alone, for a table of 600 files with more and more layouts of as many. */
+  private static void secondLayouts() throws Exception {
+    CatalogTestDriver driver =
+        new CatalogTestDriver(new InMemoryCatalog(InstantSource.system()), 600);
+    ClusterPlacement placement = driver.catalog.topology().placement();
+    Layout layout = CatalogTestDriver.partitioned(Scheme.hash(List.of(DataType.BIGINT), 600));
+    for (int layouts : List.of(4, 0, 1, 4)) {
+      String table = "t" + UUID.randomUUID();
+      driver.writeHashed(table, placement, layout);
+      IntStream.range(0, layouts).forEach(i -> driver.addLayout(table, "l" + i, placement));
+      measure("read for planning, %d layouts".formatted(layouts), 1, () -> driver.table(table));
+      double[] inserts =
+          IntStream.range(0, 5)
+              .mapToDouble(_ -> millis(() -> driver.appendHashed(table, placement)))
+              .sorted()
+              .toArray();
+      IO.println("INSERT of 600 files, %d layouts: p50 %.1f ms".formatted(layouts, inserts[2]));
     }
   }
 

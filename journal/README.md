@@ -61,6 +61,7 @@ terms. The entries also use these:
 
 ### Catalog
 - [Publishing](publish.md). One log entry switches a table and ends its job, and every command can safely be sent twice.
+- [Storing second layouts](storing-second-layouts.md). A layout records which of its table's files it does not cover, so INSERTs never wait for it, and it is emptied when it cannot be kept true.
 - [Job keys](job-keys.md). A key stands for a digest of its statement and data, and expires only when a majority of clocks agree.
 - [Job history](job-history.md). Two days of jobs are kept as compressed, immutable blocks in the catalog's heap.
 - [Rejoining](rejoin.md). A restarted member invalidates its past with a higher term and catches up before it votes, because its disk may be old.
@@ -131,6 +132,8 @@ The whole hour on 600 workers; planning the whole night; and MERGE, views, schem
 - `x IN (...)::int`, `= ANY ('{...}')` and `USING (...) AS j` are syntax errors.
 
 ### Limits and failures
+- SET or SPLIT PARTITION on a table whose second layout lags usually [empties the whole layout](storing-second-layouts.md#what-is-left). A key that
+  becomes hot after a layout was built is noticed only at about 5% of the rows.
 - The flood keeps every promise on eight cores, but its throughput there falls to 64% of the peak.
 - A statement that kills a coordinator before it has been recorded is not stopped from killing the next.
 - Many statements of very many tokens at the same moment could fill a coordinator. So could clients that stop reading large results of system tables.

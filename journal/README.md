@@ -26,6 +26,7 @@ terms. The entries also use these:
 ### Optimizer
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
 - [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never reads a clock.
+- [Second layouts in the search](second-layout-search.md). Each layout is a memo group of its own, and one that lags is united with the rows it lacks, which alone move.
 - [The plan checker](plan-checker.md). A second derivation of properties, which shares no reasoning with the search, must accept every plan.
 - [The byte bound](byte-bound.md). Stages are measured before their rows move, and a stage starts only if the job is proven to stay within the naive plan's bytes.
 - [Partial aggregates](partial-aggregate.md). A partial aggregate sends states only while they are provably smaller than the rows that they replace.
@@ -121,6 +122,11 @@ terms. The entries also use these:
 - On one machine at scale 1, over half of the time is not in operators.
   [The targets on one machine](../docs/performance.md) are partly missed and partly not measured.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
+
+### Second layouts in the search
+- Layouts of stored joins [would remove over half of the exchanges that remain](second-layout-search.md#what-remains-on-the-freight-night-and-whether-stored-joins-pay), and are not built.
+- The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task.
+- The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Not started
 The whole hour on 600 workers; planning the whole night; and MERGE, views, schemas and `pg_catalog`.

@@ -58,7 +58,10 @@ public record NodeJvmCommandLine(Path java, Path build) {
   private List<String> cacheFlags(NodeLaunchSpec node) {
     Path cache = build.resolve(node.role() + ".aot");
     if (Boolean.getBoolean("stowage.training") && node.name().equals(node.role() + "-0")) {
-      return List.of("-XX:AOTCacheOutput=" + cache);
+      // The training is short. Lower thresholds let it find all the methods that a night makes hot.
+      String thresholds =
+          "-XX:CompileThresholdScaling=" + (node.role() == NodeRole.WORKER ? 0.2 : 1);
+      return List.of("-XX:AOTCacheOutput=" + cache, thresholds);
     }
     return Files.exists(cache) ? List.of("-XX:AOTCache=" + cache) : List.of();
   }

@@ -22,6 +22,9 @@ import java.util.stream.Stream;
 public final class AotCacheTrainingRun {
   private static final Duration TIMEOUT = Duration.ofMinutes(4);
 
+  /** In a single round, the code that runs once for each task or file is not compiled. */
+  private static final int ROUNDS = 3;
+
   private final Path scratch;
 
   private AotCacheTrainingRun(Path scratch) {
@@ -54,7 +57,10 @@ public final class AotCacheTrainingRun {
     stowage("run", script("tables.sql"));
     stowage("export", "members", "--to=" + scratch);
     stowage("import", "imported", scratch.resolve("members.parquet").toString());
-    stowage("run", script("jobs.sql"));
+    String jobs = script("jobs.sql");
+    for (int round = 0; round < ROUNDS; round++) {
+      stowage("run", jobs);
+    }
     stowage("sql", "-c", "SELECT * FROM system.jobs", "-c", "DROP TABLE imported");
     // On real machines every connection begins with TLS.
     stowage("up", "--tls");

@@ -29,6 +29,15 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
    */
   private static final List<String> PARALLEL = List.of("-XX:+UseParallelGC", "-XX:SurvivorRatio=3");
 
+  private static final long TIGHT_MEGABYTES_PER_CORE = 256;
+
+  /**
+   * In a tight heap they outlive many collections whatever the survivor spaces are. So they are
+   * copied only once, to the old generation, and the room goes to new objects.
+   */
+  private static final List<String> PARALLEL_IN_TIGHT_HEAP =
+      List.of("-XX:+UseParallelGC", "-XX:MaxTenuringThreshold=0", "-XX:SurvivorRatio=60");
+
   /**
    * On one core, a job's hash tables and task outputs outlive many collections. So they are copied
    * only once, to the old generation, and large arrays are allocated there. See
@@ -94,6 +103,15 @@ record JvmTuningFlags(NodeRole role, int cores, NodeMemoryBudget budget) {
     List<String> heap =
         List.of(
             "-Xms" + budget.heap(), "-XX:-UseAdaptiveSizePolicy", "-XX:+UseTransparentHugePages");
-    return Stream.concat(heap.stream(), (cores > 1 ? PARALLEL : SERIAL).stream()).toList();
+    return Stream.concat(heap.stream(), throughputCollector().stream()).toList();
+  }
+
+  private List<String> throughputCollector() {
+    if (cores == 1) {
+      return SERIAL;
+    }
+    return budget.heap().megabytes() < TIGHT_MEGABYTES_PER_CORE * cores
+        ? PARALLEL_IN_TIGHT_HEAP
+        : PARALLEL;
   }
 }

@@ -7,6 +7,7 @@ import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.NullMasks;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.Vector;
+import java.util.Optional;
 
 /**
  * Compares two values of one key type.
@@ -36,6 +37,10 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     int size = context.rows();
     int[] all = SelectionVectors.all(size);
     EvaluationContext.SelectedValues a = context.values(left, all, size);
+    Optional<Int64Range> range = acceptedRange(context, a);
+    if (range.isPresent()) {
+      return range.get().test((LongVector) a.vector);
+    }
     EvaluationContext.SelectedValues b = context.values(right, all, size);
     int[] kept = new int[size];
     return SelectionVectors.toTruths(kept, select(a, b, all, size, kept), size)
@@ -44,8 +49,28 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
 
   @Override
   public int select(EvaluationContext context, int[] rows, int count, int[] kept) {
-    return select(
-        context.values(left, rows, count), context.values(right, rows, count), rows, count, kept);
+    EvaluationContext.SelectedValues a = context.values(left, rows, count);
+    Optional<Int64Range> range = acceptedRange(context, a);
+    return range.isPresent()
+        ? range.get().select((LongVector) a.vector, a.positions, rows, count, kept)
+        : select(a, context.values(right, rows, count), rows, count, kept);
+  }
+
+  /** The values of the left side that pass, if it has longs and the right side is a constant. */
+  private Optional<Int64Range> acceptedRange(
+      EvaluationContext context, EvaluationContext.SelectedValues a) {
+    if (!(a.vector instanceof LongVector
+        && right instanceof ConstantEvaluator constant
+        && constant.single(context) instanceof LongVector scalar
+        && !scalar.isNull(0))) {
+      return Optional.empty();
+    }
+    // The operators =, <= and >= accept a range, and the others accept everything outside one.
+    boolean outside = (accepted & EQUAL) == 0;
+    int inside = outside ? ~accepted : accepted;
+    long least = (inside & LESS) == 0 ? scalar.values()[0] : Long.MIN_VALUE;
+    long most = (inside & GREATER) == 0 ? scalar.values()[0] : Long.MAX_VALUE;
+    return Optional.of(Int64Range.of(least, most, outside));
   }
 
   private int select(
@@ -54,10 +79,8 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
       int[] rows,
       int count,
       int[] kept) {
-    if (a.vector instanceof LongVector && b.vector instanceof LongVector longs) {
-      return right instanceof ConstantEvaluator && !longs.isNull(0)
-          ? againstScalar(a, longs.values()[0], rows, count, kept)
-          : betweenLongs(a, b, rows, count, kept);
+    if (a.vector instanceof LongVector && b.vector instanceof LongVector) {
+      return betweenLongs(a, b, rows, count, kept);
     }
     RowComparator order = comparator(a.vector, b.vector);
     int passed = 0;
@@ -73,29 +96,6 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     return passed;
   }
 
-  /**
-   * Compares with a constant by one range check. The operators =, &lt;= and &gt;= accept a range of
-   * values, and the others accept everything outside one.
-   */
-  private int againstScalar(
-      EvaluationContext.SelectedValues a, long scalar, int[] rows, int count, int[] kept) {
-    int flip = (accepted & EQUAL) == 0 ? -1 : 0;
-    long least = ((accepted ^ flip) & LESS) == 0 ? scalar : Long.MIN_VALUE;
-    long most = ((accepted ^ flip) & GREATER) == 0 ? scalar : Long.MAX_VALUE;
-    long shift = Long.MIN_VALUE - least;
-    long limit = most + shift;
-    long[] values = ((LongVector) a.vector).values();
-    boolean[] nulls = a.vector.nulls();
-    int[] at = a.positions;
-    int passed = 0;
-    for (int i = 0; i < count; i++) {
-      int x = at[i];
-      kept[passed] = rows[i];
-      passed += ((values[x] + shift <= limit ? 1 : 0) ^ flip) & SelectionVectors.present(nulls, x);
-    }
-    return passed;
-  }
-
   private int betweenLongs(
       EvaluationContext.SelectedValues a,
       EvaluationContext.SelectedValues b,
@@ -106,10 +106,12 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     long[] bValues = ((LongVector) b.vector).values();
     boolean[] aNulls = a.vector.nulls();
     boolean[] bNulls = b.vector.nulls();
+    int[] aPositions = a.positions;
+    int[] bPositions = b.positions;
     int passed = 0;
     for (int i = 0; i < count; i++) {
-      int x = a.positions[i];
-      int y = b.positions[i];
+      int x = aPositions[i];
+      int y = bPositions[i];
       kept[passed] = rows[i];
       passed +=
           accepts(aValues[x], bValues[y])

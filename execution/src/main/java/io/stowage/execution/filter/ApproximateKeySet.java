@@ -58,10 +58,34 @@ final class ApproximateKeySet {
 
   /**
    * Copies to {@code passed} those of the first {@code tried} of {@code rows} whose keys may be in
-   * the set, and returns their count. The two arrays may be the same.
+   * the set, and returns their count. The rows must ascend, and the two arrays may be the same.
    */
   int select(LongVector keys, int[] rows, int tried, int[] passed) {
     long[] values = keys.values();
+    int count =
+        shift == 0 && tried > 0 && rows[tried - 1] == tried - 1
+            ? selectOfAllExactly(values, tried, passed)
+            : selectOfSome(values, rows, tried, passed);
+    return keys.nulls() == null ? count : withoutNulls(keys, passed, count);
+  }
+
+  /** The usual case: the first predicate of a scan, with a bucket for each key. */
+  private int selectOfAllExactly(long[] values, int rows, int[] passed) {
+    long least = min;
+    long span = max - min;
+    long[] bits = buckets;
+    int count = 0;
+    for (int row = 0; row < rows; row++) {
+      long distance = values[row] - least;
+      int inside = (int) (~(distance | (span - distance)) >> 63);
+      int bucket = (int) distance & inside;
+      passed[count] = row;
+      count += (int) (bits[bucket >>> 6] >>> bucket) & inside & 1;
+    }
+    return count;
+  }
+
+  private int selectOfSome(long[] values, int[] rows, int tried, int[] passed) {
     int count = 0;
     for (int i = 0; i < tried; i++) {
       int row = rows[i];
@@ -70,7 +94,7 @@ final class ApproximateKeySet {
       passed[count] = row;
       count += (int) (buckets[bucket >>> 6] >>> bucket) & (within == values[row] ? 1 : 0);
     }
-    return keys.nulls() == null ? count : withoutNulls(keys, passed, count);
+    return count;
   }
 
   private static int withoutNulls(LongVector keys, int[] passed, int count) {

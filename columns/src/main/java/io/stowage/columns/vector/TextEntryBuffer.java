@@ -65,6 +65,11 @@ public final class TextEntryBuffer {
     return known;
   }
 
+  /** Whether all entries have one length, as codes and flags do. */
+  boolean areEquallyLong() {
+    return (long) count * longest() == (long) offsets[count] - offsets[0];
+  }
+
   long retainedBytes() {
     return 64L + bytes.length + (long) Integer.BYTES * offsets.length;
   }

@@ -67,6 +67,9 @@ public final class TextVector extends Vector {
     if (codes == null && nulls() == null) {
       return (long) entries.offsets()[size()] - entries.offsets()[0];
     }
+    if (entries.count() <= size() && entries.areEquallyLong()) {
+      return (long) (size() - nullCount()) * entries.longest();
+    }
     int[] offsets = entries.offsets();
     return codes == null || nulls() != null ? lengthOfPresent() : lengthOf(offsets, codes, size());
   }

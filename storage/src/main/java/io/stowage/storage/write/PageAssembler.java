@@ -26,6 +26,7 @@ final class PageAssembler {
   private @Nullable BatchBuilder pending;
   private long pendingBytes;
 
+  /** The consumer must not keep a page's vectors. */
   PageAssembler(List<DataType> types, Consumer<Batch> pages) {
     this.types = types;
     this.pages = pages;
@@ -43,9 +44,10 @@ final class PageAssembler {
     long bytes = bytesOf(chunk);
     if (pending != null
         && (pending.rows() + rows > PAGE_ROWS || pendingBytes + bytes > PAGE_BYTES)) {
-      flush();
+      emit(pending);
     }
-    if (pending == null && (rows > PAGE_ROWS / 2 || bytes > PAGE_BYTES / 2)) {
+    if ((pending == null || pending.rows() == 0)
+        && (rows > PAGE_ROWS / 2 || bytes > PAGE_BYTES / 2)) {
       pages.accept(chunk);
       return;
     }
@@ -54,13 +56,23 @@ final class PageAssembler {
     pendingBytes += bytes;
   }
 
+  /** Passes on the last page, and frees all memory. */
   void flush() {
     if (pending != null) {
-      Batch page = pending.build();
+      emit(pending);
       pending = null;
-      pendingBytes = 0;
-      pages.accept(page);
     }
+  }
+
+  /**
+   * The builder's arrays are in the cache and have the right size, so they serve the next page too.
+   */
+  private void emit(BatchBuilder builder) {
+    if (builder.rows() > 0) {
+      pages.accept(builder.build());
+    }
+    builder.clear();
+    pendingBytes = 0;
   }
 
   long retainedBytes() {

@@ -22,6 +22,7 @@ public final class TaskContext implements CloseableResource {
   private final Path spillFolder;
   private final TempSpaceTracker.UserAllowance tempAccount;
   private final CancellationToken cancellation;
+  private final IdleCores idleCores;
   private final List<MemoryReservation> reservations = new ArrayList<>();
   private final Set<CloseableResource> resources =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -33,16 +34,23 @@ public final class TaskContext implements CloseableResource {
       MemoryPool pool,
       Path spillFolder,
       TempSpaceTracker.UserAllowance tempAccount,
-      CancellationToken cancellation) {
+      CancellationToken cancellation,
+      IdleCores idleCores) {
     this.tempAccount = tempAccount;
     this.pool = pool;
     this.spillFolder = spillFolder;
     this.cancellation = cancellation;
+    this.idleCores = idleCores;
   }
 
   /** A context that nobody cancels. */
   public TaskContext(MemoryPool pool, Path spillFolder) {
-    this(pool, spillFolder, TempSpaceTracker.UserAllowance.UNLIMITED, new CancellationToken());
+    this(
+        pool,
+        spillFolder,
+        TempSpaceTracker.UserAllowance.UNLIMITED,
+        new CancellationToken(),
+        IdleCores.NONE);
   }
 
   /** A new, empty reservation. It is remembered until the task ends: reuse it across groups. */
@@ -54,6 +62,10 @@ public final class TaskContext implements CloseableResource {
 
   public MemoryPool pool() {
     return pool;
+  }
+
+  public IdleCores idleCores() {
+    return idleCores;
   }
 
   public Path spillFolder() {

@@ -5,6 +5,7 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
+import io.stowage.execution.operator.IdleCores;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
@@ -30,7 +31,7 @@ final class ExternalSorter implements CloseableResource {
   private final MemoryReservation memory;
   private final List<SpillFile> runs = new ArrayList<>();
   private SortBuffer buffer;
-  private SortedRowIterator sorted = SortedRowIterator.NONE;
+  private @Nullable GatherAhead sorted;
   private @Nullable BatchOperator merged;
   private long bytesPerRow = 1;
 
@@ -58,7 +59,7 @@ final class ExternalSorter implements CloseableResource {
   /** Ends the input, after which the rows can be read. */
   void finish() {
     if (runs.isEmpty()) {
-      sorted = sortBuffer();
+      sorted = new GatherAhead(sortBuffer(), context.idleCores());
       return;
     }
     spill();
@@ -71,10 +72,7 @@ final class ExternalSorter implements CloseableResource {
   /** The next rows in order, or null once all have been read. */
   @Nullable Batch next() {
     context.checkCancelled();
-    Batch batch = merged != null ? merged.next() : null;
-    if (sorted.hasNext()) {
-      batch = sorted.next(Batch.TARGET_ROWS);
-    }
+    Batch batch = sorted != null ? sorted.next() : merged != null ? merged.next() : null;
     if (batch == null) {
       close();
     }
@@ -87,7 +85,10 @@ final class ExternalSorter implements CloseableResource {
     if (buffer.rows() > 0) {
       buffer = new SortBuffer(ColumnPositions.types(columns));
     }
-    sorted = SortedRowIterator.NONE;
+    if (sorted != null) {
+      sorted.close();
+      sorted = null;
+    }
     memory.close();
     if (merged != null) {
       merged.close();
@@ -101,7 +102,11 @@ final class ExternalSorter implements CloseableResource {
     long rowBytes = buffer.rowBytes();
     int rows = buffer.rows();
     bytesPerRow = Math.max(bytesPerRow, rowBytes / Math.max(rows, 1));
-    SortedRowIterator sortedRows = buffer.sort(ordering);
+    boolean shared =
+        rows >= RadixRowSorter.FEWEST_ROWS_TO_SHARE
+            && memory.tryResize(Math.max(memory.bytes(), 2 * rowBytes));
+    SortedRowIterator sortedRows =
+        buffer.sort(ordering, shared ? context.idleCores() : IdleCores.NONE);
     memory.resize(rowBytes + (long) Integer.BYTES * rows);
     return sortedRows;
   }

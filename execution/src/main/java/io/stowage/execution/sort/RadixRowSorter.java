@@ -1,6 +1,8 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
+import io.stowage.execution.operator.ForkedWork;
+import io.stowage.execution.operator.IdleCores;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.type.SortDirection;
 import java.util.Arrays;
@@ -26,6 +28,9 @@ final class RadixRowSorter {
 
   private static final int ROWS_BETWEEN_CANCEL_CHECKS = 64;
 
+  /** Splitting the rows into ranges is extra work, which a smaller sort does not win back. */
+  static final int FEWEST_ROWS_TO_SHARE = 1 << 19;
+
   private final SortKeyDigits[] keys;
   private final int[] rows;
   private final long[] words;
@@ -45,9 +50,36 @@ final class RadixRowSorter {
     scratch = new long[rows.length];
   }
 
+  /** Shares the arrays of another sorter, to sort a range that it does not touch. */
+  private RadixRowSorter(RadixRowSorter whole) {
+    keys = whole.keys;
+    rows = whole.rows;
+    words = whole.words;
+    scratch = whole.scratch;
+  }
+
   /** The rows' numbers: in their order within each range that has been sorted. */
   int[] rows() {
     return rows;
+  }
+
+  /**
+   * Sorts all rows. If they are many and cores are idle, it groups them by ranges of their leading
+   * digits, and those cores share the sorting of the ranges.
+   */
+  void sortAll(IdleCores cores) {
+    if (rows.length < FEWEST_ROWS_TO_SHARE || keys.length == 0 || cores.count() == 0) {
+      sort(0, rows.length);
+      return;
+    }
+    key = 0;
+    depth = keys[0].firstDepth();
+    pack(0, rows.length, Long.SIZE - 1);
+    int[] starts = SampledRangeSplitter.split(words, rows, cores);
+    ForkedWork.forEachPart(
+        cores,
+        starts.length - 1,
+        range -> new RadixRowSorter(this).sort(starts[range], starts[range + 1]));
   }
 
   void sort(int from, int to) {

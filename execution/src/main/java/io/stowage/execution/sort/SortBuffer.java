@@ -2,6 +2,8 @@ package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
+import io.stowage.execution.operator.ForkedWork;
+import io.stowage.execution.operator.IdleCores;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -47,19 +49,22 @@ final class SortBuffer {
     return rowBytes() + Math.max(widest, (long) RadixRowSorter.BYTES_PER_ROW * rows);
   }
 
-  /** Sorts the rows, and leaves the buffer empty. */
-  SortedRowIterator sort(BatchSortOrder ordering) {
+  /** Sorts the rows, and leaves the buffer empty. On several cores it may hold all rows twice. */
+  SortedRowIterator sort(BatchSortOrder ordering, IdleCores cores) {
     if (rows == 0) {
       return SortedRowIterator.NONE;
     }
-    List<Vector> whole = new ArrayList<>();
-    for (List<Vector> parts : columns) {
-      whole.add(Vector.concat(parts));
-      parts.clear();
-    }
+    Vector[] whole = new Vector[columns.size()];
+    ForkedWork.forEachPart(
+        cores,
+        whole.length,
+        c -> {
+          whole[c] = Vector.concat(columns.get(c));
+          columns.get(c).clear();
+        });
     Batch batch = Batch.of(rows, whole);
     Arrays.fill(columnBytes, 0);
     rows = 0;
-    return ordering.sort(batch);
+    return ordering.sort(batch, cores);
   }
 }

@@ -17,6 +17,10 @@ final class SortedRowIterator {
     this.order = order;
   }
 
+  int size() {
+    return order.length;
+  }
+
   boolean hasNext() {
     return position < order.length;
   }

@@ -98,7 +98,7 @@ final class SortedRunMerger implements BatchOperator {
     }
     Batch together = copyStretches(due);
     memory.resize(held + together.retainedBytes());
-    round = ordering.sort(together);
+    round = ordering.sort(together, context.idleCores());
     return round.next(batchRows);
   }
 

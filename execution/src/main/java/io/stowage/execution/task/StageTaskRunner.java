@@ -79,11 +79,14 @@ public final class StageTaskRunner implements CloseableResource {
     PartitionKeySampler sample =
         new PartitionKeySampler(
             stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
-    for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-      fingerprint.add(batch);
-      sample.add(batch);
-      holder.accept(batch);
-    }
+    WriteBehind.drain(
+        rows,
+        resources.idleCores(),
+        batch -> {
+          fingerprint.add(batch);
+          sample.add(batch);
+          holder.accept(batch);
+        });
     return new Output(
         fingerprint.value(), sample.keys(), new TableWriteResult(List.of(), List.of()));
   }
@@ -99,13 +102,16 @@ public final class StageTaskRunner implements CloseableResource {
                 stage.attempt(),
                 task.id(),
                 stage.clusterVersion())) {
-      for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-        writer.write(batch);
-        if (!memory.tryResize(writer.retainedBytes())) {
-          writer.limitMemory(memory.allowance());
-          memory.resize(writer.retainedBytes());
-        }
-      }
+      WriteBehind.drain(
+          rows,
+          resources.idleCores(),
+          batch -> {
+            writer.write(batch);
+            if (!memory.tryResize(writer.retainedBytes())) {
+              writer.limitMemory(memory.allowance());
+              memory.resize(writer.retainedBytes());
+            }
+          });
       return new Output(0, List.of(), writer.finish());
     }
   }

@@ -7,8 +7,9 @@ import java.util.function.Consumer;
 /**
  * The input, output and cancellation of one task.
  *
- * @param output receives, in order, the batches of a stage that does not write a table. They may be
- *     views of larger batches, so compact or encode them before keeping them.
+ * @param output receives, in order and on one thread at a time, the batches of a stage that does
+ *     not write a table. They may be views of larger batches, so compact or encode them before
+ *     keeping them.
  */
 public record TaskInputOutput(
     TaskOutputReader inputs,

@@ -2,6 +2,7 @@ package io.stowage.execution.task;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.IdleCores;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.model.limit.TempSpaceTracker;
 import io.stowage.model.limit.WorkLimits;
@@ -20,7 +21,8 @@ public record TaskResources(
     FileStore store,
     DataFileReader reader,
     int rowBytes,
-    TempSpaceTracker.UserAllowance tempAccount) {
+    TempSpaceTracker.UserAllowance tempAccount,
+    IdleCores idleCores) {
   /**
    * A row may take only this fraction of a task's share of memory, because a task holds several
    * copies of it that no reservation counts: as read, as computed and as encoded.
@@ -37,11 +39,16 @@ public record TaskResources(
         store,
         new DataFileReader(store),
         rowBytes(memory, cores),
-        TempSpaceTracker.UserAllowance.UNLIMITED);
+        TempSpaceTracker.UserAllowance.UNLIMITED,
+        IdleCores.NONE);
+  }
+
+  public TaskResources withIdleCores(IdleCores cores) {
+    return new TaskResources(memory, spillFolder, store, reader, rowBytes, tempAccount, cores);
   }
 
   public TaskResources chargedTo(TempSpaceTracker.UserAllowance allowance) {
-    return new TaskResources(memory, spillFolder, store, reader, rowBytes, allowance);
+    return new TaskResources(memory, spillFolder, store, reader, rowBytes, allowance, idleCores);
   }
 
   private static int rowBytes(MemoryPool memory, int cores) {
@@ -55,6 +62,6 @@ public record TaskResources(
   }
 
   TaskContext newContext(CancellationToken cancellation) {
-    return new TaskContext(memory, spillFolder, tempAccount, cancellation);
+    return new TaskContext(memory, spillFolder, tempAccount, cancellation, idleCores);
   }
 }

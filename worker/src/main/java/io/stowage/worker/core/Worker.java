@@ -121,7 +121,8 @@ public final class Worker implements WorkerApi, AutoCloseable {
         new WorkerServices(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
-            new TaskResources(memory, scratch, store, spec.cores()),
+            new TaskResources(memory, scratch, store, spec.cores())
+                .withIdleCores(slots.idleCores()),
             space,
             new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
             transfers,

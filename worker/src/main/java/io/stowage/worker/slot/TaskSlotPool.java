@@ -1,5 +1,6 @@
 package io.stowage.worker.slot;
 
+import io.stowage.execution.operator.IdleCores;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
@@ -58,6 +59,23 @@ public final class TaskSlotPool implements AutoCloseable {
   public Executor of(long attempt) {
     Executor threads = attempt < ExecutionEngine.FIRST_UNLISTED_ATTEMPT ? jobs : sideQueries;
     return work -> threads.execute(new QueuedWork(attempt, arrivals.getAndIncrement(), work));
+  }
+
+  /** The threads that have nothing to do. Work that is offered to them goes after all tasks. */
+  public IdleCores idleCores() {
+    return new IdleCores() {
+      @Override
+      public int count() {
+        return hasQueue() ? 0 : jobs.getMaximumPoolSize() - jobs.getActiveCount();
+      }
+
+      @Override
+      public void offer(Runnable work) {
+        if (count() > 0) {
+          jobs.execute(new QueuedWork(Long.MAX_VALUE, arrivals.getAndIncrement(), work));
+        }
+      }
+    };
   }
 
   public boolean isBusy() {

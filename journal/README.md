@@ -73,6 +73,8 @@ terms. The entries also use these:
 ### Running jobs
 - [Admission](admission.md). Two jobs run for each worker core, users take turns, and refusals share log entries so that a flood stays cheap.
 - [Retries](job-retry.md). Each way in which an attempt can end has its own retry policy, and older jobs win races for a table.
+- [Background jobs](background-jobs.md). Maintenance runs as ordinary statements of the user `system`, which bypass admission and are limited instead.
+- [Choosing second layouts](choosing-layouts.md). A layout is built once the measured exchanges that it would have removed add up to its cost.
 - [Jobs that kill nodes](poison-jobs.md). A job that was running at repeated deaths is run in isolation from other such jobs, and is then failed.
 - [Failure detection](membership.md). A node is dead after six seconds in which no reachable coordinator has heard from it.
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.

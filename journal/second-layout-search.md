@@ -72,7 +72,7 @@ that EXPLAIN proposed, merged into 11. Then we emulated four stored joins as ord
 | 11 layouts | 40.1 MB | 1.83 million | 119 MB | 194 MB | 5.5 |
 | And 4 stored joins | 17.9 MB | 2.14 million | 120 MB more | 197 MB more | 8.9 |
 
-Of the 40.1 MB, 22.2 are results of co-located joins, which no layout of one table can help. Another 13.4 are earlier jobs' outputs that are read once, and the rest are mostly range sorts and windows.
+Of the 40.1 MB, 22.2 are results of co-located joins, which no layout of one table can help. Another 13.4 are earlier jobs' outputs, which are new in every round, and the rest are mostly range sorts and windows.
 Sorted rows hardly fall. Three jobs stop sorting, but `new_markets` starts to: it sorts the other input of its set operation, in order to stream along the layout.
 
 | Stored join | For the job | On disk | Saved a round | Saved for each stored byte |

@@ -157,6 +157,6 @@ The whole hour on 600 workers; planning the whole night; and MERGE, views, schem
 - The index of a data file, exchange blocks, the `origin` file and `cluster.json` have no protobuf schemas.
 
 ### Tests
-- The test command has not been run on 2 cores. On 32 it takes about seven and a half minutes.
+- The test command takes about seven and a half minutes on 32 cores, and [47 on 2](test-time.md).
 - Of six benchmarks started at once on six busy cores, one could not log in to its new cluster in time. The cause was not examined.
 - All 23 planted bugs compile, but only the simulation's eight have been run against the present code.

@@ -15,10 +15,13 @@ Times are from one run each, on 24 cores (six lanes) of a machine that other bui
 | Six lanes | 4:00 | 6:11 | 10:11 |
 | With 13 more acceptance tests, and a load of 75 to 155 | 8:14 | 8:46 | 17:01 |
 
-The last row shows mostly the load: the module `model`, which had hardly changed, took 56 s instead of 23. Neither a quiet machine nor
-one with 2 cores has been measured. In the first of these runs, the acceptance tests waited two minutes for `./stowage` to build and train
+The last row shows mostly the load: the module `model`, which had hardly changed, took 56 s instead of 23. In the first of these runs, the acceptance tests waited two minutes for `./stowage` to build and train
 itself. The module `launcher` now does that beside the unit tests. What remains in series is the chain of modules, since Maven starts
 one only when those that it uses have passed their tests.
+
+**On 2 cores** (`taskset -c 30-31 .ci/run` at bb4ff64, beside other work on the machine's other cores), the command passed at its first try, in
+47 minutes. All 2,033 tests ran, and none was skipped. The acceptance tests took 36 minutes of that, the longest being the rolling upgrade with 389 s.
+All its processes together peaked at 10.5 GB of resident memory, sampled every three seconds. The machine's memory was not limited.
 
 **Options that were not taken** (reasoned, not measured).
 - JUnit's threads instead of JVMs. Some tests measure the heap or own a scheduler, and every new test would have to know its neighbours.

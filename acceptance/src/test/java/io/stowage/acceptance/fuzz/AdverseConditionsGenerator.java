@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * Draws the random conditions that force a running job to adapt: wrong estimates, tiny thresholds,
@@ -34,9 +35,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         (_, manifest) ->
             new TableManifest(
                 wrongEstimates ? withWrongEstimates(manifest.table()) : manifest.table(),
-                manifest.files().stream()
-                    .map(file -> random.percent(lossPercent) ? withFewerHolders(file) : file)
-                    .toList()));
+                withFewerHolders(manifest.files(), lossPercent),
+                layoutsWithFewerHolders(manifest, lossPercent)));
     ExchangeWidthPolicy widths =
         new ExchangeWidthPolicy(random.oneOf(64, 512, 4096, 4 << 20), random.oneOf(1, 2, 32));
     long budget = random.percent(10) ? random.between(1, 300) : OptimizerSettings.DEFAULT.budget();
@@ -68,8 +68,24 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
     return random.percent(4) ? Optional.of(crash) : Optional.empty();
   }
 
-  private DataFile withFewerHolders(DataFile file) {
-    return file.heldBy(random.some(file.holders(), random.between(1, 2)));
+  private Map<String, TableManifest.LayoutFiles> layoutsWithFewerHolders(
+      TableManifest manifest, int percent) {
+    Map<String, TableManifest.LayoutFiles> layouts = new TreeMap<>(manifest.layouts());
+    layouts.replaceAll(
+        (_, layout) ->
+            new TableManifest.LayoutFiles(
+                withFewerHolders(layout.files(), percent), layout.remainder()));
+    return layouts;
+  }
+
+  private List<DataFile> withFewerHolders(List<DataFile> files, int percent) {
+    return files.stream()
+        .map(
+            file ->
+                random.percent(percent)
+                    ? file.heldBy(random.some(file.holders(), random.between(1, 2)))
+                    : file)
+        .toList();
   }
 
   /**
@@ -93,7 +109,8 @@ record AdverseConditionsGenerator(SeededRandom random, FuzzClusterTestbed testbe
         table.layoutVersion(),
         table.dataVersion(),
         table.uniqueKeys(),
-        new TableStatistics(exact.rows(), exact.largestSliceRows(), exact.files(), fields));
+        new TableStatistics(exact.rows(), exact.largestSliceRows(), exact.files(), fields),
+        table.secondLayouts());
   }
 
   private FieldStatistics withWrongEstimates(FieldStatistics field, long values) {

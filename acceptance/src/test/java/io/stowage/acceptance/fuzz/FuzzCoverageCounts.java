@@ -13,6 +13,7 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -30,6 +31,15 @@ final class FuzzCoverageCounts {
   static final String DEPENDENT_KEYS = "plans with dependent keys";
   static final String NARROWED_SCANS = "runs that narrowed a scan to another table's keys";
   static final String PICKED_ROWS = "plans that pick rows in place of a sort";
+
+  static final String LAYOUTS_READ = "runs that read a second layout";
+  static final String LAGGING_LAYOUTS_READ = "runs that read a second layout and its remainder";
+  static final String OMITTED_KEYS_READ =
+      "runs that read a second layout and the keys that it omits";
+  static final String LAYOUTS_READ_IN_A_CRASH =
+      "runs that read a second layout while a worker crashed";
+  static final String TABLES_COMPACTED = "compactions that merged files of a table";
+  static final String LAYOUTS_COMPACTED = "compactions that merged files of a second layout";
 
   private static final int JOBS_PER_REPORT = 2500;
 
@@ -64,6 +74,10 @@ final class FuzzCoverageCounts {
         outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::hasDependentKeys));
     add(NARROWED_SCANS, !scans(outcome.planned()).containsAll(scans(outcome.run().plan())));
     add(PICKED_ROWS, outcome.run().plan().nodes().anyMatch(FuzzCoverageCounts::picksRows));
+    add(LAYOUTS_READ, reads(outcome, TablePart.InLayout.class));
+    add(LAGGING_LAYOUTS_READ, reads(outcome, TablePart.Remainder.class));
+    add(OMITTED_KEYS_READ, reads(outcome, TablePart.OmittedKeys.class));
+    add(LAYOUTS_READ_IN_A_CRASH, outcome.crashed() && reads(outcome, TablePart.InLayout.class));
     PlanAdaptationDetector.of(outcome)
         .forEach(
             observed -> add(nameOf(observed.adaptation(), observed.belowSkippedExchange()), true));
@@ -74,6 +88,10 @@ final class FuzzCoverageCounts {
         .map(node -> node.operator().getClass().getSimpleName())
         .distinct()
         .forEach(operator -> add("plans with " + operator, true));
+  }
+
+  private static boolean reads(FuzzJobOutcome outcome, Class<? extends TablePart> part) {
+    return scans(outcome.run().plan()).stream().map(Scan::part).anyMatch(part::isInstance);
   }
 
   private static boolean hasDependentKeys(PhysicalPlan node) {
@@ -101,7 +119,7 @@ final class FuzzCoverageCounts {
     return counts.getOrDefault(name, 0L);
   }
 
-  private void add(String name, boolean happened) {
+  void add(String name, boolean happened) {
     if (happened) {
       counts.merge(name, 1L, Long::sum);
     }

@@ -14,7 +14,7 @@ class LayoutFuzzTest {
 
   @Test
   void randomJobsAgreeWithDuckDbAndKeepEveryPromise() {
-    LayoutFuzzer fuzzer = new LayoutFuzzer(3);
+    LayoutFuzzer fuzzer = new LayoutFuzzer(LayoutFuzzer.ScenarioKind.SINGLE_LAYOUTS, 3);
     fuzzer.run(0, JOBS, Math.max(2, Runtime.getRuntime().availableProcessors() / 2));
 
     assertThat(fuzzer.failures()).isEmpty();

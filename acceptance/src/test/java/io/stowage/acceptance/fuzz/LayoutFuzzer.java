@@ -21,23 +21,39 @@ public final class LayoutFuzzer {
 
   private final FuzzCoverageCounts coverage = new FuzzCoverageCounts();
   private final Queue<AssertionError> failures = new ConcurrentLinkedQueue<>();
+  private final ScenarioKind kind;
   private final int mostFailures;
 
+  /** What a seed does, and the script that runs such seeds. */
+  enum ScenarioKind {
+    SINGLE_LAYOUTS("scripts/fuzz"),
+    SECOND_LAYOUTS("scripts/fuzz-second-layouts");
+
+    private final String script;
+
+    ScenarioKind(String script) {
+      this.script = script;
+    }
+  }
+
   /** The fuzzer starts no more seeds once {@code mostFailures} of them have failed. */
-  LayoutFuzzer(int mostFailures) {
+  LayoutFuzzer(ScenarioKind kind, int mostFailures) {
+    this.kind = kind;
     this.mostFailures = mostFailures;
   }
 
   /**
-   * The arguments are the first seed, the number of jobs, of threads, and of failures to stop at.
+   * The arguments are the kind of scenario, the first seed, the number of jobs, of threads, and of
+   * failures to stop at.
    */
   public static void main(String[] arguments) {
     long start = System.nanoTime();
-    LayoutFuzzer fuzzer = new LayoutFuzzer(Integer.parseInt(arguments[3]));
+    LayoutFuzzer fuzzer =
+        new LayoutFuzzer(ScenarioKind.valueOf(arguments[0]), Integer.parseInt(arguments[4]));
     fuzzer.run(
-        Long.parseLong(arguments[0]),
-        Integer.parseInt(arguments[1]),
-        Integer.parseInt(arguments[2]));
+        Long.parseLong(arguments[1]),
+        Integer.parseInt(arguments[2]),
+        Integer.parseInt(arguments[3]));
     System.out.printf(
         "%s%n%d seeds failed, in %d s%n",
         fuzzer.coverage,
@@ -77,7 +93,11 @@ public final class LayoutFuzzer {
 
   private void run(long seed, DuckDbDatabase database) {
     try (TemporaryFolder scratch = TemporaryFolder.in(TEMPORARY)) {
-      LayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
+      switch (kind) {
+        case SINGLE_LAYOUTS -> LayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
+        case SECOND_LAYOUTS ->
+            SecondLayoutFuzzScenario.run(seed, scratch.folder(), database, coverage);
+      }
     } catch (Exception | AssertionError | StackOverflowError e) {
       Throwable root = e;
       while (root.getCause() != null) {
@@ -85,7 +105,7 @@ public final class LayoutFuzzer {
       }
       AssertionError failure =
           new AssertionError(
-              "`scripts/fuzz %d` repeats this: %s".formatted(seed, e.getMessage()), root);
+              "`%s %d` repeats this: %s".formatted(kind.script, seed, e.getMessage()), root);
       fail(failure);
     }
   }

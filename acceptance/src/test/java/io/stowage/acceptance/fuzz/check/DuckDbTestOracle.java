@@ -67,6 +67,10 @@ public final class DuckDbTestOracle implements AutoCloseable {
     execute("INSERT INTO %s FROM inserted".formatted(table));
   }
 
+  public void replace(String table, String query) {
+    execute("CREATE OR REPLACE TEMPORARY TABLE %s AS %s".formatted(table, query));
+  }
+
   public long count(String query) {
     return ((Number)
             Objects.requireNonNull(

@@ -1,5 +1,6 @@
 package io.stowage.acceptance.fuzz.generate;
 
+import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.concat;
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
 import io.stowage.model.table.Field;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Generates random PARTITIONED BY and SORTED BY clauses. */
 public final class RandomLayoutClauses {
@@ -21,17 +23,38 @@ public final class RandomLayoutClauses {
    * often share them.
    */
   public static String forTable(SeededRandom random, List<Field> fields) {
-    List<GeneratedColumn> columns =
-        fields.stream()
-            .map(field -> new GeneratedColumn(field.name(), TypeFamily.of(field.type())))
-            .toList();
-    List<GeneratedColumn> keys =
-        random
-            .oneOf("0", "0", "1", "1", "1", "2", "3", "3", "12", "12", "21", "13", "10")
-            .chars()
-            .mapToObj(digit -> columns.get(digit - '0'))
-            .toList();
-    return clauses(random, keys, columns);
+    List<GeneratedColumn> columns = columnsOf(fields);
+    return clauses(random, usualKeys(random, columns), columns);
+  }
+
+  /** Generates the column list and the clauses of an ADD LAYOUT on a {@link RandomTable}. */
+  public static String forSecondLayout(SeededRandom random, List<Field> fields) {
+    List<GeneratedColumn> all = columnsOf(fields);
+    List<GeneratedColumn> keys = usualKeys(random, all);
+    boolean storesAll = random.percent(40);
+    List<GeneratedColumn> stored =
+        storesAll ? all : random.shuffled(concat(keys, random.some(all, random.between(0, 4))));
+    String clauses =
+        Stream.generate(() -> clauses(random, keys, stored))
+            .filter(drawn -> drawn.startsWith("PARTITIONED"))
+            .findFirst()
+            .orElseThrow();
+    return storesAll ? clauses : "(%s) %s".formatted(list(stored), clauses);
+  }
+
+  private static List<GeneratedColumn> columnsOf(List<Field> fields) {
+    return fields.stream()
+        .map(field -> new GeneratedColumn(field.name(), TypeFamily.of(field.type())))
+        .toList();
+  }
+
+  private static List<GeneratedColumn> usualKeys(
+      SeededRandom random, List<GeneratedColumn> columns) {
+    return random
+        .oneOf("0", "0", "1", "1", "1", "2", "3", "3", "12", "12", "21", "13", "10")
+        .chars()
+        .mapToObj(digit -> columns.get(digit - '0'))
+        .toList();
   }
 
   static String clauses(

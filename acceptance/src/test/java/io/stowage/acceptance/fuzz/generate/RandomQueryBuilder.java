@@ -2,7 +2,9 @@ package io.stowage.acceptance.fuzz.generate;
 
 import static io.stowage.acceptance.fuzz.generate.GeneratedRelation.list;
 
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.type.SortDirection;
 import java.util.ArrayList;
@@ -98,21 +100,50 @@ final class RandomQueryBuilder {
         table.fields().stream()
             .map(field -> new GeneratedColumn(field.name(), TypeFamily.of(field.type())))
             .toList();
-    List<GeneratedColumn> routed =
-        table.layout().partitioning() instanceof TablePartitioning.Partitioned spread
-            ? spread.keys().stream().map(columns::get).toList()
-            : List.of();
-    List<GeneratedSortKey> sorted =
-        table.layout().order().stream()
-            .map(step -> new GeneratedSortKey(columns.get(step.field()), step.direction()))
-            .toList();
+    if (!table.secondLayouts().isEmpty() && random.percent(80)) {
+      return scanForSecondLayout(table, columns);
+    }
     LayoutKeyHints keyHints =
         new LayoutKeyHints(
             table.uniqueKeys().isEmpty() || random.percent(80)
-                ? routed
+                ? partitionKeys(table.layout(), columns)
                 : table.uniqueKeys().getFirst().stream().map(columns::get).toList(),
-            sorted);
+            sortKeys(table.layout(), columns));
     return read(table.name(), columns, keyHints, table.statistics().rows());
+  }
+
+  /**
+   * Reads only the columns of a second layout, and hints at its keys. Sometimes the hinted order is
+   * that of the table or of another layout, which no single scan can deliver with those keys.
+   */
+  private GeneratedRelation scanForSecondLayout(Table table, List<GeneratedColumn> columns) {
+    SecondLayout layout = random.among(table.secondLayouts());
+    Layout ordered =
+        random.among(
+            List.of(
+                layout.layoutInTable(),
+                layout.layoutInTable(),
+                table.layout(),
+                random.among(table.secondLayouts()).layoutInTable()));
+    List<GeneratedColumn> stored = layout.fields().stream().map(columns::get).toList();
+    return read(
+        table.name(),
+        stored,
+        new LayoutKeyHints(
+            partitionKeys(layout.layoutInTable(), columns), sortKeys(ordered, columns)),
+        table.statistics().rows());
+  }
+
+  private static List<GeneratedColumn> partitionKeys(Layout layout, List<GeneratedColumn> columns) {
+    return layout.partitioning() instanceof TablePartitioning.Partitioned partitioned
+        ? partitioned.keys().stream().map(columns::get).toList()
+        : List.of();
+  }
+
+  private static List<GeneratedSortKey> sortKeys(Layout layout, List<GeneratedColumn> columns) {
+    return layout.order().stream()
+        .map(key -> new GeneratedSortKey(columns.get(key.field()), key.direction()))
+        .toList();
   }
 
   private GeneratedRelation read(

@@ -6,6 +6,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
@@ -36,6 +37,9 @@ import java.util.stream.IntStream;
 
 /** Real workers in this process, with a map of manifests in place of the catalog. */
 public final class FuzzClusterTestbed implements AutoCloseable {
+  /** Keeps the testbed's own attempts apart from those that a real catalog numbers. */
+  private static final long ABOVE_CATALOG_NUMBERS = 1 << 20;
+
   private final Path folder;
   private final InProcessEngine engine;
   private final Map<String, TableManifest> manifests = new LinkedHashMap<>();
@@ -59,6 +63,18 @@ public final class FuzzClusterTestbed implements AutoCloseable {
   /** Returns a fresh number for an attempt, a version or an incarnation. */
   long next() {
     return ++counter;
+  }
+
+  /**
+   * Starts a real catalog and coordinator on the same workers, and adopts the catalog's placement.
+   */
+  InProcessCoordinator startCoordinator() {
+    List<WorkerSpec> specs = workers.values().stream().map(RegisteredWorker::spec).toList();
+    InProcessCoordinator coordinator =
+        new InProcessCoordinator(engine, specs, folder.resolve("coordinator"));
+    placement = coordinator.read(new CatalogQuery.ReadTopology(0)).orElseThrow().placement();
+    counter = ABOVE_CATALOG_NUMBERS;
+    return coordinator;
   }
 
   InProcessEngine engine() {

@@ -1,35 +1,22 @@
 package io.stowage.acceptance.sqlfuzz.database;
 
+import io.stowage.acceptance.fuzz.testbed.InProcessCoordinator;
 import io.stowage.bench.reference.TemporaryFolder;
-import io.stowage.catalog.client.InMemoryCatalog;
-import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobMetrics;
-import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
-import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.coordinator.lifecycle.JobService;
-import io.stowage.coordinator.lifecycle.JobServiceOptions;
-import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.reply.ResultRowStream;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.reply.StatementReply;
-import io.stowage.coordinator.request.JobSettings;
-import io.stowage.coordinator.session.ClientSession;
-import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
-import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.local.InProcessEngine;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -45,51 +32,35 @@ public final class InProcessCluster implements AutoCloseable {
 
   private final TemporaryFolder scratch =
       TemporaryFolder.in(Path.of(System.getProperty("java.io.tmpdir")));
-  private final InMemoryCatalog catalog = new InMemoryCatalog(InstantSource.system());
+
   private final InProcessEngine engine;
-  private final JobService jobs;
-  private final ClientSession session;
+  private final InProcessCoordinator coordinator;
 
   /** An answer, and what the catalog recorded of its job. */
   public record StatementResult(QueryAnswer answer, Duration planning, Optional<String> fallback) {}
 
   public InProcessCluster(int workers) {
     engine = new InProcessEngine(scratch.folder(), workers, CORES, MEMORY);
-    for (WorkerId id : engine.workers()) {
-      WorkerSpec spec = new WorkerSpec(id, NodeAddress.loopback(1), id.name(), "", CORES, MEMORY);
-      RegisteredWorker joining = catalog.call(new NodeCommand.RegisterWorker(spec, id.name()));
-      catalog.call(new NodeCommand.ReportInventory(id, joining.incarnation(), List.of()));
-    }
-    ClusterView view =
-        new ClusterView(
-            catalog,
-            () -> new NodeCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "c", "c"),
-            _ -> {});
-    view.refresh();
-    JobServiceOptions options =
-        new JobServiceOptions(
-            JobServiceOptions.DEFAULT_MAX_QUEUED,
-            scratch.folder().resolve("c"),
-            Duration.ofSeconds(1));
-    jobs = new JobService(catalog, view, Map.of(JobSettings.NATIVE, engine), options);
-    session = new ClientSession(UserIdentity.ADMIN, jobs);
-    session.set("statement_timeout", "120s");
+    List<WorkerSpec> specs =
+        engine.workers().stream()
+            .map(id -> new WorkerSpec(id, NodeAddress.loopback(1), id.name(), "", CORES, MEMORY))
+            .toList();
+    coordinator = new InProcessCoordinator(engine, specs, scratch.folder().resolve("c"));
   }
 
   public void set(String setting, String value) {
-    session.set(setting, value);
+    coordinator.set(setting, value);
   }
 
   public StatementResult run(String sql) {
     QueryAnswer answer = answer(sql);
-    JobMetrics metrics =
-        catalog.call(new CatalogQuery.ListJobs(JobFilter.ALL, true, false, 1)).getFirst().metrics();
+    JobMetrics metrics = coordinator.lastJob();
     return new StatementResult(answer, Duration.ofMillis(metrics.planningMs()), metrics.fallback());
   }
 
   private QueryAnswer answer(String sql) {
     try {
-      StatementReply reply = session.execute(session.parse(sql).getFirst(), List.of());
+      StatementReply reply = coordinator.execute(sql);
       return new QueryAnswer.Rows(
           reply instanceof StatementReply.Rows(ResultRowStream rows) ? read(rows) : List.of());
     } catch (StowageException e) {
@@ -129,9 +100,8 @@ public final class InProcessCluster implements AutoCloseable {
   @Override
   public void close() {
     try (scratch;
-        engine;
-        jobs) {
-      session.close();
+        engine) {
+      coordinator.close();
     }
   }
 }

@@ -1,0 +1,74 @@
+package io.stowage.acceptance.fuzz.testbed;
+
+import io.stowage.catalog.client.InMemoryCatalog;
+import io.stowage.catalog.job.JobFilter;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.catalog.request.NodeCommand;
+import io.stowage.coordinator.lifecycle.JobService;
+import io.stowage.coordinator.lifecycle.JobServiceOptions;
+import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.reply.StatementReply;
+import io.stowage.coordinator.request.JobSettings;
+import io.stowage.coordinator.session.ClientSession;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.worker.local.InProcessEngine;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+
+/** The real catalog and coordinator without sockets, and one superuser's session on them. */
+public final class InProcessCoordinator implements AutoCloseable {
+  private final InMemoryCatalog catalog = new InMemoryCatalog(InstantSource.system());
+  private final JobService jobs;
+  private final ClientSession session;
+
+  /** Registers these workers of the engine, and keeps its own files in the folder. */
+  public InProcessCoordinator(InProcessEngine engine, List<WorkerSpec> workers, Path folder) {
+    for (WorkerSpec spec : workers) {
+      RegisteredWorker joining =
+          catalog.call(new NodeCommand.RegisterWorker(spec, spec.id().name()));
+      catalog.call(new NodeCommand.ReportInventory(spec.id(), joining.incarnation(), List.of()));
+    }
+    ClusterView view =
+        new ClusterView(
+            catalog,
+            () -> new NodeCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "c", "c"),
+            _ -> {});
+    view.refresh();
+    JobServiceOptions options =
+        new JobServiceOptions(JobServiceOptions.DEFAULT_MAX_QUEUED, folder, Duration.ofSeconds(1));
+    jobs = new JobService(catalog, view, Map.of(JobSettings.NATIVE, engine), options);
+    session = new ClientSession(UserIdentity.ADMIN, jobs);
+    session.set("statement_timeout", "120s");
+  }
+
+  public void set(String setting, String value) {
+    session.set(setting, value);
+  }
+
+  public StatementReply execute(String sql) {
+    return session.execute(session.parse(sql).getFirst(), List.of());
+  }
+
+  public <R> R read(CatalogQuery<R> query) {
+    return catalog.call(query);
+  }
+
+  /** What the catalog recorded of the latest job. */
+  public JobMetrics lastJob() {
+    return read(new CatalogQuery.ListJobs(JobFilter.ALL, true, false, 1)).getFirst().metrics();
+  }
+
+  @Override
+  public void close() {
+    try (jobs) {
+      session.close();
+    }
+  }
+}

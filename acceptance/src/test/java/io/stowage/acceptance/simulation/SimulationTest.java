@@ -48,6 +48,11 @@ class SimulationTest {
             "commit delivered just after a takeover",
             "commit answered with " + CommitReply.Conflict.class.getSimpleName(),
             "commit answered with " + CommitReply.TooFewReplicas.class.getSimpleName(),
-            "surplus or damaged copy deleted");
+            "surplus or damaged copy deleted",
+            "query read a second layout",
+            "query read a lagging second layout",
+            "second layout built",
+            "second layout refreshed",
+            "table compacted");
   }
 }

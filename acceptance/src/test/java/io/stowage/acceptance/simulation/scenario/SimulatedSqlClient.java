@@ -52,9 +52,16 @@ final class SimulatedSqlClient {
   private final SimulationEventLoop simulation;
   private final SimulatedCluster cluster;
   private final String user;
+  private final List<PlannerMode> planners;
   private int keys;
 
-  SimulatedSqlClient(SimulationEventLoop simulation, SimulatedCluster cluster, String user) {
+  /** A client that runs each statement with one of these planners. */
+  SimulatedSqlClient(
+      SimulationEventLoop simulation,
+      SimulatedCluster cluster,
+      String user,
+      PlannerMode... planners) {
+    this.planners = List.of(planners);
     this.simulation = simulation;
     this.cluster = cluster;
     this.user = user;
@@ -66,11 +73,16 @@ final class SimulatedSqlClient {
    * again after it has the outcome.
    */
   boolean write(String sql) throws InterruptedException {
+    return write(sql, Set.of());
+  }
+
+  /** As above, for a statement that may also fail with one of these errors. */
+  boolean write(String sql, Set<SqlState> allowed) throws InterruptedException {
     Optional<String> key = Optional.of(user + "-" + keys++);
     long since = simulation.nanos();
-    SimulatedClientAnswer outcome = sendUntilDecided(key, sql, since);
+    SimulatedClientAnswer outcome = sendUntilDecided(key, sql, since, allowed);
     if (simulation.chance(0.2)) {
-      SimulatedClientAnswer again = sendUntilDecided(key, sql, since);
+      SimulatedClientAnswer again = sendUntilDecided(key, sql, since, allowed);
       simulation.check(
           again.getClass().equals(outcome.getClass()),
           "a key had two outcomes",
@@ -82,14 +94,15 @@ final class SimulatedSqlClient {
   /** Sends a statement once, without a key. */
   SimulatedClientAnswer ask(String sql) throws InterruptedException {
     long since = simulation.nanos();
-    return await(send(Optional.empty(), sql), since);
+    return await(send(Optional.empty(), sql), since, Set.of());
   }
 
   void pause() throws InterruptedException {
     ClockShims.sleep(simulation.between(SHORTEST_PAUSE, LONGEST_PAUSE));
   }
 
-  private SimulatedClientAnswer sendUntilDecided(Optional<String> key, String sql, long since)
+  private SimulatedClientAnswer sendUntilDecided(
+      Optional<String> key, String sql, long since, Set<SqlState> allowed)
       throws InterruptedException {
     while (true) {
       CompletableFuture<SimulatedClientAnswer> answer = send(key, sql);
@@ -99,7 +112,7 @@ final class SimulatedSqlClient {
             ClockShims.completeOnTimeout(
                 answer, new SimulatedClientAnswer.Unknown(), patience, TimeUnit.NANOSECONDS);
       }
-      switch (await(answer, since)) {
+      switch (await(answer, since, allowed)) {
         case SimulatedClientAnswer.Done _, SimulatedClientAnswer.Failed _ -> {
           return answer.resultNow();
         }
@@ -109,13 +122,14 @@ final class SimulatedSqlClient {
   }
 
   private SimulatedClientAnswer await(
-      CompletableFuture<SimulatedClientAnswer> pending, long since) {
+      CompletableFuture<SimulatedClientAnswer> pending, long since, Set<SqlState> allowed) {
     SimulatedClientAnswer answer = pending.join();
     simulation.note(() -> user + " is told " + answer);
     simulation.count("answer " + answer.getClass().getSimpleName().toLowerCase(Locale.ROOT));
     if (answer instanceof SimulatedClientAnswer.Failed failed) {
       simulation.check(
-          isExpected(failed, Duration.ofNanos(simulation.nanos() - since)),
+          allowed.contains(failed.state())
+              || isExpected(failed, Duration.ofNanos(simulation.nanos() - since)),
           "a job failed without an excuse",
           failed);
     }
@@ -152,9 +166,7 @@ final class SimulatedSqlClient {
         cluster.catalog.peek(new CatalogQuery.ReadUser(user)).orElseThrow().principal();
     try (ClientSession session = coordinator.session(principal)) {
       key.ifPresent(value -> session.set("job_key", value));
-      session.set(
-          "planner",
-          simulation.anyOf(List.of(PlannerMode.values())).name().toLowerCase(Locale.ROOT));
+      session.set("planner", simulation.anyOf(planners).name().toLowerCase(Locale.ROOT));
       if (!simulation.faultsHaveEnded() && simulation.chance(0.1)) {
         session.set(
             "statement_timeout",

@@ -38,6 +38,7 @@ import java.util.stream.Stream;
 final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandObserver {
   private final SimulationEventLoop simulation;
   private final SimulatedCluster cluster;
+  private final SecondLayoutObserver layouts;
 
   /** By job: the attempt that was begun last, and the attempt that was published. */
   private final Map<Long, Long> begun = new HashMap<>();
@@ -51,6 +52,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   SimulationInvariantChecker(SimulationEventLoop simulation, SimulatedCluster cluster) {
     this.simulation = simulation;
     this.cluster = cluster;
+    this.layouts = new SecondLayoutObserver(simulation, cluster.catalog);
     cluster.catalog.observe(this);
     cluster.hosts.forEach(host -> host.disk().onDelete(name -> deleting(host, name)));
   }
@@ -77,8 +79,13 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
       case JobCommand.Begin begin -> began(begin.job(), begin.readWriteSet(), (BeginReply) reply);
       case JobCommand.Commit commit when reply instanceof CommitReply.Published _ ->
           published(commit);
-      case JobCommand.Commit _ ->
-          simulation.count("commit answered with " + reply.getClass().getSimpleName());
+      case JobCommand.Commit commit -> {
+        simulation.count("commit answered with " + reply.getClass().getSimpleName());
+        if (reply instanceof CommitReply.Conflict) {
+          layouts.conflicted(commit.change());
+        }
+      }
+      case JobCommand.Finish finish -> layouts.finished(finish.job());
       case JobCommand.TakeOver _ -> ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
       case ReplicaCommand.AddReplicas _, NodeCommand.ReportInventory _ ->
           currentFiles().forEach(this::checkHolders);
@@ -108,9 +115,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     return Stream.concat(
             cluster.hosts.stream()
                 .flatMap(host -> remainingProblem(host, topology, files).stream()),
-            files.stream()
-                .filter(file -> topology.liveMachines(file.holders()).size() < Copyset.COPIES)
-                .map(file -> "a file never got its third copy: " + file.id() + file.holders()))
+            currentManifests().flatMap(manifest -> missingReplicas(manifest, topology)))
         .findFirst();
   }
 
@@ -139,6 +144,17 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                     != file.checksum())
         .map(file -> "a damaged copy was never replaced: " + file.id() + " on " + host.id())
         .findFirst();
+  }
+
+  /** A table's own files must have three replicas, and those of its second layouts two. */
+  private static Stream<String> missingReplicas(TableManifest manifest, ClusterTopology topology) {
+    return manifest
+        .allFiles()
+        .filter(
+            file ->
+                topology.liveMachines(file.holders()).size()
+                    < (manifest.files().contains(file) ? Copyset.COPIES : Copyset.SAFE_COPIES))
+        .map(file -> "a file never got all its replicas: " + file.id() + file.holders());
   }
 
   private void checkNoFallback(CatalogCommand<?> command) {
@@ -171,10 +187,9 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
             "a plan began on another layout than it relies on",
             assumed);
       }
+      layouts.began(job, readWriteSet, attempt);
       begun.merge(job, attempt.attempt(), Math::max);
-      pinned.put(
-          job,
-          attempt.inputs().values().stream().flatMap(input -> input.files().stream()).toList());
+      pinned.put(job, attempt.inputs().values().stream().flatMap(TableManifest::allFiles).toList());
     } else if (beginReply instanceof BeginReply.Stale) {
       simulation.count("plan stale");
     }
@@ -190,6 +205,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   private void published(JobCommand.Commit commit) {
     if (published.put(commit.job(), commit.attempt()) == null) {
       simulation.count("job published");
+      layouts.published(commit.job(), commit.change());
     }
     simulation.check(
         Objects.equals(begun.get(commit.job()), commit.attempt()),
@@ -250,15 +266,17 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   }
 
   private List<DataFile> currentFiles() {
+    return currentManifests().flatMap(TableManifest::allFiles).toList();
+  }
+
+  private Stream<TableManifest> currentManifests() {
     return cluster.catalog.peek(new CatalogQuery.ListTables("", CatalogQuery.MAX_PAGE)).stream()
         .flatMap(
             summary ->
                 cluster
                     .catalog
                     .peek(new CatalogQuery.ReadManifest(summary.table().name()))
-                    .stream())
-        .flatMap(manifest -> manifest.files().stream())
-        .toList();
+                    .stream());
   }
 
   private boolean isRefused(long job) {

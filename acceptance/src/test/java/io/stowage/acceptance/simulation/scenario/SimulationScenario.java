@@ -7,6 +7,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.model.access.BuiltInUsers;
+import io.stowage.optimizer.PlannerMode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -22,6 +23,12 @@ import java.util.function.BiFunction;
 public final class SimulationScenario implements BiFunction<Long, Boolean, SimulationResult> {
   private static final int CLIENTS = 3;
   private static final int STEPS = 4;
+
+  /** Half of the runs have these two further clients, which use second layouts and compaction. */
+  private static final String MAINTAINER = "user" + CLIENTS;
+
+  private static final String READER = "user" + (CLIENTS + 1);
+  private static final int LAYOUT_STEPS = 8;
   private static final Duration LONGEST_FAULT_PHASE = Duration.ofSeconds(45);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(5);
 
@@ -56,7 +63,8 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     SimulatedCluster cluster = new SimulatedCluster(simulation);
     SimulationInvariantChecker checker = new SimulationInvariantChecker(simulation, cluster);
     SimulationWorkload workload = new SimulationWorkload(simulation);
-    SimulatedSqlClient owner = new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN);
+    SimulatedSqlClient owner =
+        new SimulatedSqlClient(simulation, cluster, BuiltInUsers.ADMIN, PlannerMode.values());
     SimulatedProcess clientProcess =
         new SimulatedProcess(simulation, cluster.network, "clients", Optional.empty());
 
@@ -64,14 +72,32 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     cluster.hosts.subList(0, cluster.hosts.size() - 1).forEach(cluster::startWorker);
     finish(simulation, List.of(start(clientProcess, () -> createUsers(owner))));
     finish(simulation, List.of(start(clientProcess, () -> workload.prepare(owner))));
+    boolean withLayouts = simulation.chance(0.5);
+    SecondLayoutWorkload layouts = new SecondLayoutWorkload(simulation, cluster.catalog, workload);
+    if (withLayouts) {
+      finish(simulation, List.of(start(clientProcess, () -> layouts.prepare(owner))));
+    }
 
     simulation.after(
         simulation.between(Duration.ofMillis(1), AFTERMATH),
         () -> cluster.startWorker(cluster.hosts.getLast()));
     List<Future<?>> clients = new ArrayList<>();
     for (int i = 0; i < CLIENTS; i++) {
-      SimulatedSqlClient client = new SimulatedSqlClient(simulation, cluster, "user" + i);
-      clients.add(start(clientProcess, () -> work(workload, client)));
+      SimulatedSqlClient client =
+          new SimulatedSqlClient(simulation, cluster, "user" + i, PlannerMode.values());
+      clients.add(start(clientProcess, () -> repeat(STEPS, client, () -> workload.step(client))));
+    }
+    SimulatedSqlClient reader =
+        new SimulatedSqlClient(simulation, cluster, READER, PlannerMode.AWARE);
+    if (withLayouts) {
+      SimulatedSqlClient maintainer =
+          new SimulatedSqlClient(simulation, cluster, MAINTAINER, PlannerMode.values());
+      clients.add(
+          start(
+              clientProcess,
+              () -> repeat(LAYOUT_STEPS, maintainer, () -> layouts.maintain(maintainer))));
+      clients.add(
+          start(clientProcess, () -> repeat(LAYOUT_STEPS, reader, () -> layouts.read(reader))));
     }
     new SimulatedFaultInjector(simulation, cluster).start();
     simulation.runUntil(() -> clients.stream().allMatch(Future::isDone), LONGEST_FAULT_PHASE);
@@ -81,6 +107,9 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
     finish(simulation, clients);
     heal(simulation, checker);
     finish(simulation, List.of(start(clientProcess, () -> workload.verify(owner))));
+    if (withLayouts) {
+      finish(simulation, List.of(start(clientProcess, () -> layouts.verify(reader))));
+    }
     for (String table : workload.neverMade()) {
       assertThat(cluster.catalog.peek(new CatalogQuery.ReadManifest(table)))
           .as("the table of a failed job")
@@ -90,16 +119,16 @@ public final class SimulationScenario implements BiFunction<Long, Boolean, Simul
 
   /** The users are superusers, because they all change the same tables. */
   private static void createUsers(SimulatedSqlClient admin) throws InterruptedException {
-    for (int i = 0; i < CLIENTS; i++) {
+    for (int i = 0; i < CLIENTS + 2; i++) {
       assertThat(admin.write("CREATE USER user%d SUPERUSER".formatted(i))).isTrue();
     }
   }
 
-  private static void work(SimulationWorkload workload, SimulatedSqlClient client)
+  private static void repeat(int steps, SimulatedSqlClient client, ClientTask task)
       throws InterruptedException {
-    for (int step = 0; step < STEPS; step++) {
+    for (int step = 0; step < steps; step++) {
       client.pause();
-      workload.step(client);
+      task.run();
     }
   }
 

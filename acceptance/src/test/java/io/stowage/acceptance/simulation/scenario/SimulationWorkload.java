@@ -77,13 +77,13 @@ final class SimulationWorkload {
                   .formatted(simulation.anyOf(List.of("entries", "weights"))));
       case 5 -> store(client);
       case 6, 7 -> increment(client);
-      default -> query(client);
+      default -> query(client, DIGEST);
     }
   }
 
   /** Once every write has its outcome, the tables must be exactly what those outcomes say. */
   void verify(SimulatedSqlClient client) throws InterruptedException {
-    checkDigest(rowsOf(client, DIGEST), confirmed);
+    verify(client, DIGEST);
     for (var digest : digests.entrySet()) {
       checkDigest(rowsOf(client, "SELECT * FROM " + digest.getKey()), digest.getValue());
     }
@@ -94,16 +94,20 @@ final class SimulationWorkload {
         increments + " were confirmed, and the table has " + counter);
   }
 
+  /** Checks a query that gives the digest of {@code entries}, once every write has its outcome. */
+  void verify(SimulatedSqlClient client, String digest) throws InterruptedException {
+    checkDigest(rowsOf(client, digest), confirmed);
+  }
+
   /** The tables whose jobs were reported failed. */
   Set<String> neverMade() {
     return neverMade;
   }
 
-  private void insert(SimulatedSqlClient client) throws InterruptedException {
+  void insert(SimulatedSqlClient client) throws InterruptedException {
     long batch = sent.size() + 1L;
     sent.add(batch);
-    String sql = "INSERT INTO entries SELECT %d, k, k + %d FROM %s".formatted(batch, batch, keys());
-    (client.write(sql) ? confirmed : failed).add(batch);
+    (client.write("INSERT INTO entries " + rowsOfBatch(batch)) ? confirmed : failed).add(batch);
     simulation.check(Collections.disjoint(seen, failed), "rows of a failed job were seen", batch);
   }
 
@@ -123,9 +127,10 @@ final class SimulationWorkload {
     }
   }
 
-  private void query(SimulatedSqlClient client) throws InterruptedException {
+  /** Checks a query that gives the digest of {@code entries}, if it succeeds. */
+  void query(SimulatedSqlClient client, String digest) throws InterruptedException {
     Set<Long> due = requiredBatches();
-    if (client.ask(DIGEST) instanceof SimulatedClientAnswer.Done(List<List<Long>> rows)) {
+    if (client.ask(digest) instanceof SimulatedClientAnswer.Done(List<List<Long>> rows)) {
       checkDigest(rows, due);
     }
   }
@@ -139,11 +144,8 @@ final class SimulationWorkload {
     Set<Long> batches = new TreeSet<>();
     for (List<Long> row : rows) {
       long batch = row.getFirst();
-      long total = LongStream.rangeClosed(1, KEYS).map(k -> (k + batch) * k * k).sum();
-      simulation.check(
-          batches.add(batch) && row.equals(List.of(batch, (long) KEYS, total)),
-          "a wrong answer",
-          rows);
+
+      simulation.check(batches.add(batch) && row.equals(digestOf(batch)), "a wrong answer", rows);
       simulation.check(
           sent.contains(batch) && !failed.contains(batch), "rows of a failed job were seen", batch);
     }
@@ -159,6 +161,16 @@ final class SimulationWorkload {
       return rows;
     }
     throw new AssertionError("a query failed after the faults had ended: " + answer);
+  }
+
+  static String rowsOfBatch(long batch) {
+    return "SELECT %d, k, k + %d FROM %s".formatted(batch, batch, keys());
+  }
+
+  /** A batch's row in the digest: its number, its count of rows and a weighted sum. */
+  static List<Long> digestOf(long batch) {
+    return List.of(
+        batch, (long) KEYS, LongStream.rangeClosed(1, KEYS).map(k -> (k + batch) * k * k).sum());
   }
 
   private static String keys() {

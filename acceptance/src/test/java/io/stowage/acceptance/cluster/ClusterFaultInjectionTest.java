@@ -52,7 +52,10 @@ final class ClusterFaultInjectionTest {
             "--scratch=" + folder);
     System.out.print(run.err() + run.out());
 
-    assertThat(run.succeeded()).doesNotContain("untried");
+    assertThat(run.succeeded())
+        .doesNotContain("untried")
+        .containsPattern("tallies were planned on a second layout, [1-9]")
+        .containsPattern("(?m)^[1-9]\\d* compactions by clients");
   }
 
   @Test

@@ -35,6 +35,17 @@ public final class HistorySummary {
                 rows.stream().mapToLong(HistoryEvent.JobRow::replans).sum(),
                 rows.stream().mapToLong(HistoryEvent.JobRow::retries).sum(),
                 rows.stream().mapToLong(HistoryEvent.JobRow::planningMs).max().orElse(0)));
+    List<HistoryEvent.TallyPlan> plans = history.all(HistoryEvent.TallyPlan.class);
+    lines.add(
+        "%d tallies were planned on a second layout, %d of them on one that lagged"
+            .formatted(
+                plans.stream().filter(HistoryEvent.TallyPlan::readsSecondLayout).count(),
+                plans.stream().filter(HistoryEvent.TallyPlan::layoutLags).count()));
+    for (HistoryEvent.Compactions compactions : history.all(HistoryEvent.Compactions.class)) {
+      lines.add(
+          "%d compactions by clients merged files, and %d by the system"
+              .formatted(compactions.byClients(), compactions.bySystem()));
+    }
     List<HistoryEvent.Fault> faults = history.all(HistoryEvent.Fault.class);
     lines.add("%d faults: %s".formatted(faults.size(), count(faults, HistoryEvent.Fault::kind)));
     return lines;

@@ -7,6 +7,7 @@ import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.RecordedReply.Outcome;
 import io.stowage.bench.faults.history.SubmittedJobHistory;
 import io.stowage.bench.faults.history.TimeSpan;
+import io.stowage.bench.faults.history.WriteEffect;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -98,9 +99,11 @@ final class JobOutcomeChecker {
           case DURING_FAULTS -> faultsDuring(job.span()).anyMatch(HistoryEvent.Fault::mayFailJobs);
           case ALWAYS -> true;
         };
+    boolean lostToDrop =
+        job.effect().equals(new WriteEffect.Maintain(true)) && job.reply().noSuchTable();
     result.require(
         CheckedGuarantee.HONEST_ERRORS,
-        !job.denied() || excused,
+        !job.denied() || excused || lostToDrop,
         "%s had no cause to fail: %s",
         job.key(),
         job.reply());

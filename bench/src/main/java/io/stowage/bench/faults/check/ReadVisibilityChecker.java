@@ -151,6 +151,7 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
           WriteEffect.NaiveTwin _,
           WriteEffect.Unread _,
           WriteEffect.Rearrange _,
+          WriteEffect.Maintain _,
           WriteEffect.Drop _ ->
           Optional.empty();
     };

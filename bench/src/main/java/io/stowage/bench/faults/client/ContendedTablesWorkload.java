@@ -91,6 +91,11 @@ final class ContendedTablesWorkload {
     analyst.drop(table);
   }
 
+  /** The table that {@link #join} has most recently begun to create, and then drops. */
+  String latestJoinOutput() {
+    return "manifest" + joins.get();
+  }
+
   void rearrange(ReadBackClient analyst) throws IOException, InterruptedException {
     Random random = analyst.random();
     String table = REARRANGED.get(random.nextInt(REARRANGED.size()));

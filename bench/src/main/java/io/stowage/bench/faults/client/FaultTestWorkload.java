@@ -74,7 +74,8 @@ public final class FaultTestWorkload implements AutoCloseable {
             shared::replace,
             shared::tally,
             shared::join,
-            shared::rearrange)
+            shared::rearrange,
+            new SecondLayoutRoutine(shared::latestJoinOutput))
         .forEach(routine -> start(routine, PAUSE_BETWEEN_STEPS));
   }
 

@@ -46,7 +46,9 @@ final class ReadBackClient implements AutoCloseable {
     HistoryEvent.Write job = client.submit(table, effect, sql);
     if (!job.reply().ok()) {
       Thread.sleep(AFTER_A_FAILURE);
-    } else if (!(effect instanceof WriteEffect.Drop || effect instanceof WriteEffect.NaiveTwin)) {
+    } else if (!(effect instanceof WriteEffect.Drop
+        || effect instanceof WriteEffect.NaiveTwin
+        || effect.equals(new WriteEffect.Maintain(true)))) {
       sampleCopies(job);
     }
     if (random.nextInt(JOBS_PER_REPEAT) == 0) {

@@ -114,7 +114,16 @@ public final class SystemTableAuditor implements AutoCloseable {
   }
 
   public long clusterVersion() throws IOException, InterruptedException {
-    return single("SELECT max(cluster_version) FROM system.nodes");
+    return clusterVersion(client);
+  }
+
+  static long clusterVersion(RecordingClient client) throws IOException, InterruptedException {
+    return number(
+        client
+            .lookUp("SELECT max(cluster_version) FROM system.nodes")
+            .values()
+            .getFirst()
+            .getFirst());
   }
 
   /** How many nodes lack the newest version that another supports. */
@@ -181,6 +190,13 @@ public final class SystemTableAuditor implements AutoCloseable {
                   number(row.get(7)),
                   number(row.get(8))));
     }
+    String compactions =
+        "SELECT count(*) FROM system.jobs WHERE state = 'done' AND output_rows > 0 AND sql_text LIKE 'ALTER TABLE %% COMPACT%%' AND user_name %s 'system'";
+    clients
+        .recorder()
+        .add(
+            new HistoryEvent.Compactions(
+                single(compactions.formatted("<>")), single(compactions.formatted("="))));
     String fallbacks =
         "SELECT id, fallback FROM system.jobs WHERE fallback IS NOT NULL AND %s"
             .formatted(ofThisRun);

@@ -90,6 +90,12 @@ public sealed interface HistoryEvent {
       long retries)
       implements HistoryEvent {}
 
+  /** What EXPLAIN said of a tally just before it ran. */
+  record TallyPlan(boolean readsSecondLayout, boolean layoutLags) implements HistoryEvent {}
+
+  /** The jobs that have compacted at least one row, read from {@code system.jobs} at the end. */
+  record Compactions(long byClients, long bySystem) implements HistoryEvent {}
+
   /** A job that an internal error made run with another planner than was asked for. */
   record Fallback(long job, String reason) implements HistoryEvent {}
 

@@ -21,5 +21,12 @@ public sealed interface WriteEffect {
   /** Changes the layout, and no row. */
   record Rearrange() implements WriteEffect {}
 
+  /**
+   * Changes a second layout or compacts files, and changes no row.
+   *
+   * @param racesDrop whether the table may not exist, since another client creates and drops it
+   */
+  record Maintain(boolean racesDrop) implements WriteEffect {}
+
   record Drop() implements WriteEffect {}
 }

@@ -177,6 +177,19 @@ final class HistoryCheckerTest {
   }
 
   @Test
+  void onlyMaintenanceThatRacesADropMayFindItsTableMissing() throws Exception {
+    assertThat(maintained(true, "42P01")).isEmpty();
+    assertThat(maintained(false, "42P01")).containsExactly(HONEST_ERRORS);
+    assertThat(maintained(true, "58030")).containsExactly(HONEST_ERRORS);
+  }
+
+  private Set<CheckedGuarantee> maintained(boolean racesDrop, String state) throws Exception {
+    return story(AllowedFailures.DURING_FAULTS)
+        .send(THROUGHOUT, "a", "t", new WriteEffect.Maintain(racesDrop), state)
+        .broken();
+  }
+
+  @Test
   void anInternalErrorCountsEvenIfTheNaivePlanHidIt() throws Exception {
     assertThat(story().add(new HistoryEvent.Fallback(1, "a rejected plan")).broken())
         .containsExactly(NO_FALLBACK);

@@ -32,6 +32,8 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.Begin _ -> plain("BEGIN");
       case SqlStatement.Commit _ -> plain("COMMIT");
       case SqlStatement.Rollback _ -> plain("ROLLBACK");
+      case SqlStatement.Deallocate deallocate ->
+          plain(deallocate.name().isPresent() ? "DEALLOCATE" : "DEALLOCATE ALL");
       case SqlStatement.Empty _ -> plain("");
     };
   }

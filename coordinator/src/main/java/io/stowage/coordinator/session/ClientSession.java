@@ -119,7 +119,8 @@ public final class ClientSession implements AutoCloseable {
       case SqlStatement.Begin _ -> transaction.begin();
       case SqlStatement.Commit _ -> transaction.commit();
       case SqlStatement.Rollback _ -> transaction.rollBack();
-      case SqlStatement.Empty _ -> {}
+      // Prepared statements are kept by the gateway, which closes them itself.
+      case SqlStatement.Deallocate _, SqlStatement.Empty _ -> {}
       case SqlStatement.ShowSetting show -> {
         return new StatementReply.Rows(settings.show(show));
       }

@@ -84,12 +84,7 @@ public final class ClientMessageLoop {
 
   private void execute(List<SqlStatement> statements) throws IOException {
     for (SqlStatement statement : statements) {
-      try (StatementPortal portal =
-          new StatementPortal(
-              client,
-              new PreparedSqlStatement(statement, List.of()),
-              List.of(),
-              ValueFormatCodes.TEXT)) {
+      try (StatementPortal portal = extended.portalFor(statement)) {
         Optional<List<Field>> fields = portal.fields();
         if (fields.isPresent()) {
           out.fields(fields.get(), ValueFormatCodes.TEXT);

@@ -69,7 +69,8 @@ final class ExtendedQueryProtocol {
             + MessageMemoryEstimator.of(prepared.statement());
     portals.put(
         name,
-        new StatementPortal(client, prepared, parameters, ValueFormatCodes.read(message)),
+        new StatementPortal(
+            client, statements, prepared, parameters, ValueFormatCodes.read(message)),
         bytes);
     out.signal(BackendMessageWriter.EmptyMessage.BIND_COMPLETE);
   }
@@ -95,6 +96,16 @@ final class ExtendedQueryProtocol {
     NamedSessionObjects<?> names = isAboutPortal(message) ? portals : statements;
     names.remove(message.string());
     out.signal(BackendMessageWriter.EmptyMessage.CLOSE_COMPLETE);
+  }
+
+  /** A portal without a name or parameters, for one statement of a simple query. */
+  StatementPortal portalFor(SqlStatement statement) {
+    return new StatementPortal(
+        client,
+        statements,
+        new PreparedSqlStatement(statement, List.of()),
+        List.of(),
+        ValueFormatCodes.TEXT);
   }
 
   void closePortals() {

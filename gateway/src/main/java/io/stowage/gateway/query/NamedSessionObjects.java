@@ -76,6 +76,17 @@ final class NamedSessionObjects<T> {
     }
   }
 
+  /** Fails if there is no object of this name. */
+  void removeExisting(String name) {
+    var _ = get(name);
+    remove(name);
+  }
+
+  /** Removes all but the unnamed object. */
+  void removeNamed() {
+    entries.keySet().stream().filter(name -> !name.isEmpty()).toList().forEach(this::remove);
+  }
+
   void clear() {
     List.copyOf(entries.keySet()).forEach(this::remove);
   }

@@ -24,6 +24,7 @@ final class StatementPortal implements AutoCloseable {
   static final long ALL_ROWS = Long.MAX_VALUE;
 
   private final AuthenticatedClient client;
+  private final NamedSessionObjects<PreparedSqlStatement> statements;
   private final PreparedSqlStatement prepared;
   private final List<ParameterValue> parameters;
   private final ValueFormatCodes formats;
@@ -32,12 +33,15 @@ final class StatementPortal implements AutoCloseable {
   private boolean executed;
   private long resultBytes;
 
+  /** {@code statements} are all that the client has prepared, which a DEALLOCATE closes. */
   StatementPortal(
       AuthenticatedClient client,
+      NamedSessionObjects<PreparedSqlStatement> statements,
       PreparedSqlStatement prepared,
       List<ParameterValue> parameters,
       ValueFormatCodes formats) {
     this.client = client;
+    this.statements = statements;
     this.prepared = prepared;
     this.parameters = parameters;
     this.formats = formats;
@@ -98,6 +102,9 @@ final class StatementPortal implements AutoCloseable {
 
   private StatementReply start() {
     if (reply == null) {
+      if (prepared.statement() instanceof SqlStatement.Deallocate deallocate) {
+        deallocate.name().ifPresentOrElse(statements::removeExisting, statements::removeNamed);
+      }
       reply = client.session().execute(prepared.statement(), parameters);
       switch (reply) {
         case StatementReply.Rows(ResultRowStream rows) -> reserveFor(rows);

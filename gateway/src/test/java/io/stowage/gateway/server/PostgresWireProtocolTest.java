@@ -75,6 +75,24 @@ final class PostgresWireProtocolTest {
   }
 
   @Test
+  void deallocateFreesTheNamesOfPreparedStatements() throws IOException {
+    byte[] prepareA = message('P', "a", "SELECT n FROM shifting", NONE);
+    byte[] prepareB = message('P', "b", "SELECT n FROM shifting", NONE);
+    client.send(prepareA, prepareB, message('Q', "DEALLOCATE a; DEALLOCATE PREPARE a"));
+    assertThat(client.answers()).isEqualTo("1 1 C E:26000 Z:I");
+    client.send(prepareA, prepareB, message('S'));
+    assertThat(client.answers()).isEqualTo("1 E:42P05 Z:I");
+    client.send(
+        message('P', "", "DEALLOCATE ALL", NONE),
+        bind(),
+        execute(0),
+        prepareA,
+        prepareB,
+        message('S'));
+    assertThat(client.answers()).isEqualTo("1 2 C 1 1 Z:I");
+  }
+
+  @Test
   void aPortalOutsideATransactionEndsAtSync() throws IOException {
     client.send(
         message('P', "", "SELECT n FROM endless", NONE),

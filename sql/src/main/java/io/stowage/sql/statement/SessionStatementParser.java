@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 
-/** Reads the statements that concern only a session: settings and transactions. */
+/** Reads the statements that concern only a session: settings, transactions and DEALLOCATE. */
 final class SessionStatementParser {
   private static final Set<String> TRANSACTION_WORDS =
       SqlToken.words(
@@ -29,6 +29,7 @@ final class SessionStatementParser {
           case "set" -> set();
           case "reset", "discard" -> new SqlStatement.ResetSetting(text, settingOrAll());
           case "show" -> new SqlStatement.ShowSetting(text, settingOrAll());
+          case "deallocate" -> deallocate();
           case "begin", "start" -> skippingModes(new SqlStatement.Begin(text));
           case "commit", "end" -> skippingModes(new SqlStatement.Commit(text));
           case "rollback", "abort" -> skippingModes(new SqlStatement.Rollback(text));
@@ -56,6 +57,12 @@ final class SessionStatementParser {
       values.add((tokens.accept("-") ? "-" : "") + tokens.take().value());
     } while (tokens.accept(","));
     return new SqlStatement.SetSetting(text, name, values.toString());
+  }
+
+  private SqlStatement deallocate() {
+    tokens.accept("prepare");
+    return new SqlStatement.Deallocate(
+        text, tokens.accept("all") ? Optional.empty() : Optional.of(tokens.name().value()));
   }
 
   private Optional<String> settingOrAll() {

@@ -119,6 +119,9 @@ public sealed interface SqlStatement {
   /** SHOW; without a name, SHOW ALL. */
   record ShowSetting(String text, Optional<String> name) implements SqlStatement {}
 
+  /** DEALLOCATE, of a statement that was prepared through the protocol; without a name, of all. */
+  record Deallocate(String text, Optional<String> name) implements SqlStatement {}
+
   /** BEGIN or START TRANSACTION. */
   record Begin(String text) implements SqlStatement {}
 
@@ -146,7 +149,7 @@ public sealed interface SqlStatement {
       case ChangeSecondLayout alter -> Optional.of(alter.table());
       case Explain explain -> explain.analyze() ? explain.statement().writes() : Optional.empty();
       case Select _, CopyOut _, SetSetting _, ResetSetting _, ShowSetting _ -> Optional.empty();
-      case Administer _, Begin _, Commit _, Rollback _, Empty _ -> Optional.empty();
+      case Administer _, Begin _, Commit _, Rollback _, Deallocate _, Empty _ -> Optional.empty();
     };
   }
 
@@ -164,7 +167,7 @@ public sealed interface SqlStatement {
       case Explain explain -> explain.statement().reads();
       case CreateTable _, CreateTableFrom _, CopyIn _, DropTable _ -> Set.of();
       case Administer _, SetSetting _, ResetSetting _ -> Set.of();
-      case ShowSetting _, Begin _, Commit _, Rollback _, Empty _ -> Set.of();
+      case ShowSetting _, Begin _, Commit _, Rollback _, Deallocate _, Empty _ -> Set.of();
     };
   }
 }

@@ -22,7 +22,7 @@ public final class StatementParser {
   private static final Set<String> QUERY_STARTS = Set.of("select", "with", "values", "table", "(");
   private static final Set<String> OTHER_VERBS =
       SqlToken.words(
-          "update delete merge truncate prepare execute deallocate declare fetch"
+          "update delete merge truncate prepare execute declare fetch"
               + " savepoint release vacuum analyze call do listen lock comment");
 
   private final TokenCursor tokens;

@@ -65,7 +65,8 @@ final class OperatorPrinter {
       case Scan scan -> scan(scan);
       case TableScan(Scan scan, List<RoutingInterval> wanted) ->
           scan(scan) + (wanted.equals(List.of(RoutingInterval.ALL)) ? "" : " pruned");
-      case MaterializedScan scan -> "HeldScan $" + scan.outputId() + columns(scan.columns());
+      case MaterializedScan scan ->
+          "MaterializedScan $" + scan.outputId() + columns(scan.columns());
       case Values values -> "Values" + columns(values.columns()) + " rows " + values.rows().size();
       case GenerateSeries(Column column, long first, long step, long count) ->
           "Series [%s] from %d step %d rows %d".formatted(exprs.of(column), first, step, count);

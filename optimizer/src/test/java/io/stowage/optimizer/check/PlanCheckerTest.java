@@ -356,7 +356,7 @@ class PlanCheckerTest {
         "HashJoin",
         CLAIM,
         p.join(JoinKind.INNER, "av = bv", "scattered sorted(ak, bk)", a, p.move("replicated", b)));
-    p.rejects("HeldScan", CLAIM, p.hold(shared, "a", "hash(aj)/4"));
+    p.rejects("MaterializedScan", CLAIM, p.hold(shared, "a", "hash(aj)/4"));
   }
 
   @Test

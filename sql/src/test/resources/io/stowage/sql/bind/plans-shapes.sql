@@ -78,10 +78,10 @@ Result [count#2, count#3]
   Join [k#1 = k#2] -> [count#2, count#3]
     Project [k#1, count#2]
       Filter v#1 = 1
-        HeldScan $0 [k#1, v#1, count#2]
+        MaterializedScan $0 [k#1, v#1, count#2]
     Project [k#2, count#3]
       Filter v#2 = 2
-        HeldScan $0 [k#2, v#2, count#3]
+        MaterializedScan $0 [k#2, v#2, count#3]
 
 # One that is left with a single reader takes that reader's place.
 WITH g AS (SELECT k, count(*) AS n FROM a GROUP BY k)

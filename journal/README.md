@@ -26,6 +26,7 @@ terms. The entries also use these:
 ### Optimizer
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
 - [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never reads a clock.
+- [Partitioning an output for its readers](output-keys.md). An exchange that a write needs anyway routes by the keys that readers of such tables have wanted.
 - [Second layouts in the search](second-layout-search.md). Each layout is a memo group of its own, and one that lags is united with the rows it lacks, which alone move.
 - [The plan checker](plan-checker.md). A second derivation of properties, which shares no reasoning with the search, must accept every plan.
 - [The byte bound](byte-bound.md). Stages are measured before their rows move, and a stage starts only if the job is proven to stay within the naive plan's bytes.
@@ -56,6 +57,7 @@ terms. The entries also use these:
 ### Storage
 - [The file format](file-format.md). Tables are standard Parquet, written and read by our own code, with a checksummed index that other readers skip.
 - [The cost of scans](scan-cost.md). Scans reuse their arrays, and do not cache decoded pages.
+- [Compaction](compaction.md). One holder merges at least four runs, so that each at least doubles, and the table keeps its versions.
 - [Replicating outputs](copies.md). A stage's small files are sent and synced together, and replicated tables spread from worker to worker.
 - [Third replicas](third-copies.md). A job is published at two replicas, and the third waits for spare network capacity for up to an hour.
 - [Import and export](transfers.md). Rows travel as bytes or column blocks that workers parse and format, so the coordinator touches no values.
@@ -117,7 +119,7 @@ terms. The entries also use these:
 - On 100 capped machines the links are under half full, and aware does 1.44 times blind's jobs, not 2. Half of blind's exchange
   bytes never leave their worker. [The figures](../docs/scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
 - Those runs used a seed that had been used for tuning. They must be repeated on a new one.
-- Copies of outputs (40 GB) now outweigh exchanges (30 GB). [Outputs could be smaller](worker-cpu.md).
+- Copies of outputs (40 GB) now outweigh exchanges (30 GB). Outputs are [7% smaller since](file-format.md#narrow-columns), and standard Parquet offers little more.
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
   has occupied every core for over 30 s.
@@ -140,6 +142,7 @@ The whole hour on 600 workers; planning the whole night; and MERGE, views, schem
 - `x IN (...)::int`, `= ANY ('{...}')` and `USING (...) AS j` are syntax errors.
 
 ### Limits and failures
+- [Compaction](compaction.md#left-alone) merges only files that one worker holds, so it does little for small INSERTs into an unpartitioned table on a large cluster.
 - SET or SPLIT PARTITION on a table whose second layout lags usually [empties the whole layout](storing-second-layouts.md#what-is-left). A key that
   becomes hot after a layout was built is noticed only at about 5% of the rows.
 - The flood keeps every promise on eight cores, but its throughput there falls to 64% of the peak.

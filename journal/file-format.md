@@ -48,8 +48,30 @@ best of 25 passes over one column. Each cell is ns to write (without summaries) 
   reasoned, and was not measured on a cluster. After a page that does not compress, fifteen are not tried.
 - **Wrong guess: a dictionary of five words is nearly free.** It cost 16 ns a value. The hash branched on the text's length, and
   the lengths were random. Masked loads, and comparing the first sixteen bytes as two numbers, brought it to 10.
-- Integers get no dictionary, which was not measured. Wide DECIMALs, which every SUM produces, are the weak spot: Parquet has
-  no packed encoding for sixteen-byte values, and a narrower physical type would change the declared precision.
+- Integers get no dictionary. Parquet has no packed encoding for sixteen-byte values, so wide DECIMALs are [narrowed](#narrow-columns) where they fit.
+
+## Narrow columns
+Copies of outputs had become the larger half of the night's traffic. The 319 output files of one freight round at scale 0.5 had 24.3 MB of pages:
+TIMESTAMPs 26%, BIGINTs 24%, DECIMALs 12%, INTEGERs 12%, text 10%, and DECIMALs of over 18 digits 8%. We encoded them again in the other ways that
+standard Parquet allows. The last three rows were sized with another library, with the better choice taken for each column of each file.
+
+| Option | Bytes saved | Outcome |
+|---|---|---|
+| **TIMESTAMPs in milliseconds, where all are whole ones** | 6.4% | Built |
+| **Wide DECIMALs as DECIMAL(18), where all fit** | 1.0% | Built. It spares LZ4, which pays for converting the TIMESTAMPs. |
+| Dictionaries for whole numbers and DECIMALs too | 3% | Not built: a hash lookup for every value |
+| BYTE_STREAM_SPLIT and LZ4 for numbers | 12%, much of it the same bytes | Not built: LZ4 on packed values had more than doubled the time to write them (above) |
+| zstd 1 on every column | 18% | Not built: slow links already compress what they carry, and every scan would pay |
+
+Together the two took the files from 24.56 to 22.75 MB. Writing them all took 219 ms of CPU before and 220 after, and scanning them 58 and 57 (the best of 20 passes,
+on a busy machine). We had expected three times as much from the DECIMALs; LZ4 had already found most of their redundancy.
+
+The form is part of a file's schema, and must be chosen before its later rows are known. The writer starts narrow, and the first batch nearly always shows
+which columns do not fit. If a later one does, the open files are finished and the task goes on with all columns in full, so a partition gets one more run at most.
+Exported files always have the declared types.
+
+What is left is mostly a common divisor: freight times are whole minutes, and would lose 16 more bits. Only an encoding of our own could remove those,
+and then other programs could no longer read the files.
 
 ## Our reader never parses Thrift
 Parquet's page checksum covers the page's body, but not its header, and nothing covers the footer. One flipped bit in a header's

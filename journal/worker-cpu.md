@@ -96,4 +96,4 @@ alone cannot reach the targets there. TPC-H queries 2, 11 and 15 were not examin
 
 Outputs are as large as they were. TIMESTAMPs are a quarter of their bytes, at 5.4 a value where 2 would do, and wide DECIMALs 7%.
 Parquet has no encoding that takes out a divisor. Declaring a file's TIMESTAMPs in milliseconds would save about 6% of the bytes
-(reasoned), but must be known before its first row group is written.
+(reasoned), but must be known before its first row group is written. [That has since been built.](file-format.md#narrow-columns)

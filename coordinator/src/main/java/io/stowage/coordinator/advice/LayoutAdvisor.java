@@ -13,6 +13,7 @@ import io.stowage.coordinator.layouts.LayoutDesigner;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.workload.LayoutDemand;
 import io.stowage.coordinator.workload.Recurrence;
+import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.TablePartitioning;
@@ -75,6 +76,7 @@ public final class LayoutAdvisor {
   private final Map<String, Table> tables = new HashMap<>();
   private final Multiset<String> readers = HashMultiset.create();
   private final List<PlannedJob> jobs = new ArrayList<>();
+  private final List<JobRecord> unplanned;
 
   /**
    * A recurring job with the plan of its typical run, under the changes that have been kept so far.
@@ -101,6 +103,12 @@ public final class LayoutAdvisor {
         .flatMap(job -> job.typicalRun(tables.keySet()).flatMap(run -> plan(job, run)).stream())
         .limit(MOST_JOBS_PLANNED)
         .forEach(jobs::add);
+    Set<Long> represented =
+        jobs.stream()
+            .flatMap(job -> job.job().runs().stream())
+            .map(JobRecord::id)
+            .collect(Collectors.toSet());
+    unplanned = recorded.stream().filter(job -> !represented.contains(job.id())).toList();
   }
 
   /** Advice from the latest jobs that a user may see, over the tables that the user may read. */
@@ -112,7 +120,7 @@ public final class LayoutAdvisor {
                 new CatalogQuery.ListJobs(
                     JobFilter.inStates(JobState.DONE), true, true, CatalogQuery.MAX_PAGE))
             .limit(MOST_RECORDED_JOBS)
-            .filter(job -> visibility.includes(job) && canBePlannedAgain(job))
+            .filter(job -> visibility.includes(job) && reusesLayouts(job))
             .toList();
     List<String> names =
         recorded.stream()
@@ -129,11 +137,10 @@ public final class LayoutAdvisor {
     return new LayoutAdvisor(recorded, existing, cluster).rank();
   }
 
-  /** The history keeps neither parameters nor the end of a very long statement. */
-  private static boolean canBePlannedAgain(JobRecord job) {
+  private static boolean reusesLayouts(JobRecord job) {
     return job.state() == JobState.DONE
-        && !job.submission().abridged()
         && !job.inputs().isEmpty()
+        && !job.submission().principal().equals(UserIdentity.SYSTEM)
         && "aware".equals(job.submission().settings().get(JobSubmissionCodec.PLANNER));
   }
 
@@ -150,9 +157,9 @@ public final class LayoutAdvisor {
       Trial trial = tryOut(open.remove().change());
       long next = open.isEmpty() ? 0 : open.element().advice().netBytes();
       if (trial.advice().netBytes() > 0 && trial.advice().netBytes() >= next) {
-        ranked.add(trial.advice());
-        keep(trial);
-        open.removeIf(other -> setSameTable(trial.change(), other.change()));
+        Trial chosen = withoutExtraDisk(trial).orElse(trial);
+        ranked.add(chosen.advice());
+        keep(chosen);
       } else {
         open.add(trial);
       }
@@ -160,10 +167,18 @@ public final class LayoutAdvisor {
     return ranked;
   }
 
-  private static boolean setSameTable(LayoutChange one, LayoutChange other) {
-    return one instanceof LayoutChange.SetOwnLayout
-        && other instanceof LayoutChange.SetOwnLayout
-        && one.layout().table().equals(other.layout().table());
+  /**
+   * Rewriting a table sends more than building a second layout, but the result needs neither disk
+   * nor refreshing. So it is preferred where it saves as much, hurts no job, and still pays.
+   */
+  private Optional<Trial> withoutExtraDisk(Trial trial) {
+    return Optional.of(tryOut(new LayoutChange.SetOwnLayout(trial.change().layout())))
+        .filter(
+            own ->
+                own.advice().netBytes() > 0
+                    && own.advice().jobsHurt() == 0
+                    && own.advice().savedBytes()
+                        >= (1 - NEGLIGIBLE_SHARE) * trial.advice().savedBytes());
   }
 
   private Stream<LayoutChange> suggestions() {
@@ -224,6 +239,13 @@ public final class LayoutAdvisor {
         hurt += runs;
       }
     }
+    if (change instanceof LayoutChange.SetOwnLayout) {
+      for (JobRecord job : unplanned) {
+        long atRisk = bytesAtRisk(job, table);
+        added += atRisk;
+        hurt += Long.signum(atRisk);
+      }
+    }
     String statement =
         "ALTER TABLE " + SqlIdentifiers.quote(table.name()) + " " + change.action(table);
     return new Trial(
@@ -238,6 +260,15 @@ public final class LayoutAdvisor {
             helped,
             hurt),
         replanned);
+  }
+
+  /** A job that cannot be planned again may owe all that it saved to the table's own layout. */
+  private static long bytesAtRisk(JobRecord job, Table table) {
+    boolean mayRelyOnIt =
+        RecurringJob.inputsOf(job).contains(table.name())
+            && !(table.layout().partitioning() instanceof TablePartitioning.Unpartitioned);
+    long saved = job.metrics().naiveBytes() - job.metrics().counters().shuffledBytes();
+    return mayRelyOnIt ? Math.clamp(saved, 0, table.statistics().bytes()) : 0;
   }
 
   private void keep(Trial trial) {

@@ -56,11 +56,15 @@ record RecurringJob(List<JobRecord> runs) {
     return job.inputs().stream().map(JobAttempt.PinnedInput::table).sorted().toList();
   }
 
-  /** The run of middle size among those whose inputs still exist. */
+  /**
+   * The run of middle size among those that can be planned again: their inputs still exist, and the
+   * history has their whole text and needs no parameters.
+   */
   Optional<JobRecord> typicalRun(Set<String> existingTables) {
     List<JobRecord> usable =
         runs.stream()
-            .filter(job -> existingTables.containsAll(inputsOf(job)))
+            .filter(
+                job -> !job.submission().abridged() && existingTables.containsAll(inputsOf(job)))
             .sorted(Comparator.comparingLong(job -> job.metrics().naiveBytes()))
             .toList();
     return usable.stream().skip(usable.size() / 2).findFirst();

@@ -23,6 +23,9 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
   private static final String BY_CODE =
       "SELECT sum(v) FROM (SELECT v, row_number() OVER (PARTITION BY code ORDER BY k) AS n FROM t) r WHERE n = 2";
 
+  private static final String BY_K =
+      "SELECT max(n) FROM (SELECT row_number() OVER (PARTITION BY k ORDER BY v) AS n FROM t) r";
+
   private static final String LAYOUTS =
       "SELECT name, columns, automatic, rows_behind, reads FROM system.layouts";
 
@@ -78,7 +81,7 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
 
   @Test
   void theAdvisorPredictsTheSavingOfAStatementThatCanBeRun() {
-    client.run((BY_CODE + ";").repeat(12));
+    client.run(BY_K + ";" + (BY_CODE + ";").repeat(12));
     long moved = lastShuffledBytes();
 
     String advice = "SELECT statement FROM system.advice ORDER BY rank";
@@ -92,6 +95,26 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
 
     client.run(client.run(advice));
     assertThat(client.run(advice)).isEmpty();
+  }
+
+  @Test
+  void theAdvisorChangesATablesOwnLayoutOnlyIfThatHurtsNoJob() {
+    client.run(
+        "DROP TABLE t; CREATE TABLE t PARTITIONED BY HASH (k) AS SELECT k, code, v FROM ("
+            + ROWS.formatted(1, 200_000)
+            + ") r");
+    client.run((BY_CODE + ";").repeat(8));
+    String advice = "SELECT statement FROM system.advice";
+    assertThat(client.run(advice))
+        .startsWith("ALTER TABLE \"t\" SET PARTITIONED BY HASH (\"code\")");
+
+    client.run(
+        "CREATE TABLE gone PARTITIONED BY HASH (k) AS SELECT i AS k FROM generate_series(1, 200000) g(i)");
+    client.run("SELECT sum(v) FROM t JOIN gone USING (k); DROP TABLE gone");
+    assertThat(client.run(advice))
+        .as("the join cannot be planned again")
+        .contains("ADD LAYOUT")
+        .doesNotContain("SET");
   }
 
   private long lastShuffledBytes() {

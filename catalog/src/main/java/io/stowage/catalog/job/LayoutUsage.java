@@ -18,7 +18,7 @@ public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) 
 
   /**
    * Rows of a table that were repartitioned, and would have stayed in place if {@code fields} had
-   * been stored by a hash of {@code keys}.
+   * been stored by a hash of {@code keys}, or {@code byRange} of them.
    *
    * @param layoutVersion the table's, which tells it from an earlier table of the same name
    * @param fieldNamesHash a hash of all the table's field names, which each night's output of one
@@ -32,6 +32,7 @@ public record LayoutUsage(List<ScanExchange> exchanges, List<LayoutRead> reads) 
       List<Integer> fields,
       List<Integer> keys,
       List<SortField> order,
+      boolean byRange,
       long bytes) {}
 
   /**

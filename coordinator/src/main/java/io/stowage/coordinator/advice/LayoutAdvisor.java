@@ -201,6 +201,8 @@ public final class LayoutAdvisor {
             entry ->
                 new LayoutDesigner(table(entry.getKey()), cluster.slices())
                     .design(entry.getValue()).stream())
+        // A range layout cannot be tried out, since its bounds come from a sample of the rows.
+        .filter(design -> !design.layout().byRange())
         .sorted(Comparator.comparingLong(design -> -design.exchanges().bytes()))
         .limit(MOST_DESIGNS)
         .flatMap(

@@ -5,10 +5,10 @@ import io.stowage.coordinator.workload.LayoutAccount;
 import io.stowage.coordinator.workload.LayoutDemand;
 import io.stowage.coordinator.workload.Recurrence;
 import io.stowage.coordinator.workload.WorkloadProfile;
-import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
+import io.stowage.optimizer.advice.LayoutProposal;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -206,16 +206,9 @@ public record LayoutChooser(
   }
 
   private Stream<LayoutDemand> demandsServedBy(SecondLayoutSummary summary) {
-    SecondLayout layout = summary.layout();
-    return layout.layoutInTable().partitioning()
-            instanceof TablePartitioning.Partitioned partitioning
-        ? demands.stream()
-            .filter(
-                demand ->
-                    demand.layout().table().equals(summary.table())
-                        && isForCurrentTable(demand)
-                        && demand.isServedBy(layout.fields(), partitioning.keys()))
-        : Stream.empty();
+    return LayoutProposal.describing(summary.table(), summary.layout()).stream()
+        .flatMap(stored -> demands.stream().filter(demand -> stored.serves(demand.layout())))
+        .filter(this::isForCurrentTable);
   }
 
   private List<String> layoutNamesOf(String table) {

@@ -67,11 +67,12 @@ public final class LayoutDesigner {
 
   /** The keys of the largest demand, and what they have in common with those of each other one. */
   private Stream<List<Integer>> keyChoices(List<LayoutDemand> demands) {
-    List<Integer> keys = demands.getFirst().layout().keys();
+    LayoutProposal largest = demands.getFirst().layout();
+    List<Integer> keys = largest.keys();
     return demands.stream()
         .map(other -> keys.stream().filter(other.layout().keys()::contains).toList())
         .distinct()
-        .filter(common -> common.equals(keys) || spreadsEvenly(common));
+        .filter(common -> common.equals(keys) || (!largest.byRange() && spreadsEvenly(common)));
   }
 
   private boolean spreadsEvenly(List<Integer> keys) {
@@ -97,9 +98,11 @@ public final class LayoutDesigner {
   }
 
   private Design design(List<Integer> fields, List<Integer> keys, List<LayoutDemand> demands) {
+    LayoutProposal largest = demands.getFirst().layout();
+    LayoutProposal layout =
+        new LayoutProposal(table.name(), fields, keys, largest.order(), largest.byRange());
     return new Design(
-        new LayoutProposal(table.name(), fields, keys, demands.getFirst().layout().order()),
-        demands.stream().filter(demand -> demand.isServedBy(fields, keys)).toList());
+        layout, demands.stream().filter(demand -> layout.serves(demand.layout())).toList());
   }
 
   private long expectedGain(Design design) {

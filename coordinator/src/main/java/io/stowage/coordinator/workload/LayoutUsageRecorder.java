@@ -81,6 +81,7 @@ public final class LayoutUsageRecorder {
         layout.fields(),
         layout.keys(),
         layout.order(),
+        layout.byRange(),
         Math.round(candidate.share() * sizeOf(candidate.exchange()).bytes()));
   }
 

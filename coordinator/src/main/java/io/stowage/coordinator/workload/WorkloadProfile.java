@@ -107,11 +107,20 @@ public final class WorkloadProfile {
     DemandKey key =
         new DemandKey(
             new LayoutProposal(
-                exchange.table(), exchange.fields(), exchange.keys(), exchange.order()),
+                exchange.table(),
+                exchange.fields(),
+                exchange.keys(),
+                exchange.order(),
+                exchange.byRange()),
             exchange.layoutVersion());
     Recurrence before = demands.getOrDefault(key, Recurrence.startingAt(jobs));
     putNewest(demands, key, before.plus(jobs, exchange.bytes()));
+    if (!exchange.byRange()) {
+      addReaderKeys(exchange);
+    }
+  }
 
+  private void addReaderKeys(LayoutUsage.ScanExchange exchange) {
     Map<List<Integer>, Long> keys =
         readerKeys.getOrDefault(exchange.fieldNamesHash(), new HashMap<>());
     keys.merge(exchange.keys(), exchange.bytes(), Long::sum);

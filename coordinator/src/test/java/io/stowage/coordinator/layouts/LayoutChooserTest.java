@@ -231,7 +231,7 @@ final class LayoutChooserTest {
   private void exchange(LayoutProposal layout, long bytes, int times) {
     var exchange =
         new LayoutUsage.ScanExchange(
-            "t", tableVersion, 0, layout.fields(), layout.keys(), layout.order(), bytes);
+            "t", tableVersion, 0, layout.fields(), layout.keys(), layout.order(), false, bytes);
     for (int i = 0; i < times; i++) {
       workload.addJob(bytes, new LayoutUsage(List.of(exchange), List.of()));
     }

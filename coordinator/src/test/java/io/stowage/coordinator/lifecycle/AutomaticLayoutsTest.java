@@ -70,6 +70,19 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
   }
 
   @Test
+  void anOrderByGetsARangeLayout() {
+    String export =
+        "CREATE OR REPLACE TABLE export AS SELECT v, code, k, k + 1 AS next FROM t ORDER BY v, code DESC, k;";
+    client.run(export.repeat(4));
+    String answer = client.run("TABLE export");
+    maintain();
+
+    client.run(export);
+    assertThat(client.lastJob("shuffled_bytes, sorted_rows")).isEqualTo("0|0");
+    assertThat(client.run("TABLE export")).isEqualTo(answer);
+  }
+
+  @Test
   void jobsThatWouldNotReadALayoutAreNoEvidenceForOne() {
     for (String setting : List.of("planner = naive", "planner = blind", "second_layouts = off")) {
       cluster.connect().run("SET " + setting + ";" + (BY_CODE + ";").repeat(4));

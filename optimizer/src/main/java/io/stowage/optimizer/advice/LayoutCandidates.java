@@ -45,7 +45,8 @@ import java.util.Optional;
 import java.util.function.Function;
 
 /**
- * Finds, for each hash exchange or gather of a plan, the second layout that would remove it.
+ * Finds, for each repartitioning or gathering exchange of a plan, the second layout that would
+ * remove it.
  *
  * <p>It follows the exchange's keys down through the operators that work on rows wherever they are,
  * until it reaches a scan. For {@code Sort [barcode, at]} over {@code Repartition hash(barcode)}
@@ -66,17 +67,19 @@ public final class LayoutCandidates {
   private final TableLookup tables;
   private final List<LayoutCandidate> found = new ArrayList<>();
 
-  /**
-   * What an exchange establishes, in the columns of some operator below it.
-   *
-   * @param needsAllKeys whether a subset of the keys would not do, as for a declared layout
-   */
+  /** What the operator above an exchange needs of its rows. */
+  private enum Need {
+    /** Equal keys in one task. A hash of only some of the keys would do as well. */
+    CLUSTERING,
+    /** A hash of exactly these keys, as for a declared layout. */
+    EXACT_HASH,
+    /** Ranges that follow one another, as for an ORDER BY. */
+    GLOBAL_ORDER
+  }
+
+  /** What an exchange establishes, in the columns of some operator below it. */
   private record Target(
-      PhysicalPlan exchange,
-      List<Column> keys,
-      List<SortKey> order,
-      boolean needsAllKeys,
-      double share) {
+      PhysicalPlan exchange, List<Column> keys, List<SortKey> order, Need need, double share) {
     /** The same target further down. Keys that have no source there are dropped. */
     Optional<Target> through(Function<Column, Optional<Column>> source, double shareOfInput) {
       List<Column> kept = keys.stream().flatMap(key -> source.apply(key).stream()).toList();
@@ -85,9 +88,9 @@ public final class LayoutCandidates {
               .takeWhile(key -> source.apply(key.column()).isPresent())
               .map(key -> new SortKey(source.apply(key.column()).orElseThrow(), key.direction()))
               .toList();
-      return kept.isEmpty() || (needsAllKeys && kept.size() < keys.size())
+      return kept.isEmpty() || (need != Need.CLUSTERING && kept.size() < keys.size())
           ? Optional.empty()
-          : Optional.of(new Target(exchange, kept, prefix, needsAllKeys, share * shareOfInput));
+          : Optional.of(new Target(exchange, kept, prefix, need, share * shareOfInput));
     }
   }
 
@@ -110,8 +113,15 @@ public final class LayoutCandidates {
           consumer.inputs().get(input),
           keysOf(consumer.operator(), input),
           List.of(),
-          consumer.operator() instanceof TableWrite);
+          needOf(consumer.operator()));
     }
+  }
+
+  private static Need needOf(PhysicalOperator operator) {
+    if (operator instanceof TableWrite sink) {
+      return sink.write().partitioning().isPresent() ? Need.EXACT_HASH : Need.GLOBAL_ORDER;
+    }
+    return operator instanceof ResultSink ? Need.GLOBAL_ORDER : Need.CLUSTERING;
   }
 
   /** The columns whose equal values an operator needs in one task. */
@@ -133,22 +143,26 @@ public final class LayoutCandidates {
    * is gathered instead of repartitioned, and then the operator's own keys say what it needed.
    */
   private void findExchanges(
-      PhysicalPlan node, List<Column> operatorKeys, List<SortKey> above, boolean needsAllKeys) {
+      PhysicalPlan node, List<Column> operatorKeys, List<SortKey> above, Need need) {
     List<SortKey> order = above.isEmpty() ? node.delivered().order() : above;
     if (node.operator() instanceof Exchange(ExchangeKind kind)) {
-      if (kind instanceof ExchangeKind.Repartition repartition
+      if (need == Need.GLOBAL_ORDER) {
+        descendIntoColumnsOf(
+            node.input(),
+            new Target(node, order.stream().map(SortKey::column).toList(), order, need, 1));
+      } else if (kind instanceof ExchangeKind.Repartition repartition
           && repartition.scheme().routing() instanceof Routing.Hash) {
         List<Column> keys = repartition.keys().stream().flatMap(Expr::columns).toList();
-        if (!needsAllKeys || keys.size() == repartition.keys().size()) {
-          descend(node.input(), new Target(node, keys, order, needsAllKeys, 1));
+        if (need == Need.CLUSTERING || keys.size() == repartition.keys().size()) {
+          descend(node.input(), new Target(node, keys, order, need, 1));
         }
       } else if (kind instanceof ExchangeKind.Gather) {
-        descendIntoColumnsOf(node.input(), new Target(node, operatorKeys, order, false, 1));
+        descendIntoColumnsOf(node.input(), new Target(node, operatorKeys, order, need, 1));
       }
     } else if (node.operator() instanceof UnionAll) {
-      node.inputs().forEach(input -> findExchanges(input, operatorKeys, List.of(), needsAllKeys));
+      node.inputs().forEach(input -> findExchanges(input, operatorKeys, List.of(), need));
     } else if (node.operator() instanceof Sort || ByteMetering.shrinks(node.operator())) {
-      findExchanges(node.input(), operatorKeys, order, needsAllKeys);
+      findExchanges(node.input(), operatorKeys, order, need);
     }
   }
 
@@ -197,7 +211,8 @@ public final class LayoutCandidates {
       List<Column> sources = union.sources().get(i);
       // The parts of a lagging layout are one table, which is proposed once.
       boolean isOneTable = sources.equals(union.columns()) && readsSecondLayout(node.input());
-      if (i == 0 || !isOneTable) {
+      // The range layouts of different tables would not have the same bounds.
+      if (isOneTable ? i == 0 : target.need() != Need.GLOBAL_ORDER) {
         double share = isOneTable ? 1 : input.estimate().bytes() / Math.max(1, bytes);
         descend(input, target, column -> sourceOf(column, union.columns(), sources), share);
       }
@@ -234,7 +249,10 @@ public final class LayoutCandidates {
     List<Integer> keys = target.keys().stream().map(field).distinct().toList();
     boolean isMissingRows =
         scan.part() instanceof TablePart.Remainder || scan.part() instanceof TablePart.OmittedKeys;
-    if (isMissingRows || !spreadsEvenly(table, keys, rows, target) || isStoredBy(table, keys)) {
+    boolean byRange = target.need() == Need.GLOBAL_ORDER;
+    if (isMissingRows
+        || !spreadsEvenly(table, keys, rows, target)
+        || (!byRange && isStoredBy(table, keys))) {
       return;
     }
     // An order by the keys costs nothing to keep, and lets aggregates stream and joins merge.
@@ -245,7 +263,8 @@ public final class LayoutCandidates {
                 .map(key -> new SortField(field.apply(key.column()), key.direction()))
                 .toList();
     LayoutProposal proposal =
-        new LayoutProposal(table.name(), scan.fields().stream().sorted().toList(), keys, order);
+        new LayoutProposal(
+            table.name(), scan.fields().stream().sorted().toList(), keys, order, byRange);
     found.add(new LayoutCandidate(target.exchange(), proposal, target.share()));
   }
 

@@ -12,27 +12,64 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableStatistics;
 import io.stowage.model.type.Value;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.Collectors;
 
 /**
- * A hash-partitioned second layout that does not exist yet. All positions are the table's.
+ * A second layout that does not exist yet. All positions are the table's.
  *
  * @param fields the fields to store, ascending; they include the keys and the order
+ * @param byRange whether it is partitioned into ranges of its order, for an ORDER BY, and not by a
+ *     hash. The keys are then the fields of the order.
  */
 public record LayoutProposal(
-    String table, List<Integer> fields, List<Integer> keys, List<SortField> order) {
+    String table,
+    List<Integer> fields,
+    List<Integer> keys,
+    List<SortField> order,
+    boolean byRange) {
   public LayoutProposal {
     fields = List.copyOf(fields);
     keys = List.copyOf(keys);
     order = List.copyOf(order);
   }
 
+  /** A hash-partitioned layout. */
+  public LayoutProposal(
+      String table, List<Integer> fields, List<Integer> keys, List<SortField> order) {
+    this(table, fields, keys, order, false);
+  }
+
+  /** The proposal that an existing layout would have been built from, if it is partitioned. */
+  public static Optional<LayoutProposal> describing(String table, SecondLayout existing) {
+    Layout layout = existing.layoutInTable();
+    return layout.partitioning() instanceof TablePartitioning.Partitioned stored
+        ? Optional.of(
+            new LayoutProposal(
+                table,
+                existing.fields(),
+                stored.keys(),
+                layout.order(),
+                stored.scheme().routing() instanceof Routing.Range))
+        : Optional.empty();
+  }
+
+  /**
+   * Whether this layout makes another unnecessary. A hash of some keys keeps equal values of all of
+   * them together, but ranges must have exactly the order that is wanted.
+   */
+  public boolean serves(LayoutProposal wanted) {
+    return table.equals(wanted.table)
+        && byRange == wanted.byRange
+        && fields.containsAll(wanted.fields)
+        && (byRange ? order.equals(wanted.order) : wanted.keys.containsAll(keys));
+  }
+
   /** Whether an existing layout has these keys and at least these fields, in whatever order. */
   public boolean isServedBy(SecondLayout layout) {
-    return layout.fields().containsAll(fields)
-        && layout.layoutInTable().partitioning() instanceof TablePartitioning.Partitioned stored
-        && stored.keys().equals(keys)
-        && stored.scheme().routing() instanceof Routing.Hash;
+    return describing(table, layout)
+        .filter(stored -> stored.keys.equals(keys) && stored.serves(this))
+        .isPresent();
   }
 
   /** What follows {@code ALTER TABLE t ADD LAYOUT name} in the statement that builds it. */
@@ -42,16 +79,23 @@ public record LayoutProposal(
 
   /** Its partitioning and order in SQL. */
   public String layoutClauses(Table of) {
-    String partitioning = "PARTITIONED BY HASH (%s)".formatted(names(keys, of));
-    return order.isEmpty()
-        ? partitioning
-        : order.stream()
+    String sortKeys =
+        order.stream()
             .map(key -> name(key.field(), of) + key.direction().suffix())
-            .collect(Collectors.joining(", ", partitioning + " SORTED BY (", ")"));
+            .collect(Collectors.joining(", "));
+    String partitioning =
+        byRange ? "RANGE (%s)".formatted(sortKeys) : "HASH (%s)".formatted(names(keys, of));
+    return "PARTITIONED BY "
+        + partitioning
+        + (order.isEmpty() ? "" : " SORTED BY (%s)".formatted(sortKeys));
   }
 
   /** The layout as it would be just after it was built, to plan what it would save. */
   public SecondLayout asIfBuilt(Table of, ClusterShape cluster, String name) {
+    if (byRange) {
+      throw new IllegalStateException(
+          "the bounds of a range layout are not known before it is built");
+    }
     TableStatistics all = of.statistics();
     Scheme slices =
         cluster.slicesFor(keys.stream().map(key -> of.fields().get(key).type()).toList());

@@ -22,6 +22,8 @@ public abstract sealed class AggregateAccumulator
               : new IntegerSumAccumulator(type);
       case MIN, BOOL_AND -> extremum(type, false);
       case MAX, BOOL_OR -> extremum(type, true);
+      case BIT_AND -> BitwiseAccumulator.and(type);
+      case BIT_OR -> BitwiseAccumulator.or(type);
       case VAR_POP -> new VarianceAccumulator(0);
       case VAR_SAMP -> new VarianceAccumulator(1);
     };

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * empty group are zero.
  */
 abstract sealed class FixedWidthAccumulator extends AggregateAccumulator
-    permits CountAccumulator,
+    permits BitwiseAccumulator,
+        CountAccumulator,
         IntegerSumAccumulator,
         MinMaxAccumulator,
         WideDecimalMinMaxAccumulator {

@@ -78,8 +78,13 @@ record RandomAggregateCase(Aggregate aggregate, List<Column> columns, List<List<
           case BOOLEAN -> List.of(AggregateFunction.BOOL_AND, AggregateFunction.BOOL_OR);
           case DOUBLE ->
               List.of(AggregateFunction.SUM, AggregateFunction.VAR_POP, AggregateFunction.VAR_SAMP);
-          case SMALLINT, INTEGER, BIGINT, DECIMAL ->
-              List.of(AggregateFunction.SUM, AggregateFunction.SUM);
+          case SMALLINT, INTEGER, BIGINT ->
+              List.of(
+                  AggregateFunction.SUM,
+                  AggregateFunction.SUM,
+                  AggregateFunction.BIT_AND,
+                  AggregateFunction.BIT_OR);
+          case DECIMAL -> List.of(AggregateFunction.SUM, AggregateFunction.SUM);
           case TEXT, DATE, TIMESTAMP, BYTES -> List.of();
         });
     AggregateFunction function = samples.pick(functions);

@@ -12,6 +12,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongBinaryOperator;
 import java.util.stream.Stream;
 
 /** Aggregates by the definitions, in BigDecimal. */
@@ -61,9 +62,20 @@ final class ReferenceAggregation {
       case MIN, BOOL_AND -> values.stream().min(order).orElse(Value.NULL);
       case MAX, BOOL_OR -> values.stream().max(order).orElse(Value.NULL);
       case SUM -> values.isEmpty() ? Value.NULL : sum(call.output().type(), values);
+      case BIT_AND -> bitwise(values, (a, b) -> a & b);
+      case BIT_OR -> bitwise(values, (a, b) -> a | b);
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
     };
+  }
+
+  private static Value bitwise(List<Value> values, LongBinaryOperator operator) {
+    return values.stream()
+        .reduce(
+            (a, b) ->
+                new Value.Whole(
+                    operator.applyAsLong(((Value.Whole) a).value(), ((Value.Whole) b).value())))
+        .orElse(Value.NULL);
   }
 
   private static Value sum(DataType type, List<Value> values) {

@@ -11,6 +11,7 @@ import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -47,13 +48,13 @@ record RandomWindowCalls(Random random, List<Column> columns, List<SortKey> orde
 
   private AggregateCall aggregate(int id, Column argument) {
     DataType type = argument.type();
-    AggregateFunction function =
-        TestRowSet.pick(
-            random,
-            List.of(
-                AggregateFunction.COUNT,
-                AggregateFunction.MIN,
-                type.equals(DataType.TEXT) ? AggregateFunction.MAX : AggregateFunction.SUM));
+    List<AggregateFunction> functions =
+        new ArrayList<>(List.of(AggregateFunction.COUNT, AggregateFunction.MIN));
+    functions.add(type.equals(DataType.TEXT) ? AggregateFunction.MAX : AggregateFunction.SUM);
+    if (type.isInteger()) {
+      functions.addAll(List.of(AggregateFunction.BIT_AND, AggregateFunction.BIT_OR));
+    }
+    AggregateFunction function = TestRowSet.pick(random, functions);
     if (function == AggregateFunction.COUNT) {
       type = DataType.BIGINT;
     } else if (function == AggregateFunction.SUM && !type.equals(DataType.DOUBLE)) {

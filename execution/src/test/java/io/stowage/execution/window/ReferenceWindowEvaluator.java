@@ -114,6 +114,10 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
       case MIN, BOOL_AND -> values.stream().min(Value::compare).orElse(Value.NULL);
       case MAX, BOOL_OR -> values.stream().max(Value::compare).orElse(Value.NULL);
       case SUM -> values.isEmpty() ? Value.NULL : sum(values, call.output().type());
+      case BIT_AND ->
+          values.stream().reduce((a, b) -> new Value.Whole(whole(a) & whole(b))).orElse(Value.NULL);
+      case BIT_OR ->
+          values.stream().reduce((a, b) -> new Value.Whole(whole(a) | whole(b))).orElse(Value.NULL);
       case VAR_POP, VAR_SAMP -> throw new IllegalArgumentException("no reference for " + call);
     };
   }
@@ -131,6 +135,10 @@ record ReferenceWindowEvaluator(TestRowSet partition, List<SortKey> order) {
     return type.equals(DataType.DOUBLE)
         ? new Value.Real(nonFinite + total.doubleValue())
         : new Value.Exact(total.setScale(type.scale()));
+  }
+
+  private static long whole(Value integer) {
+    return ((Value.Whole) integer).value();
   }
 
   private static BigDecimal exact(Value number) {

@@ -19,7 +19,7 @@ public record AggregateCall(
   /** The type of the one column in which a partial aggregate ships this call's state. */
   public DataType stateType() {
     return switch (function) {
-      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> output.type();
+      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> output.type();
       case SUM -> output.type().equals(DataType.DOUBLE) ? DataType.BYTES : output.type();
       case VAR_POP, VAR_SAMP -> DataType.BYTES;
     };

@@ -13,8 +13,20 @@ public enum AggregateFunction {
   MAX,
   BOOL_AND,
   BOOL_OR,
+  /** Of integers. The result has the argument's type. */
+  BIT_AND,
+  /** Of integers. The result has the argument's type. */
+  BIT_OR,
   /** Of DOUBLEs. */
   VAR_POP,
   /** Of DOUBLEs. */
-  VAR_SAMP
+  VAR_SAMP;
+
+  /** Whether the result stays the same if some of the input rows are repeated. */
+  public boolean ignoresDuplicates() {
+    return switch (this) {
+      case MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
+      case COUNT, SUM, VAR_POP, VAR_SAMP -> false;
+    };
+  }
 }

@@ -3,7 +3,6 @@ package io.stowage.sql.planbuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.AggregateCall;
-import io.stowage.model.expr.AggregateFunction;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Expr;
@@ -20,13 +19,11 @@ import io.stowage.sql.typing.ConditionalFunctions;
 import io.stowage.sql.typing.LiteralTyping;
 import java.util.ArrayList;
 import java.util.BitSet;
-import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -34,13 +31,6 @@ import java.util.stream.Stream;
 
 /** Builds one GROUP BY: its grouping sets, and its aggregates with FILTER and DISTINCT. */
 public final class GroupByPlanner {
-  private static final Set<AggregateFunction> IGNORE_REPEATS =
-      EnumSet.of(
-          AggregateFunction.MIN,
-          AggregateFunction.MAX,
-          AggregateFunction.BOOL_AND,
-          AggregateFunction.BOOL_OR);
-
   /**
    * Grouping by all the keys first is worth it from this many sets on. At worst, when no two rows
    * share a group, it costs as much as one more set.
@@ -101,7 +91,7 @@ public final class GroupByPlanner {
   public Accumulator accumulator(boolean isDistinct, Optional<Expr> filter) {
     return (function, argument, type) -> {
       Column output = input.ids().fresh(function.name().toLowerCase(Locale.ROOT), type);
-      if (isDistinct && !IGNORE_REPEATS.contains(function)) {
+      if (isDistinct && !function.ignoresDuplicates()) {
         Optional<Expr> passing =
             argument.map(
                 value -> filter.map(f -> ConditionalFunctions.when(f, value)).orElse(value));

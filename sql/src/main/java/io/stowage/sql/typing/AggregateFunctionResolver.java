@@ -19,7 +19,7 @@ public final class AggregateFunctionResolver {
   private static final Set<String> NAMES =
       SqlToken.words(
           "count sum avg min max bool_and every bool_or any_value variance var_samp var_pop stddev"
-              + " stddev_samp stddev_pop");
+              + " stddev_samp stddev_pop bit_and bit_or");
 
   private static final Set<String> ORDERED =
       SqlToken.words("percentile_cont percentile_disc median mode");
@@ -97,6 +97,8 @@ public final class AggregateFunctionResolver {
           case "max" -> into.max(a.get(0).value());
           case "bool_and", "every" -> into.min(TypeCoercion.condition(a.get(0)));
           case "bool_or" -> into.max(TypeCoercion.condition(a.get(0)));
+          case "bit_and" -> bitwise(AggregateFunction.BIT_AND, a.integer(0), into);
+          case "bit_or" -> bitwise(AggregateFunction.BIT_OR, a.integer(0), into);
           default -> varianceOrStddev(a, into);
         });
   }
@@ -114,6 +116,10 @@ public final class AggregateFunctionResolver {
         DecimalTypeRules.quotient(DecimalTypeRules.typeOf(number), counted),
         TypeCoercion.to(sum, DecimalTypeRules.typeOf(sum)),
         TypeCoercion.to(count, counted));
+  }
+
+  private static Expr bitwise(AggregateFunction function, Expr integer, Accumulator into) {
+    return into.add(function, Optional.of(integer), integer.type());
   }
 
   private static Expr varianceOrStddev(FunctionArguments a, Accumulator into) {

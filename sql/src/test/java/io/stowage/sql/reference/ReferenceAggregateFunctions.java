@@ -5,6 +5,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.function.LongBinaryOperator;
 
 /** Aggregate functions over a list of rows. */
 final class ReferenceAggregateFunctions {
@@ -22,9 +23,20 @@ final class ReferenceAggregateFunctions {
       case SUM -> values.isEmpty() ? Value.NULL : sum(values, call.output().type());
       case MIN, BOOL_AND -> values.stream().min(Value::compare).orElse(Value.NULL);
       case MAX, BOOL_OR -> values.stream().max(Value::compare).orElse(Value.NULL);
+      case BIT_AND -> bitwise(values, (a, b) -> a & b);
+      case BIT_OR -> bitwise(values, (a, b) -> a | b);
       case VAR_POP -> variance(values, values.size());
       case VAR_SAMP -> variance(values, values.size() - 1);
     };
+  }
+
+  private static Value bitwise(List<Value> values, LongBinaryOperator operator) {
+    return values.stream()
+        .reduce(
+            (a, b) ->
+                new Value.Whole(
+                    operator.applyAsLong(((Value.Whole) a).value(), ((Value.Whole) b).value())))
+        .orElse(Value.NULL);
   }
 
   private static Value sum(List<Value> values, DataType type) {

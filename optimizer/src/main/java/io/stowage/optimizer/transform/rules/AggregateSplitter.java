@@ -41,7 +41,7 @@ final class AggregateSplitter {
    */
   static boolean canSplit(AggregateCall call) {
     return switch (call.function()) {
-      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR -> true;
+      case COUNT, MIN, MAX, BOOL_AND, BOOL_OR, BIT_AND, BIT_OR -> true;
       case VAR_POP, VAR_SAMP -> false;
       case SUM -> {
         DataType type = call.argument().orElseThrow().type();
@@ -49,14 +49,6 @@ final class AggregateSplitter {
             && InfallibleExpressions.wholeDigits(type) + type.scale() + SPARE_DIGITS
                 <= DataType.MAX_PRECISION;
       }
-    };
-  }
-
-  /** Whether a call's result stays the same if some of its input rows are repeated. */
-  static boolean ignoresDuplicates(AggregateCall call) {
-    return switch (call.function()) {
-      case MIN, MAX, BOOL_AND, BOOL_OR -> true;
-      case COUNT, SUM, VAR_POP, VAR_SAMP -> false;
     };
   }
 

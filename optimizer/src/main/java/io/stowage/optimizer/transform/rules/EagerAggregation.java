@@ -67,7 +67,7 @@ final class EagerAggregation {
    */
   boolean isValid() {
     return aggregate.calls().stream()
-            .allMatch(call -> isSplit(call) || AggregateSplitter.ignoresDuplicates(call))
+            .allMatch(call -> isSplit(call) || call.function().ignoresDuplicates())
         && !keys().isEmpty()
         && keys().stream().noneMatch(key -> key.type().equals(DataType.DOUBLE));
   }

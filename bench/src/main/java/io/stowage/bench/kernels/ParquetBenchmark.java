@@ -6,7 +6,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.read.DataFileReader;
 import io.stowage.storage.read.PreparedScan;
-import io.stowage.storage.store.StoreFileWriter;
+import io.stowage.storage.store.LocalFileWriter;
 import io.stowage.storage.write.ParquetWriter;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -82,7 +82,7 @@ public class ParquetBenchmark {
   /** The same file but for the summaries, so the difference is what they cost. */
   @Benchmark
   public void writeWithoutSummaries() {
-    try (StoreFileWriter target = parcels.store.create(new FileId(2, 0, 0))) {
+    try (LocalFileWriter target = parcels.store.create(new FileId(2, 0, 0))) {
       ParquetWriter writer = ParquetWriter.plain(parcels.shape.fields(), target::write);
       parcels.batches.forEach(writer::write);
       writer.finish();

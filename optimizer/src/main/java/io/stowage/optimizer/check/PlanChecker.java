@@ -22,13 +22,13 @@ import java.util.Set;
 public final class PlanChecker {
   private final JobPlan plan;
   private final Map<String, Table> scanned = new LinkedHashMap<>();
-  private final SecondLayoutChecks secondLayouts;
+  private final SecondLayoutCoverageChecks secondLayouts;
 
   private PlanChecker(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     plan.materialized().values().forEach(materialized -> findTables(materialized, tables));
     findTables(plan.root(), tables);
-    secondLayouts = new SecondLayoutChecks(plan, scanned);
+    secondLayouts = new SecondLayoutCoverageChecks(plan, scanned);
   }
 
   /**

@@ -48,13 +48,13 @@ final class PlanVerificationPass {
 
   private final LeafOperatorChecks leaves;
   private final MaterializedOutputChecks materialized;
-  private final SecondLayoutChecks secondLayouts;
+  private final SecondLayoutCoverageChecks secondLayouts;
 
   private PlanVerificationPass(
       JobPlan plan,
       Map<String, Table> tables,
       Set<String> trusted,
-      SecondLayoutChecks secondLayouts,
+      SecondLayoutCoverageChecks secondLayouts,
       MaterializedOutputChecks.SummaryLimits limits) {
     this.secondLayouts = secondLayouts;
     this.leaves = new LeafOperatorChecks(new FactVariableRegistry(), tables, trusted);
@@ -70,7 +70,7 @@ final class PlanVerificationPass {
       JobPlan plan,
       Map<String, Table> tables,
       Set<String> trusted,
-      SecondLayoutChecks secondLayouts) {
+      SecondLayoutCoverageChecks secondLayouts) {
     for (MaterializedOutputChecks.SummaryLimits limits : DETAILS) {
       try {
         new PlanVerificationPass(plan, tables, trusted, secondLayouts, limits).walk(plan);
@@ -134,8 +134,8 @@ final class PlanVerificationPass {
       case UnionAll union -> ExchangeAndUnionChecks.union(union, inputs, claim);
       case Exchange(ExchangeKind movement) ->
           ExchangeAndUnionChecks.exchange(movement, only(inputs), claim.order());
-      case ResultSink result -> ResultAndWriteChecks.result(result, only(inputs));
-      case TableWrite write -> ResultAndWriteChecks.write(write, only(inputs));
+      case ResultSink result -> SinkOperatorChecks.result(result, only(inputs));
+      case TableWrite write -> SinkOperatorChecks.write(write, only(inputs));
     };
   }
 

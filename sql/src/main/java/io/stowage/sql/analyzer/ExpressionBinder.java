@@ -5,8 +5,8 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.table.Field;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import io.stowage.sql.syntax.ExpressionSyntax;
 import io.stowage.sql.typing.BoundExpression;
 import io.stowage.sql.typing.LiteralTyping;
@@ -90,7 +90,7 @@ record ExpressionBinder(StatementBindingContext context, NameScope scope) {
     };
   }
 
-  private static BoundExpression cast(BoundExpression value, Optional<SqlTypeName> type) {
+  private static BoundExpression cast(BoundExpression value, Optional<ParsedTypeName> type) {
     return type.map(name -> BoundExpression.of(TypeCoercion.explicit(value, name)))
         .orElseGet(() -> ScalarFunctionResolver.call("interval", value));
   }

@@ -2,8 +2,8 @@ package io.stowage.sql.parser;
 
 import io.stowage.model.expr.WindowFrame;
 import io.stowage.model.type.SortDirection;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import io.stowage.sql.lexer.TokenCursor;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.ArrayContext;
 import io.stowage.sql.parser.grammar.QueryGrammarParser.BetweenContext;
@@ -231,7 +231,7 @@ record ExpressionAstBuilder(
                   new ExpressionSyntax.Cast(
                       tokens.at(cast.operator), of(cast.operand()), type(cast.type()));
               case CollatedContext collated -> {
-                SqlTypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
+                ParsedTypeName.skipCollation(tokens.cursor(collated.qualifiedName()));
                 yield of(collated.operand());
               }
               case SubscriptContext subscript ->
@@ -387,10 +387,10 @@ record ExpressionAstBuilder(
         + unit.value();
   }
 
-  private Optional<SqlTypeName> type(TypeContext written) {
+  private Optional<ParsedTypeName> type(TypeContext written) {
     TokenCursor cursor = tokens.cursor(written);
-    Optional<SqlTypeName> type =
-        cursor.accept("interval") ? Optional.empty() : Optional.of(SqlTypeName.parse(cursor));
+    Optional<ParsedTypeName> type =
+        cursor.accept("interval") ? Optional.empty() : Optional.of(ParsedTypeName.parse(cursor));
     cursor.expectEnd();
     return type;
   }

@@ -36,7 +36,7 @@ public final class PlanNormalizer {
   public static LogicalQuery normalize(LogicalQuery query) {
     List<UnaryOperator<DraftPlan>> rules = rules(new UnusedColumnIds(query));
     LogicalQuery normal =
-        new SharedSubplanRewriter(query, draft -> applyAll(rules, draft)).rewrite();
+        new SharedSubplanPushdown(query, draft -> applyAll(rules, draft)).rewrite();
     // A reader may have gone with an empty input. Each further round has fewer shared subplans.
     return new DraftPlanBuilder(normal).inlines() ? normalize(normal) : normal;
   }

@@ -3,8 +3,8 @@ package io.stowage.sql.statement;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
 import io.stowage.model.type.Value;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.Set;
 import java.util.function.Supplier;
@@ -20,7 +20,7 @@ final class ColumnDefinitionParser {
   static Field parse(TokenCursor tokens, Supplier<SqlToken> newName) {
     skipOrRefuseConstraint(tokens);
     String name = newName.get().value();
-    SqlTypeName type = SqlTypeName.parse(tokens);
+    ParsedTypeName type = ParsedTypeName.parse(tokens);
     boolean required = false;
     Value fallback = Value.NULL;
     while (true) {
@@ -30,7 +30,7 @@ final class ColumnDefinitionParser {
       } else if (tokens.accept("default")) {
         fallback = fallback(tokens).as(type.type());
       } else if (tokens.accept("collate")) {
-        SqlTypeName.skipCollation(tokens);
+        ParsedTypeName.skipCollation(tokens);
       } else if (!tokens.accept("null")) {
         return new Field(
             name, type.type(), new FieldConstraints(required, type.length(), fallback));

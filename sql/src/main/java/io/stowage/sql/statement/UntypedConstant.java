@@ -3,8 +3,8 @@ package io.stowage.sql.statement;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import io.stowage.sql.lexer.TokenCursor;
 import java.util.Optional;
 
@@ -23,12 +23,12 @@ public record UntypedConstant(SqlToken token, Optional<String> text) {
       text = tokens.take().value();
     } else {
       if (first.isName()) {
-        SqlTypeName.parse(tokens);
+        ParsedTypeName.parse(tokens);
       }
       text = tokens.take(SqlToken.Kind.STRING, "a constant").value();
     }
     if (tokens.accept("::")) {
-      SqlTypeName.parse(tokens);
+      ParsedTypeName.parse(tokens);
     }
     return new UntypedConstant(first, Optional.of(text));
   }

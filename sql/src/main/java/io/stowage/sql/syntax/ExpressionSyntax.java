@@ -1,7 +1,7 @@
 package io.stowage.sql.syntax;
 
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import java.util.List;
 import java.util.Optional;
 
@@ -53,7 +53,7 @@ public sealed interface ExpressionSyntax {
   }
 
   /** A cast. Without a type it is one to INTERVAL, which no column can have. */
-  record Cast(SqlToken token, ExpressionSyntax operand, Optional<SqlTypeName> type)
+  record Cast(SqlToken token, ExpressionSyntax operand, Optional<ParsedTypeName> type)
       implements ExpressionSyntax {}
 
   /** CASE. With a subject, each {@code when} is a value to compare it with. */

@@ -9,8 +9,8 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
-import io.stowage.sql.lexer.SqlTypeName;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -37,7 +37,8 @@ final class DateTimeFieldFunctions {
 
   static void define(FunctionRegistry table) {
     table.term("interval", 1, 1, a -> IntervalArithmetic.require(a.get(0)));
-    table.expr("date", 1, 1, a -> TypeCoercion.explicit(a.get(0), SqlTypeName.of(DataType.DATE)));
+    table.expr(
+        "date", 1, 1, a -> TypeCoercion.explicit(a.get(0), ParsedTypeName.of(DataType.DATE)));
     table.expr("extract", 2, 2, DateTimeFieldFunctions::extract);
     table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
     table.expr("date_trunc", 2, 2, DateTimeFieldFunctions::truncate);

@@ -9,7 +9,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.DataType.Kind;
-import io.stowage.sql.lexer.SqlTypeName;
+import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.rewrite.scalar.ExpressionSimplifier;
 import java.util.List;
 import java.util.Optional;
@@ -21,7 +21,7 @@ import java.util.Optional;
 public final class TypeCoercion {
   private TypeCoercion() {}
 
-  public static Expr explicit(BoundExpression term, SqlTypeName name) {
+  public static Expr explicit(BoundExpression term, ParsedTypeName name) {
     DataType type = name.bare() ? fittingDecimal(term) : name.type();
     if (term instanceof BoundExpression.Typed(Expr expr) && !isCastable(expr.type(), type)) {
       throw new StowageException(
@@ -137,7 +137,7 @@ public final class TypeCoercion {
   }
 
   private static DataType fittingDecimal(BoundExpression term) {
-    Expr expr = typedLike(term, SqlTypeName.BARE_DECIMAL);
+    Expr expr = typedLike(term, ParsedTypeName.BARE_DECIMAL);
     boolean exact = expr.type().isInteger() || expr.type().kind() == Kind.DECIMAL;
     return exact ? DecimalTypeRules.typeOf(expr) : DataType.decimal(DataType.MAX_PRECISION, 15);
   }

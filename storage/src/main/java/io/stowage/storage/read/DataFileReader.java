@@ -4,7 +4,7 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.table.DataFile;
 import io.stowage.storage.store.DamagedFileException;
 import io.stowage.storage.store.FileStore;
-import io.stowage.storage.store.StoreFileReader;
+import io.stowage.storage.store.LocalFileReader;
 
 /** Opens scans of the files in one store. Safe for many threads, which share its cache. */
 public final class DataFileReader {
@@ -29,7 +29,7 @@ public final class DataFileReader {
    * sign that the file is not as it was written.
    */
   public DataFileScanner open(PreparedScan spec, DataFile file, TaskInput.Portion portion) {
-    StoreFileReader opened = store.open(file);
+    LocalFileReader opened = store.open(file);
     try {
       return new DataFileScanner(spec, opened, indexes, portion);
     } catch (RuntimeException e) {

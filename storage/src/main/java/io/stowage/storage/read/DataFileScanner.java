@@ -10,7 +10,7 @@ import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.RowGroupDescriptor;
 import io.stowage.storage.format.RowGroupDirectory;
-import io.stowage.storage.store.StoreFileReader;
+import io.stowage.storage.store.LocalFileReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -28,7 +28,7 @@ public final class DataFileScanner implements AutoCloseable {
   private static final int READ_AHEAD_BYTES = 1 << 15;
 
   private final PreparedScan spec;
-  private final StoreFileReader file;
+  private final LocalFileReader file;
   private final List<DataType> types;
   private final List<ColumnStorageType> storageTypes;
   private final Iterator<RowGroupDescriptor> groups;
@@ -44,7 +44,7 @@ public final class DataFileScanner implements AutoCloseable {
   private long scannedRows;
 
   DataFileScanner(
-      PreparedScan spec, StoreFileReader file, FileIndexCache indexes, TaskInput.Portion portion) {
+      PreparedScan spec, LocalFileReader file, FileIndexCache indexes, TaskInput.Portion portion) {
     this.spec = spec;
     this.file = file;
     this.metadata = new FileReadBuffer(file, 0);

@@ -7,7 +7,7 @@ import io.stowage.storage.encoding.LittleEndianBytes;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.RowGroupDescriptor;
-import io.stowage.storage.store.StoreFileReader;
+import io.stowage.storage.store.LocalFileReader;
 import java.util.LinkedHashMap;
 import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +32,7 @@ final class FileIndexCache {
     this.capacity = capacity;
   }
 
-  DataFileIndex indexOf(StoreFileReader file, FileReadBuffer buffer) {
+  DataFileIndex indexOf(LocalFileReader file, FileReadBuffer buffer) {
     Key key = new Key(file.file().id(), file.file().checksum());
     DataFileIndex index = cached(key);
     if (index == null) {
@@ -70,7 +70,7 @@ final class FileIndexCache {
     return bound instanceof Value.Text(String text) ? STRING_BYTES + text.length() : 0;
   }
 
-  private static DataFileIndex load(StoreFileReader file, FileReadBuffer buffer) {
+  private static DataFileIndex load(LocalFileReader file, FileReadBuffer buffer) {
     long size = file.file().size();
     int guess = (int) Math.min(size, TAIL_BYTES);
     buffer.fetch(size - guess, guess, size);
@@ -94,7 +94,7 @@ final class FileIndexCache {
    * Finds the start of the footer or index whose trailer ends at {@code end}. The stored length has
    * not passed a checksum yet, so it is validated.
    */
-  private static long startOfPart(StoreFileReader file, FileReadBuffer buffer, long end) {
+  private static long startOfPart(LocalFileReader file, FileReadBuffer buffer, long end) {
     long seal = end - DataFileIndex.TRAILER_BYTES;
     int length = seal < 0 ? -1 : buffer.fetch(seal, Integer.BYTES, end).takeInt();
     if (length < 0 || length > Math.min(seal, DataFileIndex.MAX_PART_BYTES)) {

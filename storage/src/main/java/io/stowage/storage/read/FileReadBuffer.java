@@ -2,18 +2,18 @@ package io.stowage.storage.read;
 
 import io.stowage.storage.encoding.ByteSource;
 import io.stowage.storage.format.ChecksummedRange;
-import io.stowage.storage.store.StoreFileReader;
+import io.stowage.storage.store.LocalFileReader;
 import java.nio.ByteBuffer;
 
 /** Buffers one range of a file, and reads another range when asked for bytes outside it. */
 final class FileReadBuffer {
-  private final StoreFileReader file;
+  private final LocalFileReader file;
   private final int readAhead;
   private byte[] bytes = new byte[0];
   private long start;
   private int length;
 
-  FileReadBuffer(StoreFileReader file, int readAhead) {
+  FileReadBuffer(LocalFileReader file, int readAhead) {
     this.file = file;
     this.readAhead = readAhead;
   }

@@ -80,14 +80,14 @@ public final class FileStore {
     return new FileStore(absolute);
   }
 
-  public StoreFileWriter create(FileId id) {
+  public LocalFileWriter create(FileId id) {
     UnsyncedFile draft =
         new UnsyncedFile(
             id, folder.resolve(id + "." + draftNumbers.incrementAndGet() + UnsyncedFile.SUFFIX));
     try {
       FileChannel channel =
           FileChannel.open(draft.path(), StandardOpenOption.CREATE_NEW, StandardOpenOption.WRITE);
-      return new StoreFileWriter(draft, channel, this::add);
+      return new LocalFileWriter(draft, channel, this::add);
     } catch (IOException e) {
       throw DiskErrors.of("create file " + id, e);
     }
@@ -149,8 +149,8 @@ public final class FileStore {
   /**
    * Opens a file for reading; a {@link DamagedFileException} if it is absent or of another size.
    */
-  public StoreFileReader open(DataFile file) {
-    StoreFileReader opened = new StoreFileReader(file, channelOf(file.id()));
+  public LocalFileReader open(DataFile file) {
+    LocalFileReader opened = new LocalFileReader(file, channelOf(file.id()));
     try {
       opened.checkSize();
       return opened;

@@ -8,11 +8,11 @@ import java.util.zip.CRC32C;
  * the whole file's checksum is right.
  */
 public final class ReplicaFileReader implements AutoCloseable {
-  private final StoreFileReader source;
+  private final LocalFileReader source;
   private final CRC32C checksum = new CRC32C();
   private long position;
 
-  ReplicaFileReader(StoreFileReader source) {
+  ReplicaFileReader(LocalFileReader source) {
     this.source = source;
   }
 

@@ -11,9 +11,9 @@ import java.nio.ByteBuffer;
  */
 public final class ReplicaFileWriter implements AutoCloseable {
   private final DataFile expected;
-  private final StoreFileWriter target;
+  private final LocalFileWriter target;
 
-  ReplicaFileWriter(DataFile expected, StoreFileWriter target) {
+  ReplicaFileWriter(DataFile expected, LocalFileWriter target) {
     this.expected = expected;
     this.target = target;
   }

@@ -8,7 +8,7 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.store.StoreFileWriter;
+import io.stowage.storage.store.LocalFileWriter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -19,7 +19,7 @@ import java.util.stream.IntStream;
 final class SortedRunWriter implements AutoCloseable {
   private final FileId id;
   private final WriteDestination destination;
-  private final StoreFileWriter file;
+  private final LocalFileWriter file;
   private final ParquetWriter writer;
   private final int[] sortFields;
   private final SortOrderVerifier order;
@@ -29,7 +29,7 @@ final class SortedRunWriter implements AutoCloseable {
       FileId id,
       WriteDestination destination,
       List<SortField> order,
-      StoreFileWriter file,
+      LocalFileWriter file,
       ParquetWriter writer) {
     this.id = id;
     this.destination = destination;

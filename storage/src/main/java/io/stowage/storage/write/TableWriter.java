@@ -12,7 +12,7 @@ import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.FileLayoutStamp;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
 import io.stowage.storage.store.FileStore;
-import io.stowage.storage.store.StoreFileWriter;
+import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -218,7 +218,7 @@ public final class TableWriter implements AutoCloseable {
     requireFewPartitions();
     FileId id = new FileId(attempt, task, sequence++);
     WriteDestination destination = destinations.get(position);
-    StoreFileWriter file = store.create(id);
+    LocalFileWriter file = store.create(id);
     ParquetWriter writer =
         new ParquetWriter(
             shape.fields(),

@@ -37,7 +37,7 @@ class FileStoreTest {
     DataFile synced = write(store, ID);
     DataFile unsynced = write(store, new FileId(1, 2, 4));
     store.sync(List.of(ID));
-    try (StoreFileWriter partial = store.create(new FileId(1, 2, 5))) {
+    try (LocalFileWriter partial = store.create(new FileId(1, 2, 5))) {
       partial.write(ByteBuffer.allocate(10));
       store.verify(unsynced);
       assertThat(store.inventory())
@@ -121,8 +121,8 @@ class FileStoreTest {
     assumeTrue(Files.isWritable(full));
     UnsyncedFile draft = new UnsyncedFile(ID, Files.createFile(folder.resolve("draft")));
     List<UnsyncedFile> completed = new ArrayList<>();
-    try (StoreFileWriter file =
-        new StoreFileWriter(
+    try (LocalFileWriter file =
+        new LocalFileWriter(
             draft, FileChannel.open(full, StandardOpenOption.WRITE), completed::add)) {
       assertThatThrownBy(() -> file.write(ByteBuffer.allocate(10)))
           .hasFieldOrPropertyWithValue("state", SqlState.DISK_FULL);
@@ -135,7 +135,7 @@ class FileStoreTest {
   private static DataFile write(FileStore store, FileId id) {
     byte[] bytes = new byte[SIZE];
     new Random(id.sequence()).nextBytes(bytes);
-    try (StoreFileWriter file = store.create(id)) {
+    try (LocalFileWriter file = store.create(id)) {
       file.write(ByteBuffer.wrap(bytes));
       file.complete();
       return new DataFile(id, RoutingInterval.ALL, 0, 1, file.size(), file.checksum(), List.of());

@@ -33,7 +33,7 @@ import java.util.function.UnaryOperator;
  * Rewrites the plans of a query, readers before what they read, so that a shared subplan computes
  * only the rows and columns that some reader wants.
  */
-final class SharedSubplanRewriter {
+final class SharedSubplanPushdown {
   private static final int ROOT = Integer.MAX_VALUE;
 
   private final LogicalQuery query;
@@ -46,7 +46,7 @@ final class SharedSubplanRewriter {
   /** For each shared subplan, the position that each of those outputs had at first. */
   private final Map<Integer, List<Integer>> positions = new HashMap<>();
 
-  SharedSubplanRewriter(LogicalQuery query, UnaryOperator<DraftPlan> rules) {
+  SharedSubplanPushdown(LogicalQuery query, UnaryOperator<DraftPlan> rules) {
     this.query = query;
     this.rules = rules;
     this.drafting = new DraftPlanBuilder(query);

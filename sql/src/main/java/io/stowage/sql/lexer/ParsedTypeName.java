@@ -11,18 +11,18 @@ import java.util.Set;
  * @param bare whether it is a DECIMAL without precision, which a cast fits to its argument
  * @param length the most characters that a VARCHAR(n) holds
  */
-public record SqlTypeName(DataType type, boolean bare, OptionalInt length) {
+public record ParsedTypeName(DataType type, boolean bare, OptionalInt length) {
   /** What a DECIMAL without precision is where no value says otherwise. */
   public static final DataType BARE_DECIMAL = DataType.decimal(DataType.MAX_PRECISION, 10);
 
   private static final String KNOWN =
       "there are BOOLEAN, SMALLINT, INTEGER, BIGINT, DOUBLE, DECIMAL, TEXT, DATE and TIMESTAMP";
 
-  public static SqlTypeName of(DataType type) {
-    return new SqlTypeName(type, false, OptionalInt.empty());
+  public static ParsedTypeName of(DataType type) {
+    return new ParsedTypeName(type, false, OptionalInt.empty());
   }
 
-  public static SqlTypeName parse(TokenCursor tokens) {
+  public static ParsedTypeName parse(TokenCursor tokens) {
     tokens.accept("pg_catalog", ".");
     SqlToken name = tokens.name();
     return switch (name.value()) {
@@ -65,7 +65,7 @@ public record SqlTypeName(DataType type, boolean bare, OptionalInt length) {
     }
   }
 
-  private static SqlTypeName real(TokenCursor tokens) {
+  private static ParsedTypeName real(TokenCursor tokens) {
     if (!tokens.accept("precision") && tokens.accept("(")) {
       tokens.integer("a FLOAT's precision", 25, 53);
       tokens.expect(")");
@@ -73,9 +73,9 @@ public record SqlTypeName(DataType type, boolean bare, OptionalInt length) {
     return of(DataType.DOUBLE);
   }
 
-  private static SqlTypeName decimal(TokenCursor tokens) {
+  private static ParsedTypeName decimal(TokenCursor tokens) {
     if (!tokens.accept("(")) {
-      return new SqlTypeName(BARE_DECIMAL, true, OptionalInt.empty());
+      return new ParsedTypeName(BARE_DECIMAL, true, OptionalInt.empty());
     }
     int precision = tokens.integer("a DECIMAL's precision", 1, DataType.MAX_PRECISION);
     int scale = tokens.accept(",") ? tokens.integer("this DECIMAL's scale", 0, precision) : 0;
@@ -83,16 +83,16 @@ public record SqlTypeName(DataType type, boolean bare, OptionalInt length) {
     return of(DataType.decimal(precision, scale));
   }
 
-  private static SqlTypeName text(TokenCursor tokens, OptionalInt usualLength) {
+  private static ParsedTypeName text(TokenCursor tokens, OptionalInt usualLength) {
     if (!tokens.accept("(")) {
-      return new SqlTypeName(DataType.TEXT, false, usualLength);
+      return new ParsedTypeName(DataType.TEXT, false, usualLength);
     }
     int length = tokens.integer("a length", 1, Integer.MAX_VALUE);
     tokens.expect(")");
-    return new SqlTypeName(DataType.TEXT, false, OptionalInt.of(length));
+    return new ParsedTypeName(DataType.TEXT, false, OptionalInt.of(length));
   }
 
-  private static SqlTypeName timestamp(TokenCursor tokens) {
+  private static ParsedTypeName timestamp(TokenCursor tokens) {
     if (tokens.accept("(")) {
       if (tokens.integer("a TIMESTAMP's precision", 0, 6) < 6) {
         throw tokens

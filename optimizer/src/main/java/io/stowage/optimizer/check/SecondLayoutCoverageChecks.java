@@ -36,7 +36,7 @@ import java.util.Set;
  * union, and between a part's scan and the union rows may only be filtered, projected, sorted,
  * moved and materialized.
  */
-final class SecondLayoutChecks {
+final class SecondLayoutCoverageChecks {
   private final JobPlan plan;
   private final Map<String, Table> tables;
   private final Set<Integer> visitedOutputs = new HashSet<>();
@@ -61,7 +61,7 @@ final class SecondLayoutChecks {
   }
 
   /** Checks a plan, and throws a {@link PlanRejection} if it may lose or repeat rows. */
-  SecondLayoutChecks(JobPlan plan, Map<String, Table> tables) {
+  SecondLayoutCoverageChecks(JobPlan plan, Map<String, Table> tables) {
     this.plan = plan;
     this.tables = tables;
     visit(plan.root());

@@ -7,7 +7,7 @@ import java.util.function.Consumer;
 import java.util.zip.CRC32C;
 
 /** A file being written. Closing it before {@link #complete} leaves nothing behind. */
-public final class StoreFileWriter implements AutoCloseable {
+public final class LocalFileWriter implements AutoCloseable {
   private final UnsyncedFile draft;
   private final WritableByteChannel channel;
   private final Consumer<UnsyncedFile> store;
@@ -15,7 +15,7 @@ public final class StoreFileWriter implements AutoCloseable {
   private long size;
   private boolean completed;
 
-  StoreFileWriter(UnsyncedFile draft, WritableByteChannel channel, Consumer<UnsyncedFile> store) {
+  LocalFileWriter(UnsyncedFile draft, WritableByteChannel channel, Consumer<UnsyncedFile> store) {
     this.draft = draft;
     this.channel = channel;
     this.store = store;

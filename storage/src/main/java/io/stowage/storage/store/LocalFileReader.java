@@ -8,11 +8,11 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.channels.FileChannel;
 
 /** A stored file, open for reading at any position. Deleting the file does not disturb it. */
-public final class StoreFileReader implements AutoCloseable {
+public final class LocalFileReader implements AutoCloseable {
   private final DataFile file;
   private final FileChannel channel;
 
-  StoreFileReader(DataFile file, FileChannel channel) {
+  LocalFileReader(DataFile file, FileChannel channel) {
     this.file = file;
     this.channel = channel;
   }

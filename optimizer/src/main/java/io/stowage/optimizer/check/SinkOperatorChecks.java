@@ -21,8 +21,8 @@ import java.util.List;
  * Checks results and table writes. Later jobs rely on the layout and unique keys that a write
  * records.
  */
-final class ResultAndWriteChecks {
-  private ResultAndWriteChecks() {}
+final class SinkOperatorChecks {
+  private SinkOperatorChecks() {}
 
   static VerifiedOutput result(ResultSink result, VerifiedOutput input) {
     requireOutput(result.fields(), result.columns(), input);

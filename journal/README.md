@@ -101,6 +101,9 @@ terms. The entries also use these:
 - [The outside check](outside-check.md). People who had not written the code checked the promises with clients of their own, and reviewed every changed fault test.
 - [The test command's time](test-time.md). Modules and test classes run in parallel JVMs, one for every 4 cores and 12 GB.
 
+### Maintenance
+- [Readability](readability.md). Comments were rewritten and classes renamed in the field's own terms, and an engineer who had not seen the code then tried the documents.
+
 ### Benchmarks
 - [The freight workload](freight-workload.md). Every system generates the same tables from SQL, and runs 40 job templates that reuse all, some or none of their layouts.
 - [Spark and DuckDB](peers.md). The other systems are tuned, and take turns with Stowage on the same cores and the same jobs.

@@ -210,7 +210,9 @@ public final class AdaptivePlanRunner {
     } else {
       dispatcher.recomputeLostOutputs(List.of(last.id()));
       List<TaskOutput> outputs =
-          last.taskOutputs().stream().filter(piece -> piece.measure().rows() > 0).toList();
+          last.taskOutputs().stream()
+              .filter(taskOutput -> taskOutput.measure().rows() > 0)
+              .toList();
       output = new PlanOutput.Rows(((ResultSink) last.plan().operator()).fields(), outputs);
     }
     return new ExecutedPlan(output, replanner.plan(), budget.measured(), jobMetrics(last));

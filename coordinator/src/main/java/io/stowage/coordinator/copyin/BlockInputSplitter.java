@@ -14,7 +14,7 @@ final class BlockInputSplitter implements CopyInputSplitter {
   private final ByteBuffer header = ByteBuffer.allocate(BlockCodec.HEADER_BYTES);
   private long offset;
   private long blockStart;
-  private long stretchStart;
+  private long rangeStart;
 
   BlockInputSplitter(int rangeBytes) {
     this.rangeBytes = rangeBytes;
@@ -39,7 +39,7 @@ final class BlockInputSplitter implements CopyInputSplitter {
           "the block at byte %d is longer than %d MB; use shorter values"
               .formatted(blockStart, MOST_RECORD_BYTES >> 20));
     }
-    if (blockStart - stretchStart >= rangeBytes) {
+    if (blockStart - rangeStart >= rangeBytes) {
       cut(blockStart);
     }
     blockStart += blockBytes;
@@ -47,14 +47,14 @@ final class BlockInputSplitter implements CopyInputSplitter {
 
   @Override
   public List<InputRange> finish() {
-    if (offset > stretchStart) {
+    if (offset > rangeStart) {
       cut(offset);
     }
     return List.copyOf(ranges);
   }
 
   private void cut(long end) {
-    ranges.add(new InputRange(stretchStart, Math.toIntExact(end - stretchStart), 1));
-    stretchStart = end;
+    ranges.add(new InputRange(rangeStart, Math.toIntExact(end - rangeStart), 1));
+    rangeStart = end;
   }
 }

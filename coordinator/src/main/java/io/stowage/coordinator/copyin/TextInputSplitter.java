@@ -31,8 +31,8 @@ final class TextInputSplitter implements CopyInputSplitter {
   private long line = 1;
   private long recordStart;
   private long recordLine = 1;
-  private long stretchStart;
-  private long stretchLine = 1;
+  private long rangeStart;
+  private long rangeLine = 1;
 
   TextInputSplitter(CopyOptions options, int rangeBytes) {
     this.quoted = options.format() == CopyOptions.Format.CSV;
@@ -84,7 +84,7 @@ final class TextInputSplitter implements CopyInputSplitter {
 
   @Override
   public List<InputRange> finish() {
-    if (!inHeader && offset > stretchStart) {
+    if (!inHeader && offset > rangeStart) {
       cut();
     }
     return List.copyOf(ranges);
@@ -100,16 +100,16 @@ final class TextInputSplitter implements CopyInputSplitter {
     recordLine = line;
     if (inHeader) {
       inHeader = false;
-      stretchStart = offset;
-      stretchLine = line;
-    } else if (offset - stretchStart >= rangeBytes) {
+      rangeStart = offset;
+      rangeLine = line;
+    } else if (offset - rangeStart >= rangeBytes) {
       cut();
     }
   }
 
   private void cut() {
-    ranges.add(new InputRange(stretchStart, Math.toIntExact(offset - stretchStart), stretchLine));
-    stretchStart = offset;
-    stretchLine = line;
+    ranges.add(new InputRange(rangeStart, Math.toIntExact(offset - rangeStart), rangeLine));
+    rangeStart = offset;
+    rangeLine = line;
   }
 }

@@ -202,14 +202,14 @@ public final class TaskDispatcher {
   private void complete(List<TaskExecution> targets, Predicate<TaskExecution> isDone)
       throws InterruptedException {
     try {
-      boolean settled = false;
+      boolean nothingNewToStart = false;
       while (!targets.stream().allMatch(isDone)) {
-        if (!settled || running.isEmpty()) {
+        if (!nothingNewToStart || running.isEmpty()) {
           launch(startable(targets.stream().filter(isDone.negate()).toList()), true);
         }
         Optional<WorkerTaskBatch> call = clock.await(ended, StragglerDetector.SAMPLE_INTERVAL);
         stragglers.sample(running, execution.clusterLoad(), clock.nanos());
-        settled = call.isPresent() ? receive(call.get()) : checkRunningTasks();
+        nothingNewToStart = call.isPresent() ? receive(call.get()) : checkRunningTasks();
       }
     } finally {
       for (WorkerTaskBatch batch : running) {
@@ -325,17 +325,17 @@ public final class TaskDispatcher {
     }
     stragglers.ended(batch, clock.nanos());
     List<TaskOutcome> outcomes = batch.outcomes().join();
-    boolean settled = true;
+    boolean nothingNewToStart = true;
     for (int i = 0; i < outcomes.size(); i++) {
       TaskExecution run = batch.tasks().get(i);
       run.ended(batch.worker());
-      settled &= !run.isReported() && outcomes.get(i) instanceof TaskOutcome.Done;
+      nothingNewToStart &= !run.isReported() && outcomes.get(i) instanceof TaskOutcome.Done;
       switch (outcomes.get(i)) {
         case TaskOutcome.Done(TaskReport report) -> accept(run, report, batch.worker());
         case TaskOutcome.Failed(TaskFault fault) -> handleFault(fault, run, batch.worker());
       }
     }
-    return settled;
+    return nothingNewToStart;
   }
 
   private void accept(TaskExecution run, TaskReport report, WorkerId worker) {

@@ -128,9 +128,9 @@ final class JobLifecycle {
 
   private AttemptOutcome attempt(OptimizerSettings settings, LargeReadLimiter.Reader reader) {
     if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
-      Optional<JobRecord> settled = jobClient.awaitIsolation(cancellation);
-      if (settled.isPresent()) {
-        return new AttemptOutcome.Recorded(settled.get());
+      Optional<JobRecord> ended = jobClient.awaitIsolation(cancellation);
+      if (ended.isPresent()) {
+        return new AttemptOutcome.Recorded(ended.get());
       }
       poisonDetector.noteIsolation();
     }
@@ -162,7 +162,7 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome begin(PlannedStatement planned) {
-    return switch (jobClient.begin(planned.intent())) {
+    return switch (jobClient.begin(planned.readWriteSet())) {
       case BeginReply.Begun begun -> run(planned, begun);
       case BeginReply.Stale(List<String> tables) -> new AttemptOutcome.StalePlan(tables);
       case BeginReply.Superseded(JobRecord job) -> new AttemptOutcome.Recorded(job);

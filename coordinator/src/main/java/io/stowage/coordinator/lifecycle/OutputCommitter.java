@@ -177,11 +177,11 @@ record OutputCommitter(
       result =
           result.thenCombine(
               attemptContext.execution().copy(file, source, target),
-              (held, copied) ->
+              (soFar, copied) ->
                   copied
-                      ? held.heldBy(
-                          Stream.concat(held.holders().stream(), Stream.of(target)).toList())
-                      : held);
+                      ? soFar.heldBy(
+                          Stream.concat(soFar.holders().stream(), Stream.of(target)).toList())
+                      : soFar);
     }
     return result;
   }

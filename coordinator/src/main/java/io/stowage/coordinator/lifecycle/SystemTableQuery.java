@@ -54,7 +54,7 @@ record SystemTableQuery(
         cancellation.polled(
             () -> context.prepare(request, Optional.empty(), now, settings, metrics, reader));
     Map<String, TableManifest> inputs = new HashMap<>();
-    for (TableVersionAssumption assumption : planned.intent().assumptions()) {
+    for (TableVersionAssumption assumption : planned.readWriteSet().assumptions()) {
       Optional<TableManifest> input =
           context
               .catalog()

@@ -75,7 +75,7 @@ public final class MembershipService implements CoordinatorApi {
       for (NodeCommand<?> command :
           FailureDetector.deadNodeCommands(view.topology(), view.self(), tracker, peerReports)) {
         System.getLogger(MembershipService.class.getName())
-            .log(System.Logger.Level.WARNING, "after a silence: " + command);
+            .log(System.Logger.Level.WARNING, "no heartbeat in time: " + command);
         catalog.call(command);
       }
     }
@@ -115,12 +115,12 @@ public final class MembershipService implements CoordinatorApi {
   @Override
   public MembershipStatus reportInventory(WorkerIncarnation member, List<FileId> files) {
     if (!isCurrent(member)) {
-      return standing(false);
+      return status(false);
     }
     RegisteredWorker worker =
         catalog.call(new NodeCommand.ReportInventory(member.worker(), member.incarnation(), files));
     view.refresh();
-    return standing(worker.serves() && worker.incarnation() == member.incarnation());
+    return status(worker.serves() && worker.incarnation() == member.incarnation());
   }
 
   @Override
@@ -130,7 +130,7 @@ public final class MembershipService implements CoordinatorApi {
     tracker.heard(member.incarnation(), now);
     reached.forEach(coordinator -> tracker.heard(coordinator, now));
     requireCatalogContact();
-    return standing(isCurrent(member));
+    return status(isCurrent(member));
   }
 
   @Override
@@ -197,7 +197,7 @@ public final class MembershipService implements CoordinatorApi {
         || view.refresh().worker(member.worker()).filter(same).isPresent();
   }
 
-  private MembershipStatus standing(boolean current) {
+  private MembershipStatus status(boolean current) {
     return new MembershipStatus(
         current,
         view.self().incarnation(),

@@ -9,10 +9,10 @@ import java.util.Optional;
  *
  * @param memoryEstimate the memory that it is expected to use at each worker
  */
-public record PlannedStatement(JobReadWriteSet intent, long memoryEstimate, Body body) {
+public record PlannedStatement(JobReadWriteSet readWriteSet, long memoryEstimate, Body body) {
   /** A statement that is planned only as it runs, and so has no memory estimate. */
-  PlannedStatement(JobReadWriteSet intent, Body body) {
-    this(intent, 0, body);
+  PlannedStatement(JobReadWriteSet readWriteSet, Body body) {
+    this(readWriteSet, 0, body);
   }
 
   /** What runs once Begin has verified the plan's assumptions. It publishes nothing itself. */

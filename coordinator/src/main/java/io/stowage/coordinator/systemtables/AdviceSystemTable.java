@@ -31,7 +31,7 @@ final class AdviceSystemTable {
 
   private static Stream<Row> rows(SystemTableSources sources, SystemTablePushdown pushdown) {
     List<LayoutAdvice> ranked =
-        LayoutAdvisor.advise(sources.catalog(), pushdown.sight(), sources.cluster());
+        LayoutAdvisor.advise(sources.catalog(), pushdown.visibility(), sources.cluster());
     return IntStream.range(0, ranked.size()).mapToObj(i -> new Row(i + 1, ranked.get(i)));
   }
 

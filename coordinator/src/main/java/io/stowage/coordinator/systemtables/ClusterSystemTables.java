@@ -115,10 +115,10 @@ final class ClusterSystemTables {
         .values("name", Value.Text.class)
         .map(names -> names.map(Value.Text::value).flatMap(name -> summary(catalog, name)))
         .orElseGet(catalog::allTables)
-        .filter(summary -> pushdown.sight().includes(summary.table().name()))
+        .filter(summary -> pushdown.visibility().includes(summary.table().name()))
         .map(
             summary ->
-                new TableRow(summary, pushdown.sight().seesBoundsOf(summary.table().name())));
+                new TableRow(summary, pushdown.visibility().seesBoundsOf(summary.table().name())));
   }
 
   /** Lists one table, from just before its name. */
@@ -139,7 +139,7 @@ final class ClusterSystemTables {
         .values("table_name", Value.Text.class)
         .map(names -> names.map(Value.Text::value))
         .orElseGet(() -> catalog.allTables().map(summary -> summary.table().name()))
-        .filter(pushdown.sight()::includes)
+        .filter(pushdown.visibility()::includes)
         .flatMap(
             table ->
                 withEmptyOnes(catalog.call(new CatalogQuery.ListPartitions(table)))

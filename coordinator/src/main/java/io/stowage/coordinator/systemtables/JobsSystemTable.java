@@ -99,7 +99,7 @@ final class JobsSystemTable {
                         isNewestFirst(pushdown),
                         pushdown.reads("sql_text"),
                         Math.clamp(pushdown.limit().end(), SHORTEST_PAGE, CatalogQuery.MAX_PAGE))))
-        .filter(pushdown.sight()::includes);
+        .filter(pushdown.visibility()::includes);
   }
 
   private static boolean isNewestFirst(SystemTablePushdown pushdown) {
@@ -114,9 +114,9 @@ final class JobsSystemTable {
             pushdown.atLeast("submitted_at") / MICROS_PER_MILLI,
             pushdown.atMost("submitted_at") / MICROS_PER_MILLI),
         pushdown.texts("job_key"),
-        pushdown.sight().allJobs()
+        pushdown.visibility().allJobs()
             ? pushdown.texts("user_name")
-            : List.of(pushdown.sight().user().name()),
+            : List.of(pushdown.visibility().user().name()),
         pushdown.texts("target"),
         Stream.of(JobState.values()).filter(state -> states.contains(state.toString())).toList());
   }

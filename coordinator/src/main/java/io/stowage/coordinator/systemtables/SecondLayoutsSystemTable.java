@@ -64,7 +64,7 @@ final class SecondLayoutsSystemTable {
     if (catalog.topology().clusterVersion() < SoftwareRelease.SECOND_LAYOUTS_VERSION) {
       return Stream.empty();
     }
-    SystemTableVisibility visibility = pushdown.sight();
+    SystemTableVisibility visibility = pushdown.visibility();
     WorkloadProfile workload = sources.workload().catchUp();
     return catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
         .filter(summary -> visibility.includes(summary.table()))

@@ -24,7 +24,7 @@ import java.util.stream.Stream;
  * @param limit which of the rows that pass the filter are wanted
  */
 record SystemTablePushdown(
-    Scan scan, Limit limit, List<Field> fields, SystemTableVisibility sight) {
+    Scan scan, Limit limit, List<Field> fields, SystemTableVisibility visibility) {
   private static final int MOST_VALUES = 100;
 
   /** The values that the filter allows for a column, if it names a few with = or IN. */

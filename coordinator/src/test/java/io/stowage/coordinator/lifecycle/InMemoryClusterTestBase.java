@@ -36,7 +36,7 @@ abstract class InMemoryClusterTestBase {
     client.run(MAKE_T.formatted(layout));
   }
 
-  /** A client of another coordinator, which the first one's tap does not see. */
+  /** A client of another coordinator, which the first one's interceptor does not see. */
   SessionTestClient elsewhere() {
     return cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED).connect("ann");
   }

@@ -80,7 +80,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
     }
 
     @Override
-    @SuppressWarnings("unchecked") // A tap answers with what the call did.
+    @SuppressWarnings("unchecked") // An interceptor answers with what the call did.
     public <R> R call(CatalogRequest<R> request) {
       return (R) interceptor.pass(request, () -> catalog.call(request));
     }

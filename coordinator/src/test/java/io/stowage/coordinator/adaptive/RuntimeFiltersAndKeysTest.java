@@ -89,6 +89,22 @@ final class RuntimeFiltersAndKeysTest {
     assertThat(left.shuffled()).isLessThan(full.shuffled() / 9);
   }
 
+  @Test
+  void keyRangesReachTheInputsOfAUnionAndNullKeysDoNotMove() throws InterruptedException {
+    fixture.run("CREATE TABLE recent AS SELECT id, day FROM orders WHERE day >= 360");
+    fixture.run("CREATE TABLE notes UNPARTITIONED PARTITIONS 2 AS SELECT id, step FROM events");
+    fixture.run(
+        "CREATE TABLE sparse UNPARTITIONED PARTITIONS 2 AS SELECT CASE WHEN step = 0 THEN id END AS id, step FROM events");
+    String union =
+        "SELECT count(*), sum(step * day) FROM recent r %s JOIN (TABLE notes UNION ALL TABLE notes) n ON n.id = r.id";
+    String nulls = "SELECT count(*), sum(step * day) FROM orders o %s JOIN sparse n ON n.id = o.id";
+
+    assertThat(fixture.run(union.formatted("LEFT")).shuffled())
+        .isLessThan(fixture.run(union.formatted("FULL")).shuffled() / 9);
+    assertThat(fixture.run(nulls.formatted("LEFT")).shuffled())
+        .isLessThan(fixture.run(nulls.formatted("FULL")).shuffled() * 2 / 3);
+  }
+
   private List<List<Integer>> keysOf(String table) {
     return Objects.requireNonNull(fixture.manifests.get(table)).table().uniqueKeys();
   }

@@ -27,6 +27,7 @@ terms. The entries also use these:
 - [Physical properties](properties.md). An operator requires one concrete routing and order, and a plan claims only the properties that were asked of it.
 - [The search](search.md). Our own top-down memo keeps one plan for each group and requirement, within a budget that counts work and never reads a clock.
 - [Partitioning an output for its readers](output-keys.md). An exchange that a write needs anyway routes by the keys that readers of such tables have wanted.
+- [Choosing between logical plans](transformation-rules.md). Rules propose equivalent plans as groups of their own, and the naive plan is that of the plan chosen.
 - [Second layouts in the search](second-layout-search.md). Each layout is a memo group of its own, and one that lags is united with the rows it lacks, which alone move.
 - [The plan checker](plan-checker.md). A second derivation of properties, which shares no reasoning with the search, must accept every plan.
 - [The byte bound](byte-bound.md). Stages are measured before their rows move, and a stage starts only if the job is proven to stay within the naive plan's bytes.
@@ -139,8 +140,10 @@ terms. The entries also use these:
 The whole hour on 600 workers; planning the whole night; and MERGE, views, schemas and `pg_catalog`.
 
 ### SQL
-- Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins,
-  or skips one input of a join because the other is empty.
+- Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins, which we now do too,
+  or skips one input of a join because the other is empty, which we do not.
+- A transformation is chosen from estimates and never undone. [It can raise the naive bound](transformation-rules.md#the-naive-twin), and under `blind`
+  [it makes TPC-H 18 move 70% more](transformation-rules.md#what-did-not-pay).
 - Planning is bounded by counting work, and the bounds are calibrated, not proved. Very large plans get a greedy first pass that costs 23 to 32% more.
 - `x IN (...)::int`, `= ANY ('{...}')` and `USING (...) AS j` are syntax errors.
 

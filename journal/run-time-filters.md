@@ -34,7 +34,8 @@ input is read so far, and stays lazy. That change was reasoned and not timed apa
 A filter that travels must be paid from savings already measured. In the jobs that would gain, the only saving is that the small
 input stays in place at a join that has not run, and the shuffle budget lets any such join still repartition. Options:
 - **A semi join in the logical plan.** It would fix TPC-H 17 and 20, which move 102 and 23 MB for a few thousand rows. But the
-  naive plan would grow by the same join, which keeps the bound only on paper. Not built; **those two queries are still slow.**
+  naive plan would grow by the same join, which keeps the bound only on paper. It was not built at first. It is now
+  [a transformation rule](transformation-rules.md), and the naive plans of those two queries grew by under 0.1%.
 - **The other table's least and greatest key**, which the catalog knows exactly. They are two literals in the plan, like range bounds.
   `JoinKeyRangePushdown` adds them once the tables are pinned. At scale 3 `anxious_recipients` moves 27 MB instead of 102, and `revenue_leaks`
   9 instead of 68. It learns nothing from the other table's filter, only from what the whole table holds.

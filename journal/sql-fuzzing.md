@@ -114,7 +114,7 @@ timed again alone, on a busy machine: 1.2 and 1.8 s in a warm JVM, but 2.7 and 4
 On the code of the last run the layout fuzzer passed 125,000 jobs, in ten parts of 12,500 with seeds from 700000.
 
 ## The timeouts
-**They have not been fixed.** The fuzzer counts a query that runs for 120 s as a false error, so it printed FAILED for the last run too, in which
+**Only the first kind below has been fixed**, by [reordering outer joins](transformation-rules.md). The fuzzer counts a query that runs for 120 s as a false error, so it printed FAILED for the last run too, in which
 five did. PostgreSQL answers each in under 5 s. That run's logs were not kept, so we drew the first 1,700 of its seeds again, and ran the 5,857 queries
 that read a WITH query at least four times, with a limit of 20 s on a busy machine. Five exceeded it, and we read PostgreSQL's plans for them.
 Only the first is known to be among the original five.

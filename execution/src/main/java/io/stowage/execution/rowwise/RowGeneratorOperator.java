@@ -61,8 +61,8 @@ public final class RowGeneratorOperator implements BatchOperator {
   @Override
   public void close() {}
 
-  private static long startOf(int stretch, int stretches, long rows) {
-    return rows / stretches * stretch + Math.min(stretch, rows % stretches);
+  private static long startOf(int portion, int portions, long rows) {
+    return rows / portions * portion + Math.min(portion, rows % portions);
   }
 
   /** A product may wrap around, but every term fits, so the sum wraps back. */

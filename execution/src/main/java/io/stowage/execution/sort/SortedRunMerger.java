@@ -90,13 +90,13 @@ final class SortedRunMerger implements BatchOperator {
       memory.close();
       return null;
     }
-    List<RunCursor> due = markStretches();
+    List<RunCursor> due = markRound();
     long held = heads.stream().mapToLong(head -> head.batch.retainedBytes()).sum();
     if (due.size() == 1) {
       memory.resize(held);
-      return due.getFirst().takeStretch();
+      return due.getFirst().takeRound();
     }
-    Batch together = copyStretches(due);
+    Batch together = copyRound(due);
     memory.resize(held + together.retainedBytes());
     round = ordering.sort(together, context.idleCores());
     return round.next(batchRows);
@@ -145,7 +145,7 @@ final class SortedRunMerger implements BatchOperator {
   }
 
   /** Marks what each run adds to this round, and returns the runs that add anything. */
-  private List<RunCursor> markStretches() {
+  private List<RunCursor> markRound() {
     RunCursor bound = null;
     for (RunCursor head : heads) {
       if (!head.isWholeRun && (bound == null || endsBefore(head, bound))) {
@@ -185,7 +185,7 @@ final class SortedRunMerger implements BatchOperator {
     return low;
   }
 
-  private Batch copyStretches(List<RunCursor> due) {
+  private Batch copyRound(List<RunCursor> due) {
     int rows = due.stream().mapToInt(head -> head.end - head.position).sum();
     BatchBuilder together = new BatchBuilder(types, rows);
     for (RunCursor head : due) {
@@ -245,10 +245,10 @@ final class SortedRunMerger implements BatchOperator {
       return batch.rows() - 1;
     }
 
-    Batch takeStretch() {
-      Batch stretch = batch.slice(position, end);
+    Batch takeRound() {
+      Batch rows = batch.slice(position, end);
       position = end;
-      return stretch;
+      return rows;
     }
   }
 

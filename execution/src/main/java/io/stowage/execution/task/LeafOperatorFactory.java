@@ -49,16 +49,16 @@ final class LeafOperatorFactory {
     return IntStream.range(node.number(), node.end()).anyMatch(task.sources()::containsKey);
   }
 
-  TaskInput.Portion stretch(NumberedPlanNode node) {
+  TaskInput.Portion portion(NumberedPlanNode node) {
     return source(node, TaskInput.Portion.class);
   }
 
   /** A stream for each of a scan's files. */
   List<BatchOperator> files(
-      TaskContext context, NumberedPlanNode node, Scan scan, List<PushdownPredicate> sieves) {
+      TaskContext context, NumberedPlanNode node, Scan scan, List<PushdownPredicate> predicates) {
     Stage.FieldsAndLayout shape =
         Objects.requireNonNull(stage.tables().get(scan.table()), "the stage lacks a table's shape");
-    PreparedScan spec = new PreparedScan(shape, scan, sieves);
+    PreparedScan spec = new PreparedScan(shape, scan, predicates);
     List<BatchOperator> streams = new ArrayList<>();
     TaskInput.Files source = source(node, TaskInput.Files.class);
     for (DataFile file : source.files()) {
@@ -69,7 +69,7 @@ final class LeafOperatorFactory {
             spread.keys().stream()
                 .<ColumnOrLiteral>map(key -> wider.columnOf(key).orElseThrow())
                 .toList();
-        PreparedScan withKeys = new PreparedScan(shape, wider, sieves);
+        PreparedScan withKeys = new PreparedScan(shape, wider, predicates);
         BatchOperator all =
             new FileScanOperator(
                 context, wider, () -> reader.open(withKeys, file, source.portion()));
@@ -91,12 +91,12 @@ final class LeafOperatorFactory {
       return inputs.senders(context, node.number(), scan);
     }
     List<BatchOperator> streams = new ArrayList<>();
-    for (TaskOutput piece : source(node, TaskInput.TaskOutputs.class).outputs()) {
-      BatchOperator all = inputs.taskOutput(context, node.number(), scan, piece);
+    for (TaskOutput output : source(node, TaskInput.TaskOutputs.class).outputs()) {
+      BatchOperator all = inputs.taskOutput(context, node.number(), scan, output);
       streams.add(
-          scanNode.plan().distribution() instanceof Distribution.Partitioned held
-                  && reachesBeyond(scanNode, piece.interval())
-              ? inside(held, piece.interval(), all)
+          scanNode.plan().distribution() instanceof Distribution.Partitioned partitioned
+                  && reachesBeyond(scanNode, output.interval())
+              ? inside(partitioned, output.interval(), all)
               : all);
     }
     return streams;

@@ -88,8 +88,8 @@ final class OperatorTreeBuilder {
       case TableScan scan ->
           combine(node, leaves.files(context, node, scan.scan(), filters.scanFiltersOf(node)));
       case MaterializedScan _, Exchange _ -> combine(node, leaves.materialized(context, node));
-      case Values values -> RowGeneratorOperator.of(values, leaves.stretch(node));
-      case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.stretch(node));
+      case Values values -> RowGeneratorOperator.of(values, leaves.portion(node));
+      case GenerateSeries series -> RowGeneratorOperator.of(series, leaves.portion(node));
       case Filter filter -> new FilterOperator(filter, input(node));
       case Project project -> ProjectOperator.of(project, input(node));
       case Expand expand -> new ExpandOperator(expand, coalesced(node.input()));

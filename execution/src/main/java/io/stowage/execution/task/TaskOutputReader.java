@@ -23,7 +23,7 @@ public interface TaskOutputReader {
    *
    * @param node the leaf: the scan, or the exchange above it
    */
-  BatchOperator taskOutput(TaskContext context, int node, MaterializedScan scan, TaskOutput piece);
+  BatchOperator taskOutput(TaskContext context, int node, MaterializedScan scan, TaskOutput output);
 
   /**
    * What the senders of any other exchange have for this task, in the senders' order. If the

@@ -153,7 +153,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
   }
 
   public MemoryPool memory() {
-    return services.facilities().memory();
+    return services.resources().memory();
   }
 
   @Override
@@ -192,7 +192,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
       QueuedCopyChunk chunk) {
     try (chunk) {
       return services
-          .facilities()
+          .resources()
           .limits(attempt.cancellation())
           .apply(() -> CopyChunkLoader.run(store, number, task, fields, chunk.read()));
     }

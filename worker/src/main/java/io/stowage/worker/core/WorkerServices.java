@@ -24,7 +24,7 @@ import io.stowage.worker.transfer.TransferScheduler;
 record WorkerServices(
     WorkerId self,
     WorkerApiProvider workers,
-    TaskResources facilities,
+    TaskResources resources,
     TaskOutputMemoryBudget space,
     TempSpaceTracker tempSpace,
     TransferScheduler transfers,
@@ -39,7 +39,7 @@ record WorkerServices(
     return new WorkerServices(
         self,
         workers,
-        facilities.chargedTo(allowance),
+        resources.chargedTo(allowance),
         space.chargedTo(allowance),
         tempSpace,
         transfers,

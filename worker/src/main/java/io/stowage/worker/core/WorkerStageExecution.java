@@ -66,7 +66,7 @@ final class WorkerStageExecution {
                 services.space(),
                 services.transfers(),
                 cancellation));
-    this.runner = new StageTaskRunner(stage, services.facilities());
+    this.runner = new StageTaskRunner(stage, services.resources());
     this.replicationBatcher = new ReplicationBatcher(services.replicator());
   }
 
@@ -103,22 +103,22 @@ final class WorkerStageExecution {
 
   private TaskResult compute(Task task) {
     cancellation.check();
-    TaskOutputBuffer piece =
+    TaskOutputBuffer output =
         new TaskOutputBuffer(ColumnPositions.types(stage.plan().columns()), services.space());
     boolean held = false;
     try {
       OperatorOutputObserver observer = services.observers().of(stage, task);
       TaskResult result =
           runner.run(
-              task, new TaskInputOutput(inputs.of(task), piece::append, cancellation, observer));
+              task, new TaskInputOutput(inputs.of(task), output::append, cancellation, observer));
       if (!(stage.plan().operator() instanceof TableWrite)) {
-        attempt.outputs().add(task.id(), piece);
+        attempt.outputs().add(task.id(), output);
         held = true;
       }
       return new TaskResult(result.report().plus(inputs.charge(task)), result.written());
     } finally {
       if (!held) {
-        piece.close();
+        output.close();
       }
     }
   }

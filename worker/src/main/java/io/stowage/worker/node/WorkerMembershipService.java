@@ -39,9 +39,9 @@ public final class WorkerMembershipService implements AutoCloseable {
   private final CoordinatorDirectory coordinators;
   private final Thread.Builder threads;
   private final ExecutorService heartbeatThreads;
-  private final CompletableFuture<WorkerMembership> steward = new CompletableFuture<>();
+  private final CompletableFuture<WorkerMembership> membership = new CompletableFuture<>();
   private final PeriodicTask membershipRoutine =
-      new PeriodicTask("membership", () -> steward.join().step());
+      new PeriodicTask("membership", () -> membership.join().step());
   private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
 
   /**
@@ -73,7 +73,7 @@ public final class WorkerMembershipService implements AutoCloseable {
 
   /** Joins in the background, as the worker at this address. */
   public void start(NodeAddress address) {
-    steward.complete(
+    membership.complete(
         new WorkerMembership(inventory, joined, coordinators, () -> registration(address)));
     membershipRoutine.start(threads);
     heartbeatRoutine.start(threads);
@@ -81,7 +81,7 @@ public final class WorkerMembershipService implements AutoCloseable {
 
   /** Done when it has reported its inventory, and has not been declared dead since. */
   public CompletableFuture<Void> admitted() {
-    return steward.thenCompose(WorkerMembership::admitted);
+    return membership.thenCompose(WorkerMembership::admitted);
   }
 
   private WorkerRegistration registration(NodeAddress address) {
@@ -98,7 +98,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   }
 
   private Duration sendHeartbeats() {
-    steward
+    membership
         .join()
         .member()
         .ifPresent(
@@ -114,7 +114,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   private void onHeartbeatReply(WorkerIncarnation member, CoordinatorApi.MembershipStatus status) {
     peers.noteDead(status.deadWorkers());
     if (!status.current()) {
-      steward.join().declaredDead(member);
+      membership.join().declaredDead(member);
       membershipRoutine.wake();
     }
   }

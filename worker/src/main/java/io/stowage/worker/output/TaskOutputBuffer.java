@@ -32,7 +32,7 @@ public final class TaskOutputBuffer implements CloseableResource {
   private final BlockCodec codec;
   private final List<Batch> resident = new ArrayList<>();
   private final SpillableBlockStore overflow;
-  private final Map<ShuffleReadSpec, CompletableFuture<PartitionedTaskOutput>> arrangements =
+  private final Map<ShuffleReadSpec, CompletableFuture<PartitionedTaskOutput>> partitionings =
       new HashMap<>();
   private final List<Integer> pageStarts = new ArrayList<>();
   private long roomInPage;
@@ -132,7 +132,7 @@ public final class TaskOutputBuffer implements CloseableResource {
    */
   public synchronized CompletableFuture<PartitionedTaskOutput> partitioned(
       ShuffleReadSpec readSpec, Executor threads) {
-    CompletableFuture<PartitionedTaskOutput> known = arrangements.get(readSpec);
+    CompletableFuture<PartitionedTaskOutput> known = partitionings.get(readSpec);
     if (known == null || known.isCompletedExceptionally()) {
       if (closed) {
         throw SpillableBlockStore.released();
@@ -140,7 +140,7 @@ public final class TaskOutputBuffer implements CloseableResource {
       known =
           CompletableFuture.supplyAsync(
               () -> TaskOutputPartitioner.partition(this, readSpec, space), threads);
-      arrangements.put(readSpec, known);
+      partitionings.put(readSpec, known);
     }
     return known;
   }
@@ -151,10 +151,10 @@ public final class TaskOutputBuffer implements CloseableResource {
     space.adjust(-residentBytes);
     residentBytes = 0;
     resident.clear();
-    for (CompletableFuture<PartitionedTaskOutput> arranged : arrangements.values()) {
-      var _ = arranged.thenAccept(PartitionedTaskOutput::close);
+    for (CompletableFuture<PartitionedTaskOutput> partitioned : partitionings.values()) {
+      var _ = partitioned.thenAccept(PartitionedTaskOutput::close);
     }
-    arrangements.clear();
+    partitionings.clear();
     overflow.close();
   }
 }

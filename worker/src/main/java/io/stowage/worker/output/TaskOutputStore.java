@@ -65,22 +65,24 @@ public final class TaskOutputStore implements CloseableResource {
 
   /** Describes the requested shuffle partitions, after partitioning their outputs in parallel. */
   public CompletableFuture<List<ShufflePartitionData>> open(OpenShuffleRequest request) {
-    Map<Integer, CompletableFuture<PartitionedTaskOutput>> arranged = new HashMap<>();
+    Map<Integer, CompletableFuture<PartitionedTaskOutput>> partitioned = new HashMap<>();
     for (ShufflePartitionId shufflePartition : request.partitions()) {
       var _ =
-          arranged.computeIfAbsent(
+          partitioned.computeIfAbsent(
               shufflePartition.task(), task -> partitioned(task, request.readSpec()));
     }
-    return FutureCombinators.allOf(arranged.values()).thenApply(_ -> portions(request, arranged));
+    return FutureCombinators.allOf(partitioned.values())
+        .thenApply(_ -> portions(request, partitioned));
   }
 
   private static List<ShufflePartitionData> portions(
-      OpenShuffleRequest request, Map<Integer, CompletableFuture<PartitionedTaskOutput>> arranged) {
+      OpenShuffleRequest request,
+      Map<Integer, CompletableFuture<PartitionedTaskOutput>> partitioned) {
     List<ShufflePartitionData> portions = new ArrayList<>();
     long room = request.byteLimit();
     for (ShufflePartitionId shufflePartition : request.partitions()) {
       PartitionedTaskOutput output =
-          Objects.requireNonNull(arranged.get(shufflePartition.task())).resultNow();
+          Objects.requireNonNull(partitioned.get(shufflePartition.task())).resultNow();
       ShufflePartitionData partitionData = output.portion(shufflePartition.partition(), room);
       room -= partitionData.blocks().stream().mapToLong(ByteBuffer::remaining).sum();
       portions.add(partitionData);

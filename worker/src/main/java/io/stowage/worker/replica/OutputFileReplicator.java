@@ -107,9 +107,9 @@ public final class OutputFileReplicator {
 
   /** Each time the timeout passes without a second replica, one more worker may be tried. */
   private static void watch(
-      List<CopysetReplication> replications, CompletableFuture<Void> secured, long patienceMillis) {
+      List<CopysetReplication> replications, CompletableFuture<Void> durable, long patienceMillis) {
     var _ =
-        secured
+        durable
             .handle((_, _) -> true)
             .completeOnTimeout(false, patienceMillis, TimeUnit.MILLISECONDS)
             .thenRun(
@@ -117,7 +117,7 @@ public final class OutputFileReplicator {
                   List<CopysetReplication> trying =
                       replications.stream().filter(CopysetReplication::tryAnotherTarget).toList();
                   if (!trying.isEmpty()) {
-                    watch(trying, secured, patienceMillis);
+                    watch(trying, durable, patienceMillis);
                   }
                 });
   }

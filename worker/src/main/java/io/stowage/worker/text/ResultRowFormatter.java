@@ -25,8 +25,8 @@ public final class ResultRowFormatter {
 
   private ResultRowFormatter() {}
 
-  public static ResultPage page(TaskOutputBuffer piece, int number, ResultRowFormat form) {
-    return new ResultPage(of(piece.types(), piece.page(number), form), piece.pages());
+  public static ResultPage page(TaskOutputBuffer output, int number, ResultRowFormat form) {
+    return new ResultPage(of(output.types(), output.page(number), form), output.pages());
   }
 
   public static EncodedResultRows of(

@@ -45,6 +45,8 @@ terms. The entries also use these:
 - [Operator speed](operator-speed.md). Aggregates reuse their tables and use buckets for nearly distinct keys, because allocation cost more than joins and sorts.
 - [Workers' processor time](worker-cpu.md). Small workers promote objects at once and encode blocks more tightly, which saved about a quarter of their time.
 - [Warming up the JVM](warm-up.md). Builds are trained into an ahead-of-time cache, and only large workers and coordinators use the optimizing compiler.
+- [Idle cores](idle-cores.md). A task that has far more rows than its neighbours sorts, gathers and writes on the cores that they have left.
+- [Looking for the next large cost](flat-profile.md). Profiles of every process found no single large cost, and a longer training saved about a tenth of the workers' time.
 
 ### Network
 - [Exchanges](exchange.md). A task's output stays unpartitioned on its worker until the next stage pulls it.
@@ -127,13 +129,13 @@ terms. The entries also use these:
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
   has occupied every core for over 30 s.
-- On one machine at scale 1, over half of the time is not in operators.
+- On one machine at scale 1, over half of the time is not in operators, and [no one cost is large](flat-profile.md).
   [The targets on one machine](../docs/performance.md) are partly missed and partly not measured.
 - `retry_bytes` misses repeats that are abandoned, and `wire_bytes` is counted before the link's compression.
 
 ### Second layouts in the search
 - Layouts of stored joins [would remove over half of the exchanges that remain](second-layout-search.md#what-remains-on-the-freight-night-and-whether-stored-joins-pay), and are not built.
-- The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task.
+- The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task, which can use [only its own worker's idle cores](idle-cores.md).
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
 ### Not started

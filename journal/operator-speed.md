@@ -87,4 +87,4 @@ Hash tables are cut at every slice whatever their partitions, but an unpartition
 one task. Where rows are independent, a task assignment with over twice its share of the rows is now split by row groups among the
 cores of one worker. Grouping 6M rows by a small key then took 44 ms on four cores, for 150 of processor time. The parts stay on
 one worker unless nothing is claimed of their distribution, since a later stage may rely on it. An aggregate, join or sort that
-the optimizer leaves on a single partition still runs on one core: threads within a task were not tried.
+the optimizer leaves on a single partition still runs in one task. Since then, its sort and its write can [borrow idle cores](idle-cores.md).

@@ -89,7 +89,7 @@ group by the same key.
 
 Each figure is from one run. The elapsed times are medians of five jobs with 16 tasks on **four** cores, which hides some imbalance;
 the first two columns stand in for 16 cores. A window's hot partition is not split, nor is a hot key behind a partial aggregate that
-gave up.
+gave up. The task that gets it [borrows idle cores](idle-cores.md) instead.
 
 ## A tenth of the memory
 Scale 10 is 9.8 GB uncompressed. With four workers of 244 MB each, whole processes, which leaves operators 63 MB, all 40 jobs of

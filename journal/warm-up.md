@@ -58,7 +58,7 @@ The training (`cli.training`) shares no table or job with a benchmark, and keeps
 the reason. They are the lesser one: a cache trained without any cost only 6% more. What counts is that the JVM knows which
 methods are called only moderately often, and leaves them out of the profiling tier.
 
-The price is about 40 s more for each build (70 s in all on two cores), and 250 MB. Training in the background was not tried: it would disturb the first
+The price is about 40 s more for each build (70 s in all on two cores, before [the training was made longer](flat-profile.md#the-training-was-too-short-about-10)), and 250 MB. Training in the background was not tried: it would disturb the first
 jobs, and make speed depend on timing. A JVM ignores a cache that does not fit: tried with another object layout, and expected
 with another JDK or a heap of over 32 GB. A build that is copied elsewhere keeps its caches, on JDK 25.0.3 even if its dates change.
 The training may fail without failing the build, so `ClusterLifecycleTest` checks that nodes really map their caches.

@@ -40,7 +40,7 @@ survivor space to the other at every collection. Samples in the collector, for o
 | Blind, blind, aware | Large arrays start young: 1,194, 1,250, 525 | **They start old**: 1,044, 972, 640 |
 | Aware, blind | **A young generation of a third**: 394, 951 | One of 24 MB: 847, 1,534 |
 
-Workers of several cores keep their flags: nothing was tried on the parallel collector.
+Workers of several cores kept their flags. Those with small heaps [were changed later](flat-profile.md#a-tenth-of-the-memory).
 
 **Wrong guess: a young generation that fits the cache.** In a loop of its own, gathering into a fresh array took 1.9 ns a value with
 400 MB of young generation, 1.0 with 32 MB, 0.8 with 16 MB, and 0.3 into an array that is used again. In the worker, 24 MB made

@@ -11,6 +11,9 @@ not to fail the unlucky ones.
   was sent after the previous death under the same stage.
 - **A rack that is cut off** would make a chain, as a task is retried on one dead worker after another. So a retry is preceded by
   a ping, and only the death of a worker that answered it counts. A job that sees no worker die sends no ping.
+- **A broken connection** looks like a death to its caller. On links that lose 2% of all messages, the simulation failed an innocent job in 3 of
+  900 seeds, one of which had no other fault. So a death that lengthens a chain must now be confirmed: the worker does not answer a second ping,
+  or has a new incarnation.
 - **For coordinators,** the catalog counts how often a job has been taken over.
 
 ## Isolation

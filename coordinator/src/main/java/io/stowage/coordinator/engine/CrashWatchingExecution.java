@@ -83,12 +83,26 @@ final class CrashWatchingExecution extends ForwardingExecution {
                     result.completeExceptionally(failure);
                     return;
                   }
-                  if (outcomes
+                  if (!outcomes
                       .apply(answer)
                       .contains(new TaskOutcome.Failed(new TaskFault.WorkerLost(worker)))) {
-                    noteDeath.run();
+                    result.complete(answer);
+                    return;
                   }
-                  result.complete(answer);
+                  // A chain's first link costs the job nothing, so its retry does not wait for a
+                  // ping.
+                  CompletableFuture<Boolean> died =
+                      chain > 0 && wasAlive.getNow(false)
+                          ? hasDied(worker, incarnation)
+                          : CompletableFuture.completedFuture(true);
+                  var _ =
+                      died.thenAccept(
+                          isDead -> {
+                            if (isDead) {
+                              noteDeath.run();
+                            }
+                            result.complete(answer);
+                          });
                 });
     // A worker that hangs gives no outcome: its calls are cancelled once it is declared dead.
     var _ =
@@ -99,6 +113,12 @@ final class CrashWatchingExecution extends ForwardingExecution {
               }
             });
     return result;
+  }
+
+  /** Tells a worker that has died from one whose connection has merely broken. */
+  private CompletableFuture<Boolean> hasDied(WorkerId worker, Optional<Long> incarnation) {
+    return ping(worker)
+        .thenApply(answers -> !answers || !incarnationOf(worker).equals(incarnation));
   }
 
   private static <R> CompletableFuture<R> cancelledWith(

@@ -10,7 +10,8 @@ import java.util.function.Supplier;
 /**
  * Detects a poison job, one whose tasks kill workers, by counting the workers that die one after
  * another while running its tasks. A death lengthens such a chain only if the task was sent after
- * the chain's last death, to a worker that had just answered a ping.
+ * the chain's last death, to a worker that had just answered a ping, and that no longer answers
+ * one.
  *
  * <p>For example, a task kills w0, is retried on w1 and kills that too. This is a chain of two, so
  * the job is isolated. But if w0 and w1 are cut off together, w1 answers no ping, and the chain

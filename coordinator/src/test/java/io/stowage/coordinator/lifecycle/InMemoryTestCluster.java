@@ -9,6 +9,7 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
 import io.stowage.catalog.request.NodeCommand;
+import io.stowage.coordinator.engine.ForwardingExecution;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
@@ -17,6 +18,7 @@ import io.stowage.coordinator.session.ClientSession;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.engine.AttemptExecution;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.worker.core.OperatorObserverFactory;
 import io.stowage.worker.local.InProcessEngine;
@@ -26,8 +28,10 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
@@ -46,6 +50,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
   private final InMemoryCatalog catalog = new InMemoryCatalog(() -> Instant.now().plus(skipped));
   private final InProcessEngine engine;
   private final List<TestCoordinator> coordinators = new ArrayList<>();
+  private final Set<WorkerId> losingNextPing = ConcurrentHashMap.newKeySet();
 
   /**
    * Stands between a coordinator and the catalog. It may act before or after a call, or lose it.
@@ -75,7 +80,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
           new JobService(
               this,
               view,
-              Map.of(JobSettings.NATIVE, engine),
+              Map.of(JobSettings.NATIVE, InMemoryTestCluster.this::openAttempt),
               new JobServiceOptions(maxQueued, folder.resolve(name), Duration.ofMillis(200)));
     }
 
@@ -177,6 +182,21 @@ public final class InMemoryTestCluster implements AutoCloseable {
     catalog.call(
         new NodeCommand.DeclareWorkerDead(
             id, catalog.topology().worker(id).orElseThrow().incarnation()));
+  }
+
+  void loseNextPing(WorkerId id) {
+    losingNextPing.add(id);
+  }
+
+  private AttemptExecution openAttempt(long attempt) {
+    return new ForwardingExecution(engine.open(attempt)) {
+      @Override
+      public CompletableFuture<Boolean> ping(WorkerId worker) {
+        return losingNextPing.remove(worker)
+            ? CompletableFuture.completedFuture(false)
+            : super.ping(worker);
+      }
+    };
   }
 
   /** Holds every task at its start, until the result is closed. */

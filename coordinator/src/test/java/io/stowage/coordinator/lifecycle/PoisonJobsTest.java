@@ -74,6 +74,20 @@ class PoisonJobsTest {
   }
 
   @Test
+  void brokenConnectionsToLiveWorkersAreNoDeaths() {
+    AtomicInteger breaks = new AtomicInteger();
+    atEachTask(
+        _ -> {
+          if (breaks.incrementAndGet() <= 4) {
+            breakConnection();
+          }
+        });
+
+    assertThat(client.run(ONE_TASK)).isEqualTo("5050");
+    assertThat(bidsForIsolation).hasValue(0);
+  }
+
+  @Test
   void workersThatDieTogetherAreOneDeath() {
     atEachTask(
         worker -> {
@@ -162,9 +176,14 @@ class PoisonJobsTest {
             });
   }
 
-  /** The task ends as a broken connection does, and the worker is back at once. */
+  /** The task ends as a broken connection does. The worker misses one ping, and is then back. */
   private void killUnderTask(WorkerId worker) {
     killed.add(worker);
-    throw new StowageException(SqlState.CONNECTION_FAILURE, "killed");
+    cluster.loseNextPing(worker);
+    breakConnection();
+  }
+
+  private static void breakConnection() {
+    throw new StowageException(SqlState.CONNECTION_FAILURE, "the connection has closed");
   }
 }

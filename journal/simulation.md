@@ -32,7 +32,7 @@ which it has no shim. The price is two private parts of the JDK, both in `Virtua
 Three or five catalog members, two or three coordinators, and four to six workers, one of which joins late. Three clients insert
 rows, split partitions, change layouts, join and count, under job keys that they send again. About half of eighteen kinds of fault
 are injected for up to 45 s. Any machine may lose its power, but only one ever loses synced files, and the catalog's bad disks
-stay within [its limits](../docs/catalog.md).
+stay within [its limits](../docs/catalog.md). In half of the seeds, two more clients [build and read second layouts](testing-second-layouts.md).
 
 - **Clients check** that each batch of rows is whole or absent in every answer, that confirmed ones are there and failed ones never,
   that a counter equals its confirmed increments, and that a key has one outcome.

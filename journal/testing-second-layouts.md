@@ -1,0 +1,51 @@
+# Testing second layouts and compaction
+
+**In short.** The fuzzer, the simulation and `bench faults` each change second layouts while other statements run, and count that those layouts were read.
+
+## The problem
+A second layout is another copy of a table's rows, so it can be stale, incomplete or differently ordered than it claims, and the answer is then
+wrong without any error. And a test can pass without trying this at all, if the optimizer never chooses the layout.
+
+## Options
+- **Give the fuzzer's generated tables second layouts.** This is the smallest change. But it would change what every recorded seed means, and it skips the
+  catalog, which decides when a layout lags or is emptied.
+- **Add a kind of scenario that sends real statements** through a coordinator and a catalog. We chose this. The old seeds of `scripts/fuzz` mean what they did.
+
+## What each test does
+| Test | Between or beside the queries | What is checked |
+|---|---|---|
+| `scripts/fuzz-second-layouts` | Layouts are added, refreshed and dropped, tables and layouts compacted, rows inserted, partitions split, workers killed | Answers against DuckDB, each operator's claimed properties, and every file of every layout |
+| `scripts/simulate`, in half of its seeds | Two more clients do the same at the same time as the others, and drop or replace a table, under all faults | Each batch is whole or absent in answers from layouts, no layout outlives its table, and the disks hold exactly the listed files |
+| `./stowage bench faults` | One more client does so on real processes | Tallies that a layout serves, against the history of confirmed INSERTs |
+
+Each test fails if its run read no layout, read none that lagged, or compacted nothing.
+
+## The recorded runs
+All ran on a busy machine, at 0947bef5. None gave a wrong answer.
+
+| Test | Size | Reads of a layout | Of which it lagged | Compactions of a table | Of a layout |
+|---|---|---|---|---|---|
+| Fuzzer, at 4e83e90a | 1,600 jobs | 914 | 260 | 54 | 9 |
+| Simulation, seeds 1000 to 1899 | 17,099 published jobs | 1,816 | 675 | 610 | 54 |
+| `bench faults --seed 3`, 26 faults | 5,801 jobs | 77 | 67 | 34 | 9 |
+
+The fuzzer passed another 7,500 jobs from seed 2000. In the simulation, an INSERT was published during 108 of 1,750 builds, 40 of 274 refreshes and 51 compactions.
+Another 143 builds and 82 compactions lost a race with a change to their table.
+
+Three of the 900 seeds failed, for a reason that has nothing to do with layouts: lost messages made an innocent job look like a
+[poison job](poison-jobs.md). They pass with that cure.
+
+## Can it fail?
+| Planted bug | Caught by |
+|---|---|
+| A scan claims the order of another layout | The fuzzer, seed 2 |
+| The rows that a lagging layout lacks are left out | The fuzzer, seed 1 |
+| A layout counts as complete after an INSERT | The fuzzer, seed 1 |
+| A build forgets an INSERT that raced it | The simulation, seed 7 |
+| Begin does not verify the version of a layout that the plan reads | **Not by the simulation, in 278 seeds**, so it is not kept in `scripts/planted` |
+
+The last needs a layout to be rebuilt between a reader's planning and its Begin. No fault aims at that gap yet; a unit test, `SecondLayoutCatalogTest`, does catch it.
+
+## What is not covered
+- The simulation's tables are too small for layouts that are built unasked, or for heavy keys that a layout omits. Only the fuzzer reads the latter (22 times in 1,600 jobs).
+- `bench faults` counts a read by an EXPLAIN just before the checked query, so the query itself may have had another plan.

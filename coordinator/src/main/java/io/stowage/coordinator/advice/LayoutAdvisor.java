@@ -186,7 +186,7 @@ public final class LayoutAdvisor {
     for (PlannedJob job : jobs) {
       for (LayoutCandidate candidate : LayoutCandidates.of(job.plan(), lookup(tables))) {
         String table = candidate.proposal().table();
-        long runs = job.job().runsThatRead(table);
+        long runs = job.job().runsThatReadThisVersion(table(table));
         double bytes =
             runs * job.scale() * candidate.share() * estimatedBytes(candidate.exchange());
         demands
@@ -229,13 +229,15 @@ public final class LayoutAdvisor {
       }
       JobPlan plan = optimize(job.query(), after);
       replanned.add(job.with(plan));
-      long runs = job.job().runsThatRead(table.name());
+
       double before = estimatedBytes(job.plan());
       double gain = before - estimatedBytes(plan) - costToLaterReaders(job, plan);
       if (gain > NEGLIGIBLE_SHARE * before) {
+        long runs = job.job().runsThatReadThisVersion(table);
         saved += Math.round(runs * gain * job.scale());
         helped += runs;
       } else if (-gain > NEGLIGIBLE_SHARE * before) {
+        long runs = job.job().runsThatRead(table.name());
         // Nothing has been measured about exchanges that do not exist yet.
         added += Math.round(runs * -gain);
         hurt += runs;

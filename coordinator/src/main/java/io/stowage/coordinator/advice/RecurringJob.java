@@ -6,6 +6,7 @@ import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -72,6 +73,19 @@ record RecurringJob(List<JobRecord> runs) {
 
   long runsThatRead(String table) {
     return runs.stream().filter(job -> inputsOf(job).contains(table)).count();
+  }
+
+  /** Leaves out runs that read an earlier table of this name, which no ALTER TABLE could help. */
+  long runsThatReadThisVersion(Table table) {
+    return runs.stream()
+        .filter(
+            job ->
+                job.inputs().stream()
+                    .anyMatch(
+                        input ->
+                            input.table().equals(table.name())
+                                && input.dataVersion() >= table.layoutVersion()))
+        .count();
   }
 
   /** A measure of its size that does not depend on the layouts that it ran with. */

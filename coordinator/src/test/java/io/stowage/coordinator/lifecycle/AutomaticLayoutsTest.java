@@ -130,6 +130,17 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
         .doesNotContain("SET");
   }
 
+  @Test
+  void theAdvisorLeavesAloneATableThatIsReplacedBeforeEachRead() {
+    client.run(
+        ("CREATE OR REPLACE TABLE t PARTITIONED BY HASH (k) AS SELECT k, code, v FROM t;"
+                + BY_CODE
+                + ";")
+            .repeat(5));
+
+    assertThat(client.run("SELECT statement FROM system.advice")).isEmpty();
+  }
+
   private long lastShuffledBytes() {
     return Long.parseLong(client.lastJob("shuffled_bytes"));
   }

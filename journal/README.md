@@ -139,8 +139,13 @@ terms. The entries also use these:
 - The rows of a layout's omitted keys are found by scanning the table. A window still sends a hot key to one task, which can use [only its own worker's idle cores](idle-cores.md).
 - The cost of a scan assumes that a table's rows are stored in the order of their dates. No statistic confirms it.
 
+### Choosing layouts
+- [Layouts of a stored join are not built](choosing-layouts.md#what-is-left), so the target of 17% with 60% more disk is missed.
+- A coordinator that starts knows only the latest 20,000 jobs, so `system.layouts.reads` can differ between coordinators.
+- [Background jobs](background-jobs.md#what-is-left) have the same network priority as users' jobs.
+
 ### Not started
-The whole hour on 600 workers; planning the whole night; and MERGE, views, schemas and `pg_catalog`.
+The whole hour on 600 workers, and MERGE, views, schemas and `pg_catalog`.
 
 ### SQL
 - Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins, which we now do too,

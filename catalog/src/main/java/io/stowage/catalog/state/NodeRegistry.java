@@ -8,7 +8,7 @@ import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
-import io.stowage.catalog.placement.MemberSubstitution;
+import io.stowage.catalog.placement.FormerPlacement;
 import io.stowage.catalog.request.NodeCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,7 +36,10 @@ final class NodeRegistry {
   static final int UNFOUNDED = 0;
 
   /** The cluster version from which a worker that returns gets its former places back. */
-  private static final int SUBSTITUTIONS_VERSION = 3;
+  private static final int FORMER_PLACES_VERSION = 3;
+
+  /** Some workers never return, so beyond this number the two oldest are made one. */
+  private static final int MOST_FORMER_PLACEMENTS = 16;
 
   /** This class's state in a snapshot. */
   record Image(
@@ -44,7 +48,7 @@ final class NodeRegistry {
       List<RegisteredCoordinator> coordinators,
       Optional<ClusterPlacement> placement,
       int clusterVersion,
-      List<MemberSubstitution> substitutions) {
+      List<FormerPlacement> formerPlacements) {
     static final Image EMPTY =
         new Image(1, List.of(), List.of(), Optional.empty(), UNFOUNDED, List.of());
   }
@@ -52,7 +56,10 @@ final class NodeRegistry {
   private final CatalogSequence sequence;
   private final Map<WorkerId, RegisteredWorker> workers = new HashMap<>();
   private final Map<String, RegisteredCoordinator> coordinators = new TreeMap<>();
-  private final List<MemberSubstitution> substitutions;
+
+  /** Oldest first. */
+  private final List<FormerPlacement> formerPlacements;
+
   private Optional<ClusterPlacement> placement;
   private long version;
   private volatile int clusterVersion;
@@ -64,7 +71,7 @@ final class NodeRegistry {
     image
         .coordinators()
         .forEach(coordinator -> coordinators.put(coordinator.id().name(), coordinator));
-    substitutions = new ArrayList<>(image.substitutions());
+    formerPlacements = new ArrayList<>(image.formerPlacements());
     placement = image.placement();
     version = image.version();
     clusterVersion = image.clusterVersion();
@@ -77,7 +84,7 @@ final class NodeRegistry {
         List.copyOf(coordinators.values()),
         placement,
         clusterVersion,
-        List.copyOf(substitutions));
+        List.copyOf(formerPlacements));
   }
 
   long version() {
@@ -176,13 +183,21 @@ final class NodeRegistry {
     return worker;
   }
 
+  /** Restores the worker's places in the placement, and in those that were kept since it left. */
   private void restorePlaces(WorkerId returned) {
-    for (MemberSubstitution substitution : substitutions) {
-      if (substitution.absent().equals(returned)) {
-        placement = placement.map(substitution::undoIn);
+    UnaryOperator<ClusterPlacement> restore = UnaryOperator.identity();
+    for (int i = 0; i < formerPlacements.size(); i++) {
+      FormerPlacement former = formerPlacements.get(i);
+      if (former.absent().contains(returned)) {
+        restore = later -> former.restoreIn(later, returned);
+        formerPlacements.set(i, former.without(returned));
+      } else {
+        formerPlacements.set(
+            i, new FormerPlacement(former.absent(), restore.apply(former.placement())));
       }
     }
-    substitutions.removeIf(substitution -> substitution.absent().equals(returned));
+    formerPlacements.removeIf(former -> former.absent().isEmpty());
+    placement = placement.map(restore);
   }
 
   /**
@@ -283,19 +298,26 @@ final class NodeRegistry {
                     && (worker.serves() || (placed.contains(worker.id()) && awaited.test(worker))));
     Optional<ClusterPlacement> adjusted = placement.map(fixed -> fixed.adjustedTo(specs));
     if (!adjusted.equals(placement)) {
-      recordSubstitutions(placement.orElseThrow(), adjusted.orElseThrow());
+      rememberFormerPlacement(placement.orElseThrow(), adjusted.orElseThrow());
       placement = adjusted;
       version = sequence.next();
     }
   }
 
-  private void recordSubstitutions(ClusterPlacement before, ClusterPlacement after) {
+  private void rememberFormerPlacement(ClusterPlacement before, ClusterPlacement after) {
+    Set<WorkerId> stillPlaced = after.members();
+    List<WorkerId> absent =
+        before.members().stream()
+            .filter(member -> !stillPlaced.contains(member) && !worker(member).serves())
+            .toList();
     if (before.homes().size() != after.homes().size()) {
-      substitutions.clear();
-    } else if (clusterVersion >= SUBSTITUTIONS_VERSION) {
-      MemberSubstitution.between(before, after).stream()
-          .filter(substitution -> !worker(substitution.absent()).serves())
-          .forEach(substitutions::add);
+      formerPlacements.clear();
+    } else if (!absent.isEmpty() && clusterVersion >= FORMER_PLACES_VERSION) {
+      if (formerPlacements.size() == MOST_FORMER_PLACEMENTS) {
+        FormerPlacement oldest = formerPlacements.removeFirst();
+        formerPlacements.addFirst(oldest.alsoFor(formerPlacements.removeFirst().absent()));
+      }
+      formerPlacements.add(new FormerPlacement(absent, before));
     }
   }
 

@@ -75,13 +75,17 @@ public final class FaultTestCluster implements AutoCloseable {
 
   /** Gives the workers time to delete their garbage, and records what is left. */
   public void recordDiskUse(SystemTableAuditor auditor) throws IOException, InterruptedException {
-    // Background jobs may still be building layouts and compacting, so both sizes are read anew.
+    // Background jobs may still change the live size, so it is read before and after each look at
+    // the disks. The smaller counts, since a layout that is published in between could hide
+    // garbage.
     int workers = nodes(FaultTargetRole.WORKER).size();
     AtomicReference<HistoryEvent.DiskUse> use = new AtomicReference<>();
     ConditionPoller.until(
         TO_COLLECT_GARBAGE,
         () -> {
-          use.set(new HistoryEvent.DiskUse(workersBytes(), auditor.liveBytes(workers)));
+          long liveBefore = auditor.liveBytes(workers);
+          long used = workersBytes();
+          use.set(new HistoryEvent.DiskUse(used, Math.min(liveBefore, auditor.liveBytes(workers))));
           return use.get().usedBytes() <= use.get().liveBytes();
         });
     recorder.add(use.get());

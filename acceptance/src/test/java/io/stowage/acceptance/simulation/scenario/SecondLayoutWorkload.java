@@ -40,7 +40,11 @@ final class SecondLayoutWorkload {
           "SELECT batch, count(DISTINCT k), CAST(sum(v * k * k) AS BIGINT) FROM %1$s GROUP BY batch",
           "SELECT batch, count(*), CAST(sum(v * k * k * place) AS BIGINT) FROM (SELECT *, row_number() OVER (PARTITION BY v, k) AS place FROM %1$s) AS ranked GROUP BY batch");
 
-  /** The errors of a statement whose table or layout is not there, or is there already. */
+  /**
+   * The errors of a statement whose table or layout is not there, or is there already. They are
+   * allowed on {@code scratch}, which another client drops and replaces. On {@code entries}, only a
+   * name that is added twice is.
+   */
   private static final Set<SqlState> LOST_RACES =
       EnumSet.of(SqlState.UNDEFINED_TABLE, SqlState.UNDEFINED_OBJECT, SqlState.DUPLICATE_OBJECT);
 
@@ -114,7 +118,11 @@ final class SecondLayoutWorkload {
 
   private static void alter(SimulatedSqlClient client, String table, String action)
       throws InterruptedException {
-    client.write("ALTER TABLE %s %s".formatted(table, action), LOST_RACES);
+    Set<SqlState> allowed =
+        table.equals("scratch")
+            ? LOST_RACES
+            : action.startsWith("ADD") ? Set.of(SqlState.DUPLICATE_OBJECT) : Set.of();
+    client.write("ALTER TABLE %s %s".formatted(table, action), allowed);
   }
 
   private void recreateScratch(SimulatedSqlClient client) throws InterruptedException {

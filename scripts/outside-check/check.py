@@ -1,5 +1,5 @@
 #!/usr/bin/env -S unshare --net /usr/bin/python3 -B
-"""Runs clients on a real cluster under congestion or under faults, and judges their record. See README.md."""
+"""Runs clients on a real cluster under congestion or faults, and judges their record. See README.md."""
 
 import argparse
 import contextlib
@@ -10,10 +10,12 @@ import time
 from pathlib import Path
 
 from clients import Client, Record
-from cluster import CATALOGS, COORDINATORS, NODES, WORKERS, Cluster, Network
+from cluster import CATALOGS, COORDINATORS, NODES, RACKS, WORKERS, Cluster, Network
+from layouts import AUTOMATIC, TABLES, LayoutClient
 from promises import judge
 
 FAULT_SECONDS = 9
+RACK_FAULT_SECONDS = 45
 RECOVERY_SECONDS = 150
 
 
@@ -25,6 +27,7 @@ class Check:
         self.cluster = Cluster(options.stowage, options.folder)
         self.record = Record(options.folder / "record.jsonl")
         self.client = Client(self.record, self.cluster.password)
+        self.layout_client = LayoutClient(self.client)
 
     def run(self, scenario):
         try:
@@ -37,34 +40,40 @@ class Check:
             self.cluster.kill(*NODES)
         return judge(self.record.events)
 
-    @contextlib.contextmanager
     def load(self, joiners, rest):
-        client, stop = self.client, threading.Event()
+        client = self.client
+        actions = [(client.join, rest)] * joiners + [(client.append, 0.3)] * 2 + [(client.read, 0.3)] * 2
+        actions += [(client.increment, 1)] * 2 + [(client.load, 3), (client.look_at_copies, 1), (client.look_at_nodes, 1)]
+        return self.repeating(actions)
+
+    @contextlib.contextmanager
+    def repeating(self, actions):
+        """Repeats each action in a thread of its own, with the given seconds of rest in between."""
+        stop = threading.Event()
 
         def repeat(action, seconds):
             while not stop.wait(seconds):
                 action()
 
-        actions = [(client.join, rest)] * joiners + [(client.append, 0.3)] * 2 + [(client.read, 0.3)] * 2
-        actions += [(client.increment, 1)] * 2 + [(client.load, 3), (client.look_at_copies, 1), (client.look_at_nodes, 1)]
         threads = [threading.Thread(target=repeat, args=action, daemon=True) for action in actions]
         for thread in threads:
             thread.start()
         yield
+        assert all(thread.is_alive() for thread in threads), "a client has stopped early"
         stop.set()
         for thread in threads:
             thread.join()
 
+    def eventually(self, condition, began):
+        while not condition():
+            if self.record.now() - began > RECOVERY_SECONDS:
+                return False
+            time.sleep(0.5)
+        return True
+
     def await_recovery(self, after):
         """Waits until all nodes are up, and then until the tables that exist by then have had three copies."""
         began = self.record.now()
-
-        def eventually(condition):
-            while not condition():
-                if self.record.now() - began > RECOVERY_SECONDS:
-                    return False
-                time.sleep(0.5)
-            return True
 
         def all_up():
             return {name for name, state, _ in self.client.look_at_nodes()["rows"] or [] if state == "up"} >= set(NODES)
@@ -76,10 +85,10 @@ class Check:
             awaited.intersection_update(lacking())
             return not awaited
 
-        complete = eventually(all_up)
+        complete = self.eventually(all_up, began)
         if complete:
             awaited = lacking()
-            complete = eventually(all_copied)
+            complete = self.eventually(all_copied, began)
         seconds = round(self.record.now() - began, 1)
         print(self.record.add("recovery", after=after, complete=complete, seconds=seconds, exited=self.cluster.exited()), flush=True)
 
@@ -109,22 +118,46 @@ class Check:
         episodes = [(fault, role) for fault in (self.crash, self.pause, self.mute) for role in (WORKERS, COORDINATORS, CATALOGS)]
         episodes += [(fault, role) for fault in (self.empty_disk, self.old_disk) for role in (WORKERS, CATALOGS)]
         episodes += [(self.refuse_callers, WORKERS), (self.cut, WORKERS), (self.fail_writes, CATALOGS), (self.fail_writes, WORKERS)]
-        self.random.shuffle(episodes)
         with self.load(joiners=2, rest=4):
-            for fault, role in episodes:
-                node = self.random.choice(role)
-                capped = self.random.random() < 0.4
-                if capped:
-                    self.network.cap(self.mbit)
-                self.record.add("fault", fault=fault.__name__, node=node, capped=capped)
-                fault(node)
-                self.network.uncap()
-                self.await_recovery(f"{fault.__name__} {node}")
+            self.inject(episodes)
             self.blackout()
         self.lagging_majority()
         self.look_at_jobs()
         self.lose_two_disks()
         self.client.read_everything()
+
+    def layouts(self):
+        layouts = self.layout_client
+        layouts.create_tables()
+        self.await_recovery("setup")
+        writers = [(layouts.append, 0.4)] * 2 + [(layouts.maintain, 1.5)] * 2
+        episodes = [(self.crash, COORDINATORS), (self.pause, COORDINATORS), (self.crash, CATALOGS)]
+        episodes += [(fault, WORKERS) for fault in (self.pause, self.empty_disk, self.old_disk)]
+        with self.repeating([(layouts.rank, 0.4)] * 3 + [(layouts.look_at_layouts, 0.5)]):
+            with self.load(joiners=1, rest=4), self.repeating(writers):
+                self.cut_off_rack("b")
+                self.inject(episodes)
+                self.cut_off_rack("a")
+                self.blackout()
+            self.lose_layout_holders()
+        self.look_at_jobs()
+        layouts.look_at_jobs()
+        self.client.read_everything()
+        for table in TABLES:
+            layouts.rank(table)
+
+    def inject(self, episodes):
+        """Applies each fault to one node of its role, in a random order, and waits for the recovery from each."""
+        self.random.shuffle(episodes)
+        for fault, role in episodes:
+            node = self.random.choice(role)
+            capped = self.random.random() < 0.4
+            if capped:
+                self.network.cap(self.mbit)
+            self.record.add("fault", fault=fault.__name__, node=node, capped=capped)
+            fault(node)
+            self.network.uncap()
+            self.await_recovery(f"{fault.__name__} {node}")
 
     def crash(self, node, spoil=lambda node: None):
         self.cluster.kill(node)
@@ -172,6 +205,17 @@ class Check:
         time.sleep(FAULT_SECONDS)
         self.record.add("healed", dropped=self.network.heal())
 
+    def cut_off_rack(self, rack):
+        """The rack stays away for long enough to lose its places in the copysets."""
+        before = self.client.places()
+        since = self.record.add("fault", fault="rack", node=rack)["at"]
+        self.network.isolate([worker for worker in WORKERS if RACKS[worker] == rack])
+        time.sleep(RACK_FAULT_SECONDS)
+        healed = self.record.add("rack away", since=since, dropped=self.network.heal())["at"]
+        self.await_recovery(f"rack {rack}")
+        self.eventually(lambda: self.client.places() == before, healed)
+        self.record.add("rack back", rack=rack, before=before, after=self.client.places())
+
     def blackout(self):
         """Everything is killed under load. A member comes back on an old disk, and a worker on an empty one."""
         member, worker = self.random.choice(CATALOGS), self.random.choice(WORKERS)
@@ -205,8 +249,22 @@ class Check:
         self.await_start()
         self.await_recovery("lagging majority")
 
-    def lose_two_disks(self):
-        workers = self.random.sample(WORKERS, 2)
+    def lose_layout_holders(self):
+        """Empties the only two disks that have some file of a layout, as soon as a compaction has returned."""
+        layouts = self.layout_client
+        layouts.refresh()
+        self.await_recovery("writes")
+        time.sleep(FAULT_SECONDS)
+        [(holders, _)] = self.cluster.pairs_of_holders().most_common(1)
+        layouts.alter(AUTOMATIC, "COMPACT")
+        since = self.record.now()
+        self.lose_two_disks(holders)
+        layouts.refresh()
+        self.record.add("layout holders lost", since=since)
+        layouts.look_at_layouts("rebuilt layouts")
+
+    def lose_two_disks(self, workers=None):
+        workers = workers or self.random.sample(WORKERS, 2)
         self.record.add("fault", fault="two disks", node=workers)
         self.cluster.kill(*workers)
         for worker in workers:
@@ -218,7 +276,7 @@ class Check:
 
 if __name__ == "__main__":
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("scenario", choices=["congestion", "faults"])
+    parser.add_argument("scenario", choices=["congestion", "faults", "layouts"])
     parser.add_argument("folder", type=Path, help="a new folder, for the nodes' data and logs and the record")
     parser.add_argument("--seed", type=int, default=1, help="draws the faults")
     parser.add_argument("--mbit", type=int, default=30, help="the capped link's rate")

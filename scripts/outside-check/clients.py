@@ -142,6 +142,11 @@ class Client:
     def look_at_holders(self, table):
         self.settle("holders", f"SELECT machines FROM system.partitions WHERE table_name = '{table}' AND row_count > 0")
 
+    def places(self):
+        """The machines that hold each partition of a table that never changes."""
+        sql = "SELECT machines FROM system.partitions WHERE table_name = 'facts' ORDER BY partition_index"
+        return self.settle("places", sql)["rows"]
+
     def append(self):
         batch = next(numbers)
         if batch % 3 == 0:
@@ -201,4 +206,5 @@ class Client:
         """Reads every row of every table that anyone tried to write."""
         for write in [event for event in self.record.events if event["kind"] in ("join", "load")]:
             self.settle("contents", f"SELECT * FROM {write['table']}", summarize=digest, table=write["table"])
+        self.record.add("last reading")
         self.read()

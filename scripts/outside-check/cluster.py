@@ -1,5 +1,6 @@
 """Real Stowage processes, and the faults that can strike them and their network."""
 
+import collections
 import os
 import re
 import shutil
@@ -87,6 +88,16 @@ class Cluster:
     def empty_disk(self, name):
         shutil.rmtree(self.folder / name)
 
+    def pairs_of_holders(self):
+        """Counts, for each pair of workers, the data files that are on their disks and on no other."""
+        holders = collections.defaultdict(list)
+        for worker in WORKERS:
+            for _, _, files in os.walk(self.folder / worker):
+                for file in files:
+                    if file.endswith(".parquet"):
+                        holders[file].append(worker)
+        return collections.Counter(tuple(workers) for workers in holders.values() if len(workers) == 2)
+
 
 class Network:
     """The loopback of this process's own network namespace, which all nodes and clients share."""
@@ -113,12 +124,18 @@ class Network:
     def cut(self, sender, receiver):
         self.drop(f"meta mark {group(sender)} tcp dport {port(receiver)}")
 
-    def drop(self, condition):
+    def isolate(self, names):
+        """The nodes can neither send nor be called, as when their rack's switch fails."""
+        groups, ports = (", ".join(str(number(name)) for name in names) for number in (group, port))
+        self.drop(f"meta mark {{ {groups} }}", f"tcp dport {{ {ports} }}")
+
+    def drop(self, *conditions):
         # Packets are dropped as they arrive, so that their sender gets no error.
         marks = "".join(f"meta skgid {group(name)} meta mark set {group(name)}; " for name in NODES)
+        drops = "".join(f"{condition} counter drop; " for condition in conditions)
         rules = f"""table inet faults {{
             chain sent {{ type filter hook output priority 0; {marks} }}
-            chain received {{ type filter hook input priority 0; {condition} counter drop; }}
+            chain received {{ type filter hook input priority 0; {drops} }}
         }}"""
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 

@@ -6,6 +6,7 @@ import sys
 
 from clients import BATCH_ROWS, digest, is_unknown, joined_rows, joined_summary
 from cluster import CATALOGS, COPY_DEADLINE_SECONDS, RACKS
+from layouts import BY_HAND, SKEWED, TABLES, ranking
 
 # The documents give no times for a copy that is not held back, so these two are this check's own.
 PROMPT_COPY_SECONDS = 20
@@ -38,8 +39,8 @@ def confirmed_tables_stay_and_failed_ones_never_appear(events):
             yield read["code"] == "42P01" or read["rows"] == digest([]), read
 
 
-def batches_appear_whole_and_once_and_stay(events):
-    appends, reads = of(events, "append"), of(events, "ledger", code="ok")
+def batches_seen(appends, reads):
+    """For each read, the batches that it lacks although they were confirmed or seen before, and those that it must not have."""
     first_seen = {}
     for read in reads:
         for batch, *_ in read["rows"]:
@@ -49,8 +50,91 @@ def batches_appear_whole_and_once_and_stay(events):
         required = {a["batch"] for a in appends if a["code"] == "ok" and a["at"] < read["sent"]}
         required |= {batch for batch, at in first_seen.items() if at < read["sent"]}
         allowed = {a["batch"] for a in appends if (a["code"] == "ok" or is_unknown(a["code"])) and a["sent"] < read["at"]}
+        yield read, required - seen, seen - allowed
+
+
+def batches_appear_whole_and_once_and_stay(events):
+    for read, missing, forbidden in batches_seen(of(events, "append"), of(events, "ledger", code="ok")):
         broken = [row for row in read["rows"] if row[1:] != [BATCH_ROWS, sum(range(BATCH_ROWS))]]
-        yield required <= seen <= allowed and not broken, (read["at"], required - seen, seen - allowed, broken)
+        yield not (missing or forbidden or broken), (read["at"], missing, forbidden, broken)
+
+
+def the_last_reading_succeeds(events):
+    """A read may fail under a fault, so without this a table that was lost altogether would go unnoticed."""
+    for last in of(events, "last reading"):
+        for read in of(events, "ledger", "counter", "ranking"):
+            if read["sent"] >= last["at"]:
+                yield read["code"] == "ok", read
+
+
+def no_read_is_told_that_a_confirmed_table_is_missing(events):
+    for read in of(events, "summary", "ledger", "counter", "ranking"):
+        yield read["code"] != "42P01", read
+
+
+def layouts_and_compaction_change_no_answer(events):
+    for table in TABLES:
+        appends = [append for append in of(events, "append to ranked") if append["table"] == table]
+        reads = [read for read in of(events, "ranking", code="ok") if read["table"] == table]
+        for read, missing, forbidden in batches_seen(appends, reads):
+            right = ranking(table, [batch for batch, *_ in read["rows"]])
+            wrong = [row for row in right if row not in read["rows"]]
+            yield read["rows"] == right and not missing and forbidden == {0}, (table, read["at"], missing, forbidden, wrong)
+
+
+def no_job_fails_for_the_loss_of_a_layout(events):
+    for loss in of(events, "layout holders lost"):
+        for read in of(events, "ranking"):
+            if read["at"] >= loss["since"]:
+                yield read["code"] == "ok", read
+
+
+def a_refresh_rebuilds_a_lost_layout(events):
+    for look in of(events, "rebuilt layouts"):
+        whole = {table for table, automatic, _, behind, copies, *_ in look["rows"] if not automatic and not behind and copies >= 2}
+        yield whole == set(BY_HAND), look
+
+
+def nobody_can_create_the_user_system(events):
+    for attempt in of(events, "user system"):
+        yield attempt["code"] != "ok", attempt
+
+
+def jobs_go_on_without_a_rack(events):
+    """Once the rack has been declared dead, jobs that read only a table with three copies do not need it."""
+    for away in of(events, "rack away"):
+        joins = [join for join in of(events, "join") if join["sent"] > away["since"] + 10 and join["at"] < away["at"]]
+        yield away["dropped"] > 0 and {join["code"] for join in joins} == {"ok"}, (away, joins)
+
+
+def a_rack_gets_its_former_places_back(events):
+    for back in of(events, "rack back"):
+        yield back["before"] == back["after"], back
+
+
+def layout_coverage(events):
+    """What the scenario `layouts` must have met for its verdicts to mean anything."""
+    counts = dict.fromkeys(["reads of a fresh layout", "reads of a lagging layout", "reads of a layout that omits a key",
+                            "compactions by hand", "compactions by the system", "automatic layouts"], 0)
+    for user, sql, shuffled, naive, rows, exchanges, *_ in of(events, "layout jobs")[0]["rows"]:
+        if " COMPACT" in sql and rows:
+            counts["compactions by the system" if user == "system" else "compactions by hand"] += 1
+        elif " ADD LAYOUT" in sql and user == "system":
+            counts["automatic layouts"] += 1
+        # Without a layout, the query moves over half of the naive plan's bytes. With a fresh one, it only gathers its result.
+        elif sql.startswith("SELECT") and shuffled < 0.4 * naive:
+            kind = "layout that omits a key" if SKEWED in sql else "fresh layout" if exchanges == 1 else "lagging layout"
+            counts[f"reads of a {kind}"] += 1
+    since = of(events, "layout holders lost")[0]["since"]
+    looks = [look for look in of(events, "layouts", code="ok") if look["sent"] > since]
+    counts["looks at a lost layout"] = sum(any(row[4] == 0 for row in look["rows"]) for look in looks)
+    return counts
+
+
+def the_scenario_met_what_it_is_about(events):
+    if of(events, "layout jobs"):
+        for what, count in layout_coverage(events).items():
+            yield count > 0, what
 
 
 def no_update_is_lost(events):
@@ -147,6 +231,8 @@ PROMISES = [
     answers_are_right,
     confirmed_tables_stay_and_failed_ones_never_appear,
     batches_appear_whole_and_once_and_stay,
+    the_last_reading_succeeds,
+    no_read_is_told_that_a_confirmed_table_is_missing,
     no_update_is_lost,
     a_key_has_one_outcome,
     a_key_stands_for_one_statement,
@@ -161,6 +247,13 @@ PROMISES = [
     third_copies_follow_the_deadline,
     the_cluster_recovers_by_itself,
     members_that_lack_a_write_do_not_answer,
+    layouts_and_compaction_change_no_answer,
+    no_job_fails_for_the_loss_of_a_layout,
+    a_refresh_rebuilds_a_lost_layout,
+    nobody_can_create_the_user_system,
+    jobs_go_on_without_a_rack,
+    a_rack_gets_its_former_places_back,
+    the_scenario_met_what_it_is_about,
 ]
 
 
@@ -180,6 +273,8 @@ def judge(events):
     print("errors on the way:", dict(collections.Counter(error[1] for s in statements for error in s["errors"])))
     for period in of(events, "congestion"):
         print(period)
+    if of(events, "layout jobs"):
+        print(layout_coverage(events))
     for kind in ("load", "join"):
         if waits := sorted(third_copy_waits(events, kind).values()):
             print(f"third copies of {len(waits)} {kind}s: median {waits[len(waits) // 2]:.1f} s, longest {waits[-1]:.1f} s")

@@ -99,7 +99,11 @@ machine was busy. By the wall clock, p99 with the rules was 147 ms in one run an
 `SET transformations = always` forces every proposal, since few pay on tiny tables. Both fuzzers run their cases again that way, and count the rules.
 At 7abec4d the layout fuzzer passed 4,000 jobs, and the SQL fuzzer found no wrong answer or error in 5,971 queries. The rarest rule was applied to 167 and to 194
 of them. That run of the SQL fuzzer still ended as failed, because a JVM's first query was planned for 3.1 s on an overloaded machine. Repeated when warm, it took
-under 0.5 s with or without the rules. The fuzzers guard failing expressions by conditions and not by joins, so `TransformedQueriesTest` covers that by hand.
+under 0.5 s with or without the rules. Another 3,978 queries at 6b2efd2 (seed 420000) were all right too, and that run failed the same way, with a load
+average near 100. One of its two slow plans took 11 s and was not printed. When the seeds were repeated, the only slow ones were among the JVM's first
+queries, at 3.2 s. The limit of 3 s has yet to be checked with these rules on a quiet machine.
+
+The fuzzers guard failing expressions by conditions and not by joins, so `TransformedQueriesTest` covers that by hand.
 
 ## Not built
 - A sum or count over one input of a join while another input is aggregated, which needs a multiplication by the count.

@@ -29,11 +29,11 @@ All ran on a busy machine, at 0947bef5. None gave a wrong answer.
 | Simulation, seeds 1000 to 1899 | 17,099 published jobs | 1,816 | 675 | 610 | 54 |
 | `bench faults --seed 3`, 26 faults | 5,801 jobs | 77 | 67 | 34 | 9 |
 
-The fuzzer passed another 7,500 jobs from seed 2000. In the simulation, an INSERT was published during 108 of 1,750 builds, 40 of 274 refreshes and 51 compactions.
+The fuzzer passed another 10,000 jobs from seed 2000. In the simulation, an INSERT was published during 108 of 1,750 builds, 40 of 274 refreshes and 51 compactions.
 Another 143 builds and 82 compactions lost a race with a change to their table.
 
 Three of the 900 seeds failed, for a reason that has nothing to do with layouts: lost messages made an innocent job look like a
-[poison job](poison-jobs.md). They pass with that cure.
+[poison job](poison-jobs.md). They pass with that cure, as do seeds 2000 to 2239.
 
 ## Can it fail?
 | Planted bug | Caught by |

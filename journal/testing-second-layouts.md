@@ -21,11 +21,11 @@ wrong without any error. And a test can pass without trying this at all, if the 
 Each test fails if its run read no layout, read none that lagged, or compacted nothing.
 
 ## The recorded runs
-All ran on a busy machine, at 0947bef5. None gave a wrong answer.
+All ran on a busy machine, at 0947bef5 unless it says otherwise. None gave a wrong answer.
 
 | Test | Size | Reads of a layout | Of which it lagged | Compactions of a table | Of a layout |
 |---|---|---|---|---|---|
-| Fuzzer, at 4e83e90a | 1,600 jobs | 914 | 260 | 54 | 9 |
+| Fuzzer, from seed 20000, shortly before 7beb8fca | 2,400 jobs | 1,872 | 555 | 147 | 168 |
 | Simulation, seeds 1000 to 1899 | 17,099 published jobs | 1,816 | 675 | 610 | 54 |
 | `bench faults --seed 3`, 26 faults | 5,801 jobs | 77 | 67 | 34 | 9 |
 
@@ -47,5 +47,5 @@ Three of the 900 seeds failed, for a reason that has nothing to do with layouts:
 The last needs a layout to be rebuilt between a reader's planning and its Begin. No fault aims at that gap yet; a unit test, `SecondLayoutCatalogTest`, does catch it.
 
 ## What is not covered
-- The simulation's tables are too small for layouts that are built unasked, or for heavy keys that a layout omits. Only the fuzzer reads the latter (22 times in 1,600 jobs).
+- The simulation's tables are too small for layouts that are built unasked, or for heavy keys that a layout omits. Only the fuzzer reads the latter (217 times in 2,400 jobs).
 - `bench faults` counts a read by an EXPLAIN just before the checked query, so the query itself may have had another plan.

@@ -85,6 +85,7 @@ terms. The entries also use these:
 - [Spreading lost work](spreading-work.md). A missing worker's share moves along a chain of copysets, to a different worker for each attempt.
 - [The control plane's cost](control-plane.md). A job costs the catalog one read and two commands, and coordinators do not cache tables.
 - [The first runs on many machines](many-workers.md). Compilers, calls and speculative tasks limited a hundred small workers, and each of them was reduced.
+- [A rack outage](rack-outage.md). A worker that returns gets its former places back, and a connection that was cut is closed even if nobody waits on it.
 - [The launcher](launcher.md). `./stowage` builds into immutable folders, and a cluster can be bootstrapped only by a permission that expires.
 
 ### Clients

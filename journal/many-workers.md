@@ -32,5 +32,18 @@ Reading outputs back would send about a million rows a second through the coordi
 both sides: the sum of a squared hash of each row's exact values, and weighted sums for approximate ones. It does not see the order of
 rows. The checks are no small load: on 576 workers they averaged 2.7 s, and the jobs 4.3.
 
-## What is next
-A rack that is cut off, and then returns, raised the 99th percentile from 4 to 30 s for three minutes. The cause has not been profiled.
+## The first connections, with TLS
+When 144 cold workers on 36 machines first exchanged rows, the cores were full for a minute, and a table of 6 MB took 75 s and 127 restarted
+tasks. A handshake costs a cold JVM 16 ms for both ends, falling to 5, and each process had a sixth of a core. The checks of silent workers made it worse:
+
+- Everyone who had waited a second sent a ping on a second connection, which doubled the handshakes. The first ping now uses the connection that is there.
+- Then each of them opened a probing connection every second. After one that succeeds there is now a pause.
+- A process that was itself behind with its reading blamed its peers. Checks now wait until its I/O threads have caught up.
+- Connections were closed after two idle minutes, so the handshakes would come again. They now stay for half an hour.
+
+With those four the same table took 60 s and 8 restarts, and others still had up to 173 (one run each). The workers that were given up were on the slowest
+machines, and we take it that they needed more than a ping's eight seconds. A ping may now take 24. Checking the one shared certificate by
+comparing it, instead of validating its chain, would save about a fifth of a handshake, which did not seem worth a trust manager of our own.
+
+## A rack that is cut off
+It raised the 99th percentile from 4 to 30 s for three minutes. [The causes](rack-outage.md).

@@ -30,3 +30,13 @@ hosts were busier in the later one. The tasks' own times showed the cost. A work
 the same link, so an exchange that took the median worker 30 s took it 44. Balancing cores unbalances links, and links are what
 the customer lacks. A worker is now relieved only when its queue is more than three times the median plus one task, which
 indicates a faulty machine and not merely a slower one.
+
+**Tried again where the cores are the limit.** With 144 workers on 36 machines, 20 jobs at a time and links a fifth full, the coordinator changed
+the rule every minute within one run. A worker was relieved above so many times the median queue, plus so many tasks.
+
+| Rule | 3, 1 | 3, 1 | 1.3, 0.3 | 3, 1 | 1, 0.2 | 1.6, 0.5 | 3, 1 | 1.3, 0.3 | 1, 0.2 |
+|---|---|---|---|---|---|---|---|---|---|
+| Jobs in that minute | 188 | 175 | 199 | 182 | 188 | 240 | 278 | 282 | 238 |
+| Use of the median machine's core | 79% | 77% | 86% | 82% | 86% | 85% | 86% | 82% | 87% |
+
+The stricter rules filled the cores a little more, but the hosts' own ups and downs were larger than any gain. The rule stayed as it was.

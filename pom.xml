@@ -374,8 +374,10 @@
             <!-- Lets -Dtest=X pass through the modules that -am brings along. -->
             <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
             <properties>
+              <!-- A worker that a test has stopped may still be writing a third replica while its folder is deleted. -->
               <configurationParameters>
                 jqwik.reporting.onlyfailures = true
+                junit.jupiter.tempdir.deletion.strategy.default = org.junit.jupiter.api.io.TempDirDeletionStrategy$IgnoreFailures
               </configurationParameters>
             </properties>
           </configuration>

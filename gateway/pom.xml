@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>stowage-gateway</artifactId>
-  <description>The PostgreSQL protocol in front of a coordinator.</description>
+  <description>The PostgreSQL protocol, the HTTP job API and the web console in front of a coordinator.</description>
 
   <dependencies>
     <dependency>
@@ -23,6 +23,18 @@
     <dependency>
       <groupId>com.ongres.scram</groupId>
       <artifactId>scram-common</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>com.fasterxml.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>org.webjars.npm</groupId>
+      <artifactId>uplot</artifactId>
     </dependency>
     <dependency>
       <groupId>org.postgresql</groupId>

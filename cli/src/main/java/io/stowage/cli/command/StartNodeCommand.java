@@ -115,7 +115,8 @@ public final class StartNodeCommand extends CliSubcommand {
   @Option(
       names = "--http",
       paramLabel = "[HOST:]PORT",
-      description = "For health checks, and /metrics. Default: none.")
+      description =
+          "For /health and /metrics, and a coordinator's console and job API. Default: none.")
   @Nullable NodeAddress http;
 
   @Option(names = "--cores", paramLabel = "N", description = "Default: all.")

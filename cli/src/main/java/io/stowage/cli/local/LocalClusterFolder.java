@@ -65,7 +65,7 @@ public final class LocalClusterFolder {
 
   public URI console() throws IOException {
     return URI.create(
-        "http://"
+        (ClusterSecrets.read(secrets()).keyring().get().encryptLoopback() ? "https://" : "http://")
             + NodeAddress.loopback(config().nodes(NodeRole.COORDINATOR).getFirst().httpPort()));
   }
 

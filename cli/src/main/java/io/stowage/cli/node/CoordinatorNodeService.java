@@ -1,7 +1,12 @@
 package io.stowage.cli.node;
 
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.gateway.console.WebConsoleServer;
+import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.gateway.server.ConnectionLimits;
@@ -9,7 +14,9 @@ import io.stowage.gateway.server.PostgresProtocolServer;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** Runs a coordinator, and the gateway in front of it. */
@@ -57,6 +64,27 @@ record CoordinatorNodeService(CoordinatorNode coordinator, PostgresProtocolServe
         secrets.keyring(),
         new ClientTlsPolicy.Options(hosts, node.sqlTls().certificate(), node.sqlTls().optional()),
         sql.isLoopback());
+  }
+
+  /** A coordinator serves the console and the job API beside its health and metrics. */
+  @Override
+  public void serveHttp(NodeAddress address) {
+    var _ =
+        new WebConsoleServer(
+            address,
+            gateway,
+            Map.of(
+                "/health",
+                this::health,
+                "/metrics",
+                () -> WebResponse.text(HTTP_OK, PrometheusMetrics.text())),
+            InstantSource.system());
+  }
+
+  private WebResponse health() {
+    return isUp()
+        ? WebResponse.text(HTTP_OK, NodeHealthState.UP + "\n")
+        : WebResponse.text(HTTP_UNAVAILABLE, NodeHealthState.JOINING + "\n");
   }
 
   @Override

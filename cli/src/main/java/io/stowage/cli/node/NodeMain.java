@@ -29,7 +29,7 @@ public final class NodeMain {
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
     try {
       NodeService service = start(node, ClusterSecrets.watch(node.secrets()));
-      node.http().ifPresent(address -> HealthCheckEndpoint.serve(address, service));
+      node.http().ifPresent(service::serveHttp);
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
           .log(

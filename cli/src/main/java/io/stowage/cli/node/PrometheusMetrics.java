@@ -1,6 +1,7 @@
 package io.stowage.cli.node;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -16,7 +17,7 @@ final class PrometheusMetrics {
   private PrometheusMetrics() {}
 
   /** Metrics that the operating system does not provide are left out. */
-  static String text() throws IOException {
+  static String text() {
     StringBuilder text = new StringBuilder();
     ProcessHandle.current()
         .info()
@@ -28,7 +29,7 @@ final class PrometheusMetrics {
                         Locale.ROOT, "process_cpu_seconds_total %.2f\n", time.toMillis() / 1e3)));
     if (Files.exists(DEVICES)) {
       List<List<String>> devices =
-          Files.readAllLines(DEVICES).stream()
+          deviceLines().stream()
               .skip(HEADER_LINES)
               .map(line -> List.of(line.strip().split("[ :]+", -1)))
               .filter(fields -> !fields.getFirst().equals("lo"))
@@ -37,6 +38,14 @@ final class PrometheusMetrics {
       text.append("machine_network_sent_bytes_total " + sum(devices, SENT_BYTES) + "\n");
     }
     return text.toString();
+  }
+
+  private static List<String> deviceLines() {
+    try {
+      return Files.readAllLines(DEVICES);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static long sum(List<List<String>> devices, int field) {

@@ -1,5 +1,6 @@
 package io.stowage.gateway.login;
 
+import io.netty.handler.ssl.SslContext;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.security.ClusterCertificateAuthority;
@@ -55,7 +56,12 @@ public final class ClientTlsPolicy {
     return !onlyOnLoopback || options.certificate().isPresent() || keyring.get().encryptLoopback();
   }
 
-  boolean isRequiredOf(InetAddress client) {
+  /** The TLS context that presents the current certificate. */
+  public SslContext context() {
+    return certificate().context();
+  }
+
+  public boolean isRequiredOf(InetAddress client) {
     return !options.optional() && (!client.isLoopbackAddress() || keyring.get().encryptLoopback());
   }
 

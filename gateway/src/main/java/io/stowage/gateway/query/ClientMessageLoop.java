@@ -3,7 +3,6 @@ package io.stowage.gateway.query;
 import io.stowage.gateway.wire.BackendMessageWriter;
 import io.stowage.gateway.wire.FrontendMessage;
 import io.stowage.gateway.wire.ValueFormatCodes;
-import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.Field;
 import io.stowage.sql.statement.SqlStatement;
@@ -15,8 +14,6 @@ import java.util.Optional;
 
 /** Handles an authenticated client's messages, one after another, until it disconnects. */
 public final class ClientMessageLoop {
-  private static final System.Logger LOGGER = System.getLogger(ClientMessageLoop.class.getName());
-
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
   private final ExtendedQueryProtocol extended;
@@ -103,26 +100,11 @@ public final class ClientMessageLoop {
    * error.
    */
   private boolean attempt(MessageHandler handler, FrontendMessage message) throws IOException {
-    try {
-      handler.handle(message);
-      return true;
-    } catch (StowageException e) {
-      out.error(e);
-    } catch (StackOverflowError e) {
-      out.error(
-          new StowageException(
-              SqlState.STATEMENT_TOO_COMPLEX,
-              "the statement nests too deeply; split it into several",
-              e));
-    } catch (RuntimeException e) {
-      LOGGER.log(System.Logger.Level.ERROR, "a statement failed unexpectedly", e);
-      out.error(
-          new StowageException(
-              SqlState.INTERNAL_ERROR,
-              "internal error; please report it, with the details from the coordinator's log: " + e,
-              e));
+    Optional<StowageException> error = StatementErrors.of(() -> handler.handle(message));
+    if (error.isPresent()) {
+      out.error(error.get());
     }
-    return false;
+    return error.isEmpty();
   }
 
   private void ready() throws IOException {

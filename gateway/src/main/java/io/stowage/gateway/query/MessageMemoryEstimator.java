@@ -7,7 +7,7 @@ import io.stowage.sql.statement.SqlStatement;
  * Estimates the heap that a client's message takes once it has been parsed into statements or
  * parameters.
  */
-final class MessageMemoryEstimator {
+public final class MessageMemoryEstimator {
   /** A string with one character outside Latin-1 takes two bytes for each. */
   private static final int PER_BYTE = 2;
 
@@ -20,7 +20,11 @@ final class MessageMemoryEstimator {
    * {@code SELECT $65535} is short, and has 65,535.
    */
   static long of(FrontendMessage message, long parts) {
-    return (long) PER_BYTE * message.size() + PER_OBJECT * (1 + parts);
+    return of(message.size(), parts);
+  }
+
+  public static long of(long messageBytes, long parts) {
+    return PER_BYTE * messageBytes + PER_OBJECT * (1 + parts);
   }
 
   static long of(SqlStatement statement) {

@@ -57,7 +57,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
     this.accounts = accounts;
     this.tls = tls;
     this.sessionFor = sessionFor;
-    unauthenticated = new UnauthenticatedConnections(limits);
+    unauthenticated = new UnauthenticatedConnections(limits.handshakes(), limits.handshakeTime());
     sessions = new SessionRegistry(limits.sessions());
     memory = new ClientMemoryPool(limits.memoryBytes());
   }
@@ -87,6 +87,31 @@ public final class PostgresProtocolServer implements AutoCloseable {
     }
   }
 
+  public LoginAccounts accounts() {
+    return accounts;
+  }
+
+  public ClientTlsPolicy tls() {
+    return tls;
+  }
+
+  public ClientSession newSession(UserIdentity user) {
+    return sessionFor.apply(user);
+  }
+
+  /**
+   * The open sessions. The HTTP job API registers its own here, so that one limit covers both
+   * protocols.
+   */
+  public SessionRegistry sessions() {
+    return sessions;
+  }
+
+  /** The memory that clients hold, through either protocol. */
+  public ClientMemoryPool memory() {
+    return memory;
+  }
+
   public int port() {
     return port.getLocalPort();
   }
@@ -106,7 +131,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
       try {
         Socket socket = port.accept();
         sockets.add(socket);
-        unauthenticated.add(socket, () -> closeQuietly(socket));
+        unauthenticated.add(socket, socket.getInetAddress(), () -> closeQuietly(socket));
         Thread.ofVirtual().name("client").start(() -> serve(socket));
       } catch (IOException e) {
         LOGGER.log(
@@ -142,7 +167,7 @@ public final class PostgresProtocolServer implements AutoCloseable {
   private void runSession(
       StartupOutcome.Login login, FrontendMessageReader in, BackendMessageWriter out)
       throws IOException {
-    try (ClientSession session = sessionFor.apply(login.account().user());
+    try (ClientSession session = newSession(login.account().user());
         SessionMemory held = memory.open(login.account().user().name())) {
       login.settings().forEach(session::set);
       long key = sessions.add(session, login.account());

@@ -18,7 +18,7 @@ import java.util.Optional;
  * ask for their outcome. Both limits also apply to each user, and the last 1% of the sessions is
  * reserved for superusers.
  */
-final class SessionRegistry {
+public final class SessionRegistry {
   private final SecureRandom random = new SecureRandom();
   private final Map<Long, ClientSession> byKey = new HashMap<>();
   private final Group connected = new Group();
@@ -72,7 +72,7 @@ final class SessionRegistry {
    * Registers a session and returns its key. Clients treat the key's upper half as a process id, so
    * that half is positive.
    */
-  synchronized long add(ClientSession session, LoginAccount account) {
+  public synchronized long add(ClientSession session, LoginAccount account) {
     connected.requireRoom(account, limit);
     disconnected.requireRoom(account, limit);
     long key;
@@ -95,7 +95,7 @@ final class SessionRegistry {
     find(key).ifPresent(ClientSession::close);
   }
 
-  synchronized void remove(long key) {
+  public synchronized void remove(long key) {
     connected.remove(key);
     disconnected.remove(key);
     byKey.remove(key);

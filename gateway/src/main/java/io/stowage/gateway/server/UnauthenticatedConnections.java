@@ -1,7 +1,7 @@
 package io.stowage.gateway.server;
 
 import java.net.InetAddress;
-import java.net.Socket;
+import java.time.Duration;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -14,53 +14,57 @@ import java.util.concurrent.TimeUnit;
  * the host that has the most is closed. So an attacker on one machine cannot lock out a client on
  * another, however fast it connects.
  */
-final class UnauthenticatedConnections {
-  private final ConnectionLimits limits;
-  private final Map<Socket, CompletableFuture<Boolean>> waiting = new LinkedHashMap<>();
+public final class UnauthenticatedConnections {
+  private record Waiting(InetAddress host, CompletableFuture<Boolean> evicted) {}
+
+  private final int limit;
+  private final Duration timeLimit;
+  private final Map<Object, Waiting> waiting = new LinkedHashMap<>();
   private final Map<InetAddress, Integer> countByHost = new HashMap<>();
 
-  UnauthenticatedConnections(ConnectionLimits limits) {
-    this.limits = limits;
+  public UnauthenticatedConnections(int limit, Duration timeLimit) {
+    this.limit = limit;
+    this.timeLimit = timeLimit;
   }
 
   /**
    * Adds a socket, which is closed unless {@link #release} is called for it within the time limit.
    */
-  synchronized void add(Socket socket, Runnable close) {
-    if (waiting.size() >= limits.handshakes()) {
+  public synchronized void add(Object socket, InetAddress host, Runnable close) {
+    if (waiting.size() >= limit) {
       InetAddress busiest =
           Collections.max(countByHost.entrySet(), Map.Entry.comparingByValue()).getKey();
-      Socket oldest =
-          waiting.keySet().stream()
-              .filter(other -> other.getInetAddress().equals(busiest))
+      Object oldest =
+          waiting.entrySet().stream()
+              .filter(other -> other.getValue().host().equals(busiest))
               .findFirst()
-              .orElseThrow();
+              .orElseThrow()
+              .getKey();
       remove(oldest, true);
     }
     CompletableFuture<Boolean> evicted = new CompletableFuture<>();
     var _ =
         evicted
-            .completeOnTimeout(true, limits.handshakeTime().toMillis(), TimeUnit.MILLISECONDS)
+            .completeOnTimeout(true, timeLimit.toMillis(), TimeUnit.MILLISECONDS)
             .thenAccept(
                 late -> {
                   if (late) {
                     close.run();
                   }
                 });
-    waiting.put(socket, evicted);
-    countByHost.merge(socket.getInetAddress(), 1, Integer::sum);
+    waiting.put(socket, new Waiting(host, evicted));
+    countByHost.merge(host, 1, Integer::sum);
   }
 
-  synchronized void release(Socket socket) {
+  public synchronized void release(Object socket) {
     remove(socket, false);
   }
 
-  private void remove(Socket socket, boolean evict) {
-    CompletableFuture<Boolean> evicted = waiting.remove(socket);
-    if (evicted != null) {
-      countByHost.computeIfPresent(
-          socket.getInetAddress(), (_, count) -> count == 1 ? null : count - 1);
-      evicted.complete(evict);
+  private void remove(Object socket, boolean evict) {
+    Waiting removed = waiting.remove(socket);
+    if (removed != null) {
+      countByHost.computeIfPresent(removed.host(), (_, count) -> count == 1 ? null : count - 1);
+      removed.evicted().complete(evict);
     }
   }
 }

@@ -12,6 +12,8 @@ import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.session.ClientSession;
+import io.stowage.gateway.console.WebConsoleServer;
+import io.stowage.gateway.http.WebResponse;
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.gateway.login.LoginAccounts;
 import io.stowage.model.access.LoginAccount;
@@ -38,6 +40,7 @@ import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
+import java.time.InstantSource;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -95,6 +98,14 @@ final class GatewayWithFakeBackend implements StatementExecutor, AutoCloseable {
             tls,
             user -> new ClientSession(user, this),
             limits);
+  }
+
+  WebConsoleServer serveHttp(InstantSource clock) {
+    return new WebConsoleServer(
+        NodeAddress.loopback(0),
+        gateway,
+        Map.of("/health", () -> WebResponse.text(200, "up")),
+        clock);
   }
 
   int port() {

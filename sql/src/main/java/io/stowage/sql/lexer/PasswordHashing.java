@@ -47,16 +47,20 @@ public final class PasswordHashing {
   }
 
   static ScramVerifier derive(String password, byte[] salt) {
+    return derive(password, salt, ITERATIONS);
+  }
+
+  public static ScramVerifier derive(String password, byte[] salt, int iterations) {
     byte[] salted =
         ScramFunctions.saltedPassword(
             MECHANISM,
             StringPreparation.POSTGRESQL_PREPARATION,
             password.toCharArray(),
             salt,
-            ITERATIONS);
+            iterations);
     Base64.Encoder base64 = Base64.getEncoder();
     return new ScramVerifier(
-        ITERATIONS,
+        iterations,
         base64.encodeToString(salt),
         base64.encodeToString(
             ScramFunctions.storedKey(MECHANISM, ScramFunctions.clientKey(MECHANISM, salted))),

@@ -1,0 +1,315 @@
+package io.stowage.acceptance.cluster;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.File;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.openqa.selenium.By;
+import org.openqa.selenium.OutputType;
+import org.openqa.selenium.chrome.ChromeDriver;
+import org.openqa.selenium.chrome.ChromeDriverService;
+import org.openqa.selenium.chrome.ChromeOptions;
+import org.openqa.selenium.logging.LogType;
+
+/**
+ * Tests the job API and the console against a running cluster. Screenshots are left in
+ * target/console.
+ */
+@Timeout(value = 300, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+final class WebConsoleTest {
+  private static final File CHROMIUM = new File("/usr/bin/chromium");
+  private static final File CHROMEDRIVER = new File("/usr/bin/chromedriver");
+  private static final String HOSTILE_NAME = "<img src=x onerror=alert(1)>'/#%";
+  private static final String HOSTILE_TEXT = "</pre><script>alert(2)</script>";
+  private static final String ENDLESS =
+      "CREATE TABLE endless AS SELECT max(md5(i::text)) AS m FROM generate_series(1, 100000000000) g(i)";
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  @AutoClose
+  private static final MultiProcessTestCluster CLUSTER =
+      new MultiProcessTestCluster(
+          "--catalogs", "1", "--workers", "3", "--layout-budget", "0", "--no-tls");
+
+  private static final String ADMIN = CLUSTER.urls().getFirst().getUserInfo();
+  private static final String ANA = "ana:pässword";
+  private static final URI CONSOLE = consoleAddress();
+
+  @BeforeAll
+  static void runANight() throws SQLException {
+    CLUSTER.execute(
+        """
+        CREATE USER ana PASSWORD 'pässword';
+        CREATE TABLE shipments PARTITIONED BY HASH (id) PARTITIONS 12 SORTED BY (id) AS
+          SELECT i AS id, i * 7919 % 50000 AS customer, i % 977 AS weight FROM generate_series(1, 200000) g(i);
+        CREATE TABLE scans PARTITIONED BY HASH (shipment) PARTITIONS 12 AS
+          SELECT i / 2 AS shipment, i % 40 AS depot FROM generate_series(1, 400000) g(i);
+        CREATE TABLE routes AS SELECT id, max(depot) AS depot FROM shipments JOIN scans ON shipment = id GROUP BY id;
+        ALTER TABLE scans ADD LAYOUT by_depot PARTITIONED BY HASH (depot, shipment)""");
+    for (int run = 0; run < 8; run++) {
+      CLUSTER.execute(
+          "CREATE OR REPLACE TABLE ranks AS SELECT id, rank() OVER (PARTITION BY customer ORDER BY weight) AS r FROM shipments");
+    }
+    CLUSTER.execute(
+        "CREATE TABLE \"%s\" AS SELECT '%s' AS t".formatted(HOSTILE_NAME, HOSTILE_TEXT));
+  }
+
+  @Test
+  void rightsHoldThroughTheApi() throws SQLException {
+    JsonNode endless = call(ADMIN, "POST", "/api/jobs", Map.of("sql", ENDLESS, "key", "rights"));
+    String id = awaitJob("rights");
+
+    for (String sql :
+        List.of(
+            "SELECT * FROM shipments",
+            "DROP TABLE shipments",
+            "CREATE USER eve PASSWORD 'x'",
+            "CANCEL JOB " + id)) {
+      assertThat(run(ANA, Map.of("sql", sql)).at("/error/code").asText())
+          .as(sql)
+          .isEqualTo("42501");
+    }
+    assertThat(
+            call(ADMIN, "POST", pathOf(endless) + "/cancel?wait=30", Map.of())
+                .path("state")
+                .asText())
+        .isEqualTo("cancelled");
+    assertThat(rows(ANA, "SELECT DISTINCT user_name, current_user FROM system.jobs"))
+        .isEqualTo("[[\"ana\",\"ana\"]]");
+    CLUSTER.execute("GRANT SELECT ON routes TO ana");
+    assertThat(rows(ANA, "SELECT name FROM system.tables")).isEqualTo("[[\"routes\"]]");
+    assertThat(rows(ANA, "SELECT count(*) FROM routes")).isEqualTo("[[\"200000\"]]");
+    CLUSTER.execute("REVOKE SELECT ON routes FROM ana");
+  }
+
+  @Test
+  void aJobThatIsSubmittedTwiceUnderOneKeyRunsOnce() throws SQLException {
+    CLUSTER.execute("CREATE TABLE depots (id INTEGER)");
+    Map<String, Object> insert =
+        Map.of("sql", "INSERT INTO depots VALUES ($1)", "parameters", List.of("7"), "key", "once");
+
+    assertThat(run(ADMIN, insert).path("tag").asText()).isEqualTo("INSERT 0 1");
+    assertThat(run(ADMIN, insert).path("tag").asText()).isEqualTo("INSERT 0 1");
+    assertThat(CLUSTER.rows("SELECT id FROM depots")).containsExactly("7");
+    assertThat(
+            run(ADMIN, Map.of("sql", "SELECT $2 + 1", "parameters", List.of("1")))
+                .at("/error/code")
+                .asText())
+        .isEqualTo("42P02");
+  }
+
+  /** It runs last, because it kills the workers. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  void everyPageWorksInABrowserAndShowsHostileNamesAsText() throws IOException, SQLException {
+    ChromeDriver browser = openBrowser();
+    try {
+      browser.get(CONSOLE.toString());
+      screenshot(browser, "login");
+      logIn(browser, "admin:wrong");
+      awaitText(browser, "password authentication failed");
+      call(ADMIN, "POST", "/api/jobs", Map.of("sql", ENDLESS, "key", "button"));
+      String endless = awaitJob("button");
+      // Reading the log empties it of the refused login.
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll()).isNotEmpty();
+      logIn(browser, ADMIN);
+      awaitText(browser, "CREATE TABLE endless");
+      visit(browser, "night/15 minutes", "last 15 minutes");
+      assertThat(browser.findElements(By.tagName("canvas"))).hasSize(2);
+      browser.executeScript("document.querySelector('button.cancel').click()");
+      assertThat(browser.switchTo().alert().getText()).contains("job " + endless);
+      browser.switchTo().alert().accept();
+      awaitText(browser, "No job is running");
+      assertThat(CLUSTER.rows("SELECT state FROM system.jobs WHERE id = " + endless))
+          .containsExactly("cancelled");
+
+      visit(browser, "jobs", HOSTILE_NAME);
+      visit(
+          browser,
+          "job/" + CLUSTER.rows("SELECT id FROM system.jobs WHERE target LIKE '<img%'").getFirst(),
+          "Its row",
+          HOSTILE_TEXT);
+      visit(browser, "tables", "by_depot", HOSTILE_NAME);
+      browser.executeScript(
+          "[...document.links].find(link => link.text === arguments[0]).click()", HOSTILE_NAME);
+      awaitText(browser, HOSTILE_NAME + "\nOwned by admin");
+      visit(browser, "table/scans", "400,000", "by_depot");
+      visit(browser, "advice", "ALTER TABLE");
+      visit(browser, "nodes", "3 of 3");
+      assertThat(browser.manage().logs().get(LogType.BROWSER).getAll())
+          .as("errors, and violations of the security policy")
+          .isEmpty();
+      assertThat(
+              browser.executeScript(
+                  "try { document.body.innerHTML = '<b>'; } catch (e) { return e.message; }"))
+          .asString()
+          .contains("TrustedHTML");
+
+      CLUSTER
+          .nodes()
+          .forEach(
+              (name, node) -> {
+                if (name.startsWith("worker")) {
+                  CLUSTER.signal("KILL", node);
+                }
+              });
+      awaitText(browser, "0 of 3");
+      for (List<String> page :
+          List.of(
+              List.of("night", "jobs have ended"),
+              List.of("jobs/cancelled", "CREATE TABLE endless"),
+              List.of("table/scans", "400,000"),
+              List.of("nodes", "0 of 3"))) {
+        browser.get(CONSOLE + "/#" + page.getFirst());
+        awaitText(browser, page.getLast());
+      }
+
+      browser.findElement(By.id("logout")).click();
+      logIn(browser, ANA);
+      awaitText(browser, "0 of 3");
+      browser.get(CONSOLE + "/#tables");
+      awaitText(browser, "There are no tables that you may see");
+    } finally {
+      browser.quit();
+    }
+  }
+
+  private static ChromeDriver openBrowser() {
+    assumeTrue(
+        (CHROMIUM.exists() && CHROMEDRIVER.exists()) || Boolean.parseBoolean(System.getenv("CI")),
+        "install Debian's chromium and chromium-driver to run this test");
+    ChromeOptions options =
+        new ChromeOptions()
+            .setBinary(CHROMIUM)
+            .addArguments(
+                "--headless",
+                "--no-sandbox",
+                "--disable-dev-shm-usage",
+                "--window-size=1400,1100",
+                "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.0.0.1");
+    return new ChromeDriver(
+        new ChromeDriverService.Builder().usingDriverExecutable(CHROMEDRIVER).build(), options);
+  }
+
+  private static void logIn(ChromeDriver browser, String credentials) {
+    String[] parts = credentials.split(":", 2);
+    browser.findElement(By.name("user")).clear();
+    browser.findElement(By.name("user")).sendKeys(parts[0]);
+    browser.findElement(By.name("password")).sendKeys(parts[1] + "\n");
+  }
+
+  private static void visit(ChromeDriver browser, String page, String... expected)
+      throws IOException {
+    browser.get(CONSOLE + "/#" + page);
+    for (String text : expected) {
+      awaitText(browser, text);
+    }
+    assertThat(browser.findElements(By.cssSelector("main img, main script"))).isEmpty();
+    screenshot(browser, page.split("/", -1)[0]);
+  }
+
+  private static void screenshot(ChromeDriver browser, String name) throws IOException {
+    Files.write(
+        Files.createDirectories(Path.of("target", "console")).resolve(name + ".png"),
+        browser.getScreenshotAs(OutputType.BYTES));
+  }
+
+  private static void awaitText(ChromeDriver browser, String text) {
+    await(
+        () ->
+            String.valueOf(browser.executeScript("return document.body.innerText"))
+                .replace("\n\n", "\n"),
+        text);
+  }
+
+  /** The id of the job with that key, once the catalog has it. */
+  private static String awaitJob(String key) {
+    return await(
+            () -> rows(ADMIN, "SELECT id FROM system.jobs WHERE job_key = '%s'".formatted(key)),
+            "[[")
+        .replaceAll("\\D", "");
+  }
+
+  private static String await(Supplier<String> observe, String expected) {
+    Instant deadline = Instant.now().plusSeconds(60);
+    String seen = observe.get();
+    while (!seen.contains(expected) && Instant.now().isBefore(deadline)) {
+      LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      seen = observe.get();
+    }
+    assertThat(seen).contains(expected);
+    return seen;
+  }
+
+  private static String rows(String credentials, String sql) {
+    return call(
+            credentials, "GET", pathOf(run(credentials, Map.of("sql", sql))) + "/rows", Map.of())
+        .path("rows")
+        .toString();
+  }
+
+  private static JsonNode run(String credentials, Map<String, ?> request) {
+    JsonNode job = call(credentials, "POST", "/api/jobs", request);
+    while (job.path("state").asText().equals("running")) {
+      job = call(credentials, "GET", pathOf(job) + "?wait=30", Map.of());
+    }
+    return job;
+  }
+
+  private static String pathOf(JsonNode job) {
+    return "/api/jobs/" + job.path("handle").asText();
+  }
+
+  private static JsonNode call(
+      String credentials, String method, String path, Map<String, ?> body) {
+    try (HttpClient client = HttpClient.newHttpClient()) {
+      HttpRequest request =
+          HttpRequest.newBuilder(CONSOLE.resolve(path))
+              .header(
+                  "Authorization",
+                  "Basic " + Base64.getEncoder().encodeToString(credentials.getBytes(UTF_8)))
+              .header("Content-Type", "application/json")
+              .method(method, HttpRequest.BodyPublishers.ofString(JSON.writeValueAsString(body)))
+              .build();
+      return JSON.readTree(
+          client.sendAsync(request, HttpResponse.BodyHandlers.ofString()).join().body());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static URI consoleAddress() {
+    try {
+      return URI.create(
+          JSON.readTree(CLUSTER.stowage("status", "--json").succeeded()).path("console").asText());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.stowage.gateway.jobapi;
+
+import io.stowage.gateway.http.WebRequest;
+import io.stowage.gateway.http.WebResponse;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.HttpAuthenticator;
+import io.stowage.gateway.query.MessageMemoryEstimator;
+import io.stowage.model.access.LoginAccount;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * Authenticates the requests of the job API, and carries them out. Credentials come only in the
+ * Authorization header, never in cookies, so another site cannot make a browser act as its user.
+ */
+public final class JobApiEndpoints {
+  private static final Pattern JOB_PATH = Pattern.compile("/api/jobs/([\\w-]+)(/\\w+)?");
+  private static final int MAX_WAIT_SECONDS = 30;
+
+  private final HttpAuthenticator authenticator;
+  private final ClientTlsPolicy tls;
+  private final HttpJobRegistry jobs;
+
+  public JobApiEndpoints(
+      HttpAuthenticator authenticator, ClientTlsPolicy tls, HttpJobRegistry jobs) {
+    this.authenticator = authenticator;
+    this.tls = tls;
+    this.jobs = jobs;
+  }
+
+  public WebResponse answer(WebRequest request) {
+    try {
+      return route(request);
+    } catch (StowageException e) {
+      return WebResponse.json(statusOf(e.state()), JobApiJson.error(e));
+    }
+  }
+
+  /** Whether a request came in the clear from where a SQL client would need TLS. */
+  public boolean lacksTls(WebRequest request) {
+    return !request.encrypted() && tls.isRequiredOf(request.client());
+  }
+
+  private WebResponse route(WebRequest request) {
+    if (lacksTls(request)) {
+      throw new StowageException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "this coordinator takes only encrypted connections; use https on the same port");
+    }
+    String authorization = request.authorization().orElse("");
+    if (isPostTo("/api/tokens", request)) {
+      return WebResponse.json(
+          200, JobApiJson.token(authenticator.issueToken(authorization, request.client())));
+    }
+    LoginAccount account = authenticator.authenticate(authorization, request.client());
+    if (isPostTo("/api/jobs", request)) {
+      return submit(request, account);
+    }
+    Matcher path = JOB_PATH.matcher(request.path());
+    if (!path.matches()) {
+      throw noSuchOperation();
+    }
+    String handle = path.group(1);
+    HttpJob job = jobs.find(handle, account.user());
+    switch (request.method() + " " + Objects.requireNonNullElse(path.group(2), "/")) {
+      case "GET /rows" -> {
+        return WebResponse.json(200, job.page(number(request, "page")));
+      }
+      case "GET /" -> {}
+      case "POST /cancel" -> job.cancel();
+      case "DELETE /" -> jobs.discard(handle);
+      default -> throw noSuchOperation();
+    }
+    return WebResponse.json(200, JobApiJson.job(handle, job.await(waitOf(request))));
+  }
+
+  private WebResponse submit(WebRequest request, LoginAccount account) {
+    // A browser sends this type to another site only after asking it, and this server never agrees.
+    if (!request.contentType().matches("(?i)application/json\\s*(;.*)?")) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, "send the job with Content-Type: application/json");
+    }
+    Duration wait = waitOf(request);
+    HttpJobRequest submitted = HttpJobRequest.of(JobApiJson.parse(request.body()));
+    String handle = jobs.open(account);
+    HttpJob job = jobs.find(handle, account.user());
+    // The text is held twice, as the body and as the statement.
+    job.start(
+        submitted,
+        MessageMemoryEstimator.of(
+            2L * request.body().length(),
+            submitted.parameters().size()
+                + submitted.settings().size()
+                + submitted.sql().chars().filter(letter -> letter == ';').count()));
+    return WebResponse.json(202, JobApiJson.job(handle, job.await(wait)));
+  }
+
+  private static boolean isPostTo(String path, WebRequest request) {
+    return request.method().equals("POST") && request.path().equals(path);
+  }
+
+  private static Duration waitOf(WebRequest request) {
+    return Duration.ofSeconds(Math.min(number(request, "wait"), MAX_WAIT_SECONDS));
+  }
+
+  private static int number(WebRequest request, String name) {
+    String text = request.parameter(name).orElse("0");
+    if (!text.matches("\\d{1,9}")) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE, "\"%s\" must be a whole number from 0".formatted(name));
+    }
+    return Integer.parseInt(text);
+  }
+
+  private static StowageException noSuchOperation() {
+    return new StowageException(
+        SqlState.UNDEFINED_FUNCTION, "the API has no such operation; see /api/openapi.json");
+  }
+
+  private static int statusOf(SqlState error) {
+    return switch (error) {
+      case INVALID_AUTHORIZATION, INVALID_PASSWORD -> 401;
+      case INSUFFICIENT_PRIVILEGE -> 403;
+      case INVALID_CURSOR_NAME, UNDEFINED_FUNCTION -> 404;
+      case OBJECT_IN_USE, OBJECT_NOT_IN_PREREQUISITE_STATE, QUERY_CANCELED -> 409;
+      case INTERNAL_ERROR, IO_ERROR, SYSTEM_ERROR, DATA_CORRUPTED -> 500;
+      case CANNOT_CONNECT_NOW,
+          INSUFFICIENT_RESOURCES,
+          CONNECTION_FAILURE,
+          ADMIN_SHUTDOWN,
+          STATEMENT_COMPLETION_UNKNOWN ->
+          503;
+      default -> 400;
+    };
+  }
+}

@@ -1,0 +1,67 @@
+// Shows the page that the address names, such as #table/shipments, and keeps it up to date.
+import { currentUser, logIn, logOut } from './api.js';
+import { pages } from './pages.js';
+
+const REFRESH_MS = 5000;
+const find = (selector) => document.querySelector(selector);
+let latestLoad = 0;
+let timer;
+
+function report(problem) {
+  find('#problem').textContent = problem ?? '';
+  find('#problem').hidden = !problem;
+}
+
+function showLoginState() {
+  const user = currentUser();
+  find('#login').hidden = user !== null;
+  find('nav').hidden = find('main').hidden = user === null;
+  find('#user').textContent = user;
+  if (user === null) find('main').replaceChildren();
+  return user !== null;
+}
+
+async function load() {
+  const thisLoad = ++latestLoad;
+  const started = performance.now();
+  clearTimeout(timer);
+  if (!showLoginState()) return;
+  const [name, argument = ''] = location.hash.slice(1).split('/');
+  const page = Object.hasOwn(pages, name) ? pages[name] : pages.night;
+  for (const link of document.querySelectorAll('nav a')) link.ariaCurrent = link.hash === page.section ? 'page' : null;
+  const [outcome] = await Promise.allSettled([(async () => page.render(decodeURIComponent(argument), act))()]);
+  if (thisLoad !== latestLoad) return;
+  if (outcome.value) find('main').replaceChildren(...outcome.value);
+  report(outcome.reason?.message);
+  // A page that is slow to read is read less often, so that open consoles stay a small part of a cluster's load.
+  if (showLoginState() && page.refreshes) refreshAfter(Math.max(REFRESH_MS, 5 * (performance.now() - started)));
+}
+
+/** A hidden tab is not refreshed, and neither is a page from which its user is copying text. */
+function refreshAfter(delay) {
+  timer = setTimeout(() => (document.hidden || !getSelection().isCollapsed ? refreshAfter(1000) : load()), delay);
+}
+
+/** Does what the user asked for, and then shows either the new state or the error. */
+async function act(action) {
+  try {
+    await action();
+    await load();
+  } catch (error) {
+    report(error.message);
+    showLoginState();
+  }
+}
+
+find('#login').addEventListener('submit', (event) => {
+  event.preventDefault();
+  const { user, password } = Object.fromEntries(new FormData(event.target));
+  event.target.elements.password.value = '';
+  act(() => logIn(user, password));
+});
+find('#logout').addEventListener('click', () => act(logOut));
+addEventListener('hashchange', () => {
+  find('main').replaceChildren(Object.assign(document.createElement('p'), { className: 'note', textContent: 'Loading…' }));
+  load();
+});
+load();

@@ -1,0 +1,224 @@
+// The console's pages. Each reads system tables as the logged-in user, and returns the elements to show.
+// Queries only filter, sort and limit, which a coordinator does by itself. So the pages work while every worker is busy or down.
+import { query } from './api.js';
+import {
+  badge, barChart, bytes, card, choices, code, count, dateOf, duration, element, facts, heading, link, list, note, pair,
+  tiles, time,
+} from './widgets.js';
+
+const [TEAL, GREY, ORANGE, RED] = ['#14a39a', '#aab7c7', '#e8913a', '#dd5560'];
+const TONES = { done: 'good', up: 'good', running: 'busy', queued: 'warn', joining: 'warn', failed: 'bad', refused: 'bad', down: 'bad' };
+const PERIOD_SECONDS = { '15 minutes': 900, '1 hour': 3600, '12 hours': 43_200 };
+const BARS = 60;
+const MAX_JOBS = 100;
+const MAX_ROWS = 1000;
+const UNFINISHED = "state IN ('queued', 'running')";
+
+const sum = (rows, column) => rows.reduce((total, row) => total + row[column], 0);
+const percent = (part, whole) => `${whole > 0 ? Math.floor((100 * part) / whole) : 0}%`;
+const stateOf = ({ state }) => badge(state, TONES[state]);
+const copies = (wanted) => [
+  'Copies',
+  (row) => row.row_count > 0 && badge(row.min_copies, row.min_copies >= wanted ? 'good' : row.min_copies > 1 ? 'warn' : 'bad'),
+  'number',
+];
+const isUnfinished = ({ state }) => state === 'queued' || state === 'running';
+const figure = (title, column, format) => [title, (row) => format(row[column]), 'number'];
+const cutOff = (rows) => rows.length === MAX_ROWS && note(`Only the first ${count(MAX_ROWS)} are shown.`);
+
+function cancelButton(job, act) {
+  const onclick = () => confirm(`Cancel job ${job.id} of ${job.user_name}?`) && act(() => query(`CANCEL JOB ${job.id}`));
+  return isUnfinished(job) && element('button', { className: 'cancel', onclick }, 'Cancel');
+}
+
+const jobsWhere = (condition, order, ...parameters) =>
+  query(`SELECT id, state, user_name, sql_text, submitted_at, running_ms, shuffled_bytes, naive_bytes
+         FROM system.jobs WHERE ${condition} ORDER BY id ${order} LIMIT ${MAX_JOBS}`, ...parameters);
+
+function jobList(jobs, whenEmpty, act) {
+  // A job's figures are complete only once it is done.
+  const onceDone = (title, value) => [title, (job) => (job.state === 'done' ? value(job) : '–'), 'number'];
+  return list(jobs, whenEmpty,
+    ['Job', (job) => link('job', job.id)],
+    ['State', stateOf],
+    ['User', (job) => job.user_name],
+    ['Statement', (job) => code(job.sql_text.slice(0, 200)), 'wide'],
+    figure('Submitted', 'submitted_at', time),
+    onceDone('Ran for', (job) => duration(job.running_ms)),
+    onceDone('Shuffled', (job) => bytes(job.shuffled_bytes)),
+    onceDone('Saved', (job) => bytes(job.naive_bytes - job.shuffled_bytes)),
+    ['', (job) => cancelButton(job, act), 'number']);
+}
+
+async function night(chosen, act) {
+  const period = Object.hasOwn(PERIOD_SECONDS, chosen) ? chosen : '1 hour';
+  const step = PERIOD_SECONDS[period] / BARS;
+  const first = Math.floor(Date.now() / 1000 / step) - BARS + 1;
+  const since = new Date(first * step * 1000).toISOString().slice(0, 19).replace('T', ' ');
+  const [submitted, open, unfinished] = await Promise.all([
+    query(`SELECT submitted_at, state, shuffled_bytes, naive_bytes, replica_bytes
+           FROM system.jobs WHERE submitted_at >= TIMESTAMP '${since}'`),
+    query(`SELECT state FROM system.jobs WHERE ${UNFINISHED}`),
+    jobsWhere(UNFINISHED, 'ASC'),
+  ]);
+  const inState = (...states) => submitted.filter((job) => states.includes(job.state));
+  const [done, failed] = [inState('done'), inState('failed', 'refused')];
+  const bars = Array.from({ length: BARS }, (_, i) => first + i);
+  const perBar = (rows, total) => {
+    const byBar = Map.groupBy(rows, (job) => Math.floor(dateOf(job.submitted_at) / 1000 / step));
+    return bars.map((bar) => total(byBar.get(bar) ?? []));
+  };
+  const number = (rows) => rows.length;
+  const shuffled = (rows) => sum(rows, 'shuffled_bytes');
+  const saved = (rows) => sum(rows, 'naive_bytes') - shuffled(rows);
+  const overTime = { x: bars.map((bar) => bar * step), xLabel: 'Submitted', overTime: true };
+  const ended = submitted.length - inState('queued', 'running').length;
+  const queued = open.filter((job) => job.state === 'queued').length;
+  return [
+    heading('The night', `The jobs that you may see, submitted in the last ${period.replace(/^1 /, '')}`,
+      choices('night', Object.keys(PERIOD_SECONDS), period)),
+    card(`${count(ended)} of ${count(submitted.length)} submitted jobs have ended`,
+      element('progress', { max: Math.max(submitted.length, 1), value: ended })),
+    tiles(
+      ['Done', count(done.length), `and ${count(inState('cancelled').length)} cancelled`],
+      ['Running now', count(open.length - queued), `and ${count(queued)} in the queue`],
+      ['Failed', count(failed.length), `${count(inState('refused').length)} of them refused`],
+      ['Shuffled', bytes(shuffled(done)), `and ${bytes(sum(done, 'replica_bytes'))} of output copies`],
+      ['Saved', bytes(saved(done)), `${percent(saved(done), sum(done, 'naive_bytes'))} of the naive plans' shuffles`]),
+    pair(
+      card('Jobs', barChart({ ...overTime, format: count },
+        ['Unfinished or cancelled', GREY, perBar(inState('queued', 'running', 'cancelled'), number)],
+        ['Failed', RED, perBar(failed, number)], ['Done', TEAL, perBar(done, number)])),
+      card('Bytes shuffled and saved', barChart({ ...overTime, format: bytes },
+        ['Saved', TEAL, perBar(done, saved)], ['Shuffled', ORANGE, perBar(done, shuffled)]))),
+    card('Running and queued, oldest first', jobList(unfinished, 'No job is running or waiting.', act)),
+  ];
+}
+
+async function jobs(chosen, act) {
+  const states = ['all', 'queued', 'running', 'done', 'failed', 'refused', 'cancelled'];
+  const state = states.includes(chosen) ? chosen : 'all';
+  const found = await jobsWhere(state === 'all' ? 'true' : `state = '${state}'`, 'DESC');
+  return [
+    heading('Jobs', `The newest ${MAX_JOBS} that you may see`, choices('jobs', states, state)),
+    card(null, jobList(found, 'There are no such jobs.', act)),
+  ];
+}
+
+async function job(id, act) {
+  const [found] = await query('SELECT * FROM system.jobs WHERE id = $1', id);
+  if (!found) return [heading(`Job ${id}`, 'There is no such job, or you may not see it.')];
+  const { sql_text: sql, error, state, id: _, ...columns } = found;
+  const formatted = (name, value) => {
+    if (name === 'target') return link('table', value);
+    if (name === 'submitted_at') return time(value);
+    if (name.endsWith('_bytes')) return bytes(value);
+    if (name.endsWith('_ms')) return duration(value);
+    return typeof value === 'number' ? count(value) : value;
+  };
+  const known = Object.entries(columns).filter(([, value]) => value !== null && value !== '');
+  return [
+    heading([`Job ${id} `, stateOf(found)], `Submitted by ${found.user_name}`, cancelButton(found, act)),
+    ...(error ? [card('Error', element('pre', {}, error))] : []),
+    card('Statement', element('pre', {}, sql)),
+    card('Its row in system.jobs', facts(known.map(([name, value]) => [name, formatted(name, value)]))),
+  ];
+}
+
+const layoutList = (layouts) =>
+  list(layouts, 'There are no second layouts.',
+    ['Table', (layout) => link('table', layout.table_name)],
+    ['Name', (layout) => [layout.name, ' ', layout.automatic === 't' && badge('automatic', 'busy')]],
+    ['Layout', (layout) => code(layout.layout), 'wide'],
+    ['Columns', (layout) => layout.columns],
+    figure('Size', 'bytes', bytes), figure('Rows behind', 'rows_behind', count),
+    figure('Reads', 'reads', count), figure('Saved', 'saved_bytes', bytes),
+    copies(2));
+
+async function tables() {
+  const [found, layouts] = await Promise.all([
+    query(`SELECT * FROM system.tables ORDER BY bytes DESC, name LIMIT ${MAX_ROWS}`),
+    query(`SELECT * FROM system.layouts ORDER BY saved_bytes DESC LIMIT ${MAX_ROWS}`),
+  ]);
+  return [
+    heading('Tables', 'Those that you own or have a privilege on, largest first'),
+    card(null, list(found, 'There are no tables that you may see.',
+      ['Table', (row) => link('table', row.name)],
+      ['Owner', (row) => row.owner],
+      ['Layout', (row) => code(row.layout), 'wide'],
+      figure('Partitions', 'partitions', count), figure('Rows', 'row_count', count),
+      figure('Size', 'bytes', bytes), figure('Files', 'files', count),
+      copies(3)), cutOff(found)),
+    card('Second layouts', layoutList(layouts), cutOff(layouts)),
+  ];
+}
+
+async function table(name, act) {
+  const [[found], partitions, layouts, writers] = await Promise.all([
+    query('SELECT * FROM system.tables WHERE name = $1', name),
+    query(`SELECT * FROM system.partitions WHERE table_name = $1 ORDER BY partition_index LIMIT ${MAX_ROWS}`, name),
+    query('SELECT * FROM system.layouts WHERE table_name = $1', name),
+    jobsWhere('target = $1', 'DESC', name),
+  ]);
+  if (!found) return [heading(name, 'There is no such table, or you may not see it.')];
+  const column = (key) => partitions.map((partition) => partition[key]);
+  return [
+    heading(name, `Owned by ${found.owner}`),
+    tiles(
+      ['Rows', count(found.row_count), `in ${count(found.partitions)} partitions`],
+      ['Size', bytes(found.bytes), `in ${count(found.files)} files`],
+      ['Fewest copies of a file', count(found.min_copies), `${bytes(found.pending_copy_bytes)} still to copy`]),
+    card(`Layout, version ${found.layout_version}`, element('pre', {}, found.layout)),
+    card('Partition sizes', barChart({ x: column('partition_index'), xLabel: 'Partition', overTime: false, format: bytes },
+      ['Size', TEAL, column('bytes')]), cutOff(partitions)),
+    card('Second layouts', layoutList(layouts)),
+    card('Jobs that wrote it', jobList(writers, 'None that you may see.', act)),
+    card('Partitions', list(partitions, 'It has no files yet.',
+      ['Partition', (partition) => partition.partition_index],
+      ['Machines with a copy', (partition) => partition.machines.replaceAll(',', ', ')],
+      figure('Rows', 'row_count', count), figure('Size', 'bytes', bytes))),
+  ];
+}
+
+async function advice() {
+  const found = await query('SELECT * FROM system.advice ORDER BY rank');
+  return [
+    heading('Advice', 'The changes of layout that would have saved recent jobs the most bytes. Nothing is changed until you run one.'),
+    card(null, list(found, 'No change of layout would pay for itself on the recent jobs.',
+      ['Table', (row) => link('table', row.table_name)],
+      ['Statement', (row) => code(row.statement)],
+      figure('Net gain', 'net_bytes', bytes), figure('Saves', 'saved_bytes', bytes), figure('Adds', 'added_bytes', bytes),
+      figure('Costs once', 'cost_bytes', bytes), figure('Jobs helped', 'jobs_helped', count), figure('Jobs hurt', 'jobs_hurt', count))),
+  ];
+}
+
+async function nodes() {
+  const [found, pending] = await Promise.all([
+    query("SELECT * FROM system.nodes ORDER BY state = 'up', role, name LIMIT 10000"),
+    query('SELECT pending_copy_bytes FROM system.tables'),
+  ]);
+  const roleTile = (label, role) => {
+    const all = found.filter((node) => node.role === role);
+    return [label, `${all.filter((node) => node.state === 'up').length} of ${all.length}`, 'are up'];
+  };
+  return [
+    heading('Nodes', 'Those that are not up come first'),
+    tiles(roleTile('Workers', 'worker'), roleTile('Coordinators', 'coordinator'), roleTile('Catalog members', 'catalog'),
+      ['Still to copy', bytes(sum(pending, 'pending_copy_bytes')), 'of the tables that you may see']),
+    card(null, list(found, '',
+      ['Node', (node) => node.name], ['State', stateOf], ['Role', (node) => node.role], ['Machine', (node) => node.machine],
+      ['Rack', (node) => node.rack || '–'], ['Address', (node) => code(node.address)], ['Build', (node) => code(node.build)],
+      figure('Cores', 'cores', (n) => n || '–'), figure('Memory', 'memory_bytes', (n) => (n ? bytes(n) : '–')))),
+  ];
+}
+
+// Advice is worked out anew for each query, which takes seconds, so it is read only when it is opened.
+export const pages = {
+  night: { render: night, section: '#night', refreshes: true },
+  jobs: { render: jobs, section: '#jobs', refreshes: true },
+  job: { render: job, section: '#jobs', refreshes: true },
+  tables: { render: tables, section: '#tables', refreshes: true },
+  table: { render: table, section: '#tables', refreshes: true },
+  advice: { render: advice, section: '#advice', refreshes: false },
+  nodes: { render: nodes, section: '#nodes', refreshes: true },
+};

@@ -1,0 +1,308 @@
+package io.stowage.gateway.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.stowage.gateway.console.WebConsoleServer;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.protocol.security.TlsKeyring;
+import io.stowage.sql.lexer.PasswordHashing;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.Socket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.security.KeyStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Base64;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.TrustManagerFactory;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+final class HttpJobApiTest {
+  private static final String ADMIN = basic("admin", GatewayWithFakeBackend.PASSWORD);
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private record Answer(int status, JsonNode body) {
+    String at(String pointer) {
+      return body.at(pointer).asText();
+    }
+
+    String job() {
+      return "/api/jobs/" + at("/handle");
+    }
+  }
+
+  private volatile Instant now = Instant.EPOCH;
+  private volatile TlsKeyring keyring = TlsKeyring.generate(false);
+
+  @AutoClose
+  private final GatewayWithFakeBackend backend =
+      new GatewayWithFakeBackend(
+          new ConnectionLimits(3, 100, Duration.ofSeconds(30), 32 << 20),
+          new ClientTlsPolicy(
+              () -> keyring,
+              new ClientTlsPolicy.Options(List.of("127.0.0.1"), Optional.empty(), false),
+              true));
+
+  @AutoClose private final WebConsoleServer server = backend.serveHttp(() -> now);
+  @AutoClose private final HttpClient client = HttpClient.newHttpClient();
+
+  @Test
+  void parametersComeBackExactly() throws Exception {
+    String value = "\"\\\n\u0001 é 🚢";
+    Answer job =
+        call(
+            "POST",
+            "/api/jobs?wait=30",
+            ADMIN,
+            JSON.createObjectNode()
+                .put("sql", "SELECT $1, $2 FROM echo")
+                .set("parameters", JSON.createArrayNode().add(value).addNull())
+                .toString());
+
+    assertThat(job.at("/state")).isEqualTo("ready");
+    assertThat(job.at("/columns/1/name")).isEqualTo("n");
+    assertThat(get(job.job() + "/rows").body().at("/rows/0"))
+        .isEqualTo(JSON.createArrayNode().add(value).addNull());
+    assertThat(get(job.job()).at("/tag")).isEqualTo("SELECT 1");
+  }
+
+  @Test
+  void pagesAreFetchedOnDemandInOrderAndTheLatestCanBeRepeated() throws Exception {
+    String job = submit("SELECT n FROM endless").job();
+    assertThat(backend.pagesFetched).hasValue(0);
+    long expected = 0;
+    // All these pages together would not fit in the pool of memory.
+    for (int page = 0; page < 150; page++) {
+      for (JsonNode row : get(job + "/rows?page=" + page).body().get("rows")) {
+        assertThat(Long.parseLong(row.get(0).asText())).isEqualTo(expected++);
+      }
+    }
+
+    assertThat(get(job + "/rows?page=149").body().get("rows"))
+        .last()
+        .hasToString("[\"" + (expected - 1) + "\"]");
+    assertThat(backend.pagesFetched).hasValue(expected / 1000);
+    assertThat(get(job + "/rows?page=148").status()).isEqualTo(409);
+    assertThat(get(job + "/rows?page=151").status()).isEqualTo(409);
+    call("DELETE", job, ADMIN, "");
+    backend.released.acquire();
+    assertThat(get(job).status()).isEqualTo(404);
+  }
+
+  @Test
+  void aResultThatBreaksEndsInAnErrorAndNotInALastPage() throws Exception {
+    String job = submit("SELECT n FROM broken").job();
+
+    assertThat(get(job + "/rows").at("/error/code")).isEqualTo("58030");
+    assertThat(get(job).at("/state")).isEqualTo("failed");
+  }
+
+  @Test
+  void jobsCountAsSessionsUntilTheyAreCancelled() throws Exception {
+    try (var _ = backend.connect("")) {
+      String slow = "{\"sql\": \"SELECT n FROM slow\"}";
+      String first = call("POST", "/api/jobs", ADMIN, slow).job();
+      String second = call("POST", "/api/jobs", ADMIN, slow).job();
+      assertThat(call("POST", "/api/jobs", ADMIN, slow).at("/error/code")).isEqualTo("57P03");
+
+      assertThat(call("POST", first + "/cancel?wait=30", ADMIN, "").at("/state"))
+          .isEqualTo("cancelled");
+      assertThat(get(second).at("/state")).isEqualTo("running");
+      assertThat(submit("DROP TABLE t").at("/tag")).isEqualTo("DROP TABLE");
+      call("DELETE", second, ADMIN, "");
+    }
+  }
+
+  @Test
+  void anAbandonedResultIsReleased() throws Exception {
+    String job = submit("SELECT n FROM endless").job();
+    now = now.plus(Duration.ofMinutes(6));
+
+    backend.released.acquire();
+    assertThat(get(job).status()).isEqualTo(404);
+  }
+
+  @Test
+  void onlyItsOwnerCanReachAJob() throws Exception {
+    backend.created.put("ana", PasswordHashing.verifier("a:b"));
+    String job = submit("SELECT n FROM numbers").job();
+
+    for (String operation : List.of("GET ", "GET /rows", "POST /cancel", "DELETE ")) {
+      String[] words = operation.split(" ", -1);
+      assertThat(call(words[0], job + words[1], basic("ana", "a:b"), "").status()).isEqualTo(404);
+      for (String wrong :
+          List.of("x", basic("admin", "a:b"), basic("admin", ""), basic("nobody", "a:b"))) {
+        assertThat(call(words[0], job + words[1], wrong, "").status()).isEqualTo(401);
+      }
+    }
+    assertThat(get(job).at("/state")).isEqualTo("ready");
+  }
+
+  @Test
+  void aTokenCannotBeForgedOrRenewedAndEndsWithItsPasswordOrItsTime() throws Exception {
+    backend.created.put("ana", PasswordHashing.verifier("one"));
+    String token = "Bearer " + call("POST", "/api/tokens", basic("ana", "one"), "").at("/token");
+    String adminToken = "Bearer " + call("POST", "/api/tokens", ADMIN, "").at("/token");
+    assertThat(List.of(token, adminToken)).allMatch(this::isAccepted);
+
+    assertThat(isAccepted(token.replaceFirst("\\.\\d", ".9"))).isFalse();
+    assertThat(call("POST", "/api/tokens", token, "").status()).isEqualTo(401);
+    backend.created.put("ana", PasswordHashing.verifier("two"));
+    assertThat(isAccepted(token)).isFalse();
+    now = now.plus(Duration.ofHours(12));
+    assertThat(isAccepted(adminToken)).isFalse();
+  }
+
+  @Test
+  void whereSqlNeedsTlsOnlyTheHealthCheckDoesWithoutIt() throws Exception {
+    keyring = TlsKeyring.generate(true);
+    KeyStore roots = KeyStore.getInstance("PKCS12");
+    roots.load(null, null);
+    roots.setCertificateEntry("cluster", keyring.current().root().certificate());
+    TrustManagerFactory trust = TrustManagerFactory.getInstance("PKIX");
+    trust.init(roots);
+    SSLContext context = SSLContext.getInstance("TLS");
+    context.init(null, trust.getTrustManagers(), null);
+
+    assertThat(submit("DROP TABLE t").status()).isEqualTo(403);
+    assertThat(raw("GET / HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 403");
+    assertThat(raw("GET /health HTTP/1.1\r\n\r\n")).startsWith("HTTP/1.1 200");
+    try (HttpClient encrypted = HttpClient.newBuilder().sslContext(context).build()) {
+      HttpRequest request =
+          request("https", "POST", "/api/jobs?wait=30", ADMIN, "{\"sql\": \"DROP TABLE u\"}");
+      assertThat(encrypted.send(request, HttpResponse.BodyHandlers.ofString()).body())
+          .contains("done");
+    }
+    assertThat(backend.published).containsExactly("u[]");
+  }
+
+  @Test
+  void requestsThatAreTooLargeAmbiguousOrFromAFormRunNothing() throws Exception {
+    assertThat(raw("POST /api/jobs HTTP/1.1\r\nContent-Length: 300000\r\n\r\n"))
+        .startsWith("HTTP/1.1 413");
+    assertThat(
+            raw(
+                submission(ADMIN, "{\"sql\": \"DROP TABLE t\"}")
+                    .replace("application/json", "text/plain")))
+        .startsWith("HTTP/1.1 400");
+    assertThat(raw("GET /../login/HttpAuthenticator.class HTTP/1.1\r\n\r\n"))
+        .startsWith("HTTP/1.1 404");
+    assertThat(
+            call("POST", "/api/jobs", ADMIN, "{\"sql\": \"DROP TABLE t\", \"job_key\": \"k\"}")
+                .status())
+        .isEqualTo(400);
+    assertThat(call("POST", "/api/jobs", ADMIN, "[".repeat(100_000)).status()).isEqualTo(400);
+    assertThat(submit("DROP TABLE t; DROP TABLE u").at("/state")).isEqualTo("failed");
+    assertThat(submit("COPY t FROM STDIN").at("/error/code")).isEqualTo("0A000");
+    assertThat(backend.published).isEmpty();
+  }
+
+  @Test
+  void mutatedRequestsCauseNoInternalErrorAndLeakNoSession() throws Exception {
+    String token = "Bearer " + call("POST", "/api/tokens", ADMIN, "").at("/token");
+    String body =
+        "{\"sql\":\"INSERT INTO t SELECT $1\",\"key\":\"k\",\"parameters\":[\"\\u00e9\",null],\"settings\":{\"planner\":\"blind\"}}";
+    Random random = new Random(21);
+    int accepted = 0;
+    for (int i = 0; i < 1500; i++) {
+      String request =
+          i % 2 == 0
+              ? mutate(submission(token, body), random)
+              : submission(token, mutate(body, random));
+      String answer = raw(request);
+      assertThat(answer).as(request).doesNotStartWith("HTTP/1.1 500").doesNotContain("XX000");
+      accepted += answer.startsWith("HTTP/1.1 202") ? 1 : 0;
+    }
+
+    assertThat(accepted).isBetween(50, 1000);
+    assertThat(submit("DROP TABLE t").at("/state")).isEqualTo("done");
+  }
+
+  private static String mutate(String text, Random random) {
+    String special = "\0\r\n %\"\\{}[]:;,?/-9";
+    StringBuilder mutated = new StringBuilder(text);
+    for (int changes = 1 + random.nextInt(2); changes > 0; changes--) {
+      int at = random.nextInt(mutated.length());
+      char letter =
+          random.nextBoolean()
+              ? special.charAt(random.nextInt(special.length()))
+              : (char) random.nextInt(256);
+      mutated.replace(at, at + random.nextInt(3), String.valueOf(letter).repeat(random.nextInt(3)));
+    }
+    return mutated.toString();
+  }
+
+  private static String submission(String authorization, String body) {
+    return String.join(
+        "\r\n",
+        "POST /api/jobs?wait=30 HTTP/1.1",
+        "Authorization: " + authorization,
+        "Content-Type: application/json",
+        "Content-Length: " + body.length(),
+        "",
+        body);
+  }
+
+  /** Sends the bytes as they are, and returns all that comes back. */
+  private String raw(String request) throws IOException {
+    try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), server.port())) {
+      socket.getOutputStream().write(request.getBytes(ISO_8859_1));
+      socket.shutdownOutput();
+      return new String(socket.getInputStream().readAllBytes(), ISO_8859_1);
+    }
+  }
+
+  private boolean isAccepted(String authorization) {
+    return call("GET", "/api/jobs/none", authorization, "").status() == 404;
+  }
+
+  private Answer submit(String sql) {
+    return call(
+        "POST", "/api/jobs?wait=30", ADMIN, JSON.createObjectNode().put("sql", sql).toString());
+  }
+
+  private Answer get(String path) {
+    return call("GET", path, ADMIN, "");
+  }
+
+  private Answer call(String method, String path, String authorization, String body) {
+    HttpResponse<String> response =
+        client
+            .sendAsync(
+                request("http", method, path, authorization, body),
+                HttpResponse.BodyHandlers.ofString())
+            .join();
+    try {
+      return new Answer(response.statusCode(), JSON.readTree(response.body()));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private HttpRequest request(
+      String scheme, String method, String path, String authorization, String body) {
+    return HttpRequest.newBuilder(URI.create(scheme + "://127.0.0.1:" + server.port() + path))
+        .headers("Authorization", authorization, "Content-Type", "application/json")
+        .method(method, HttpRequest.BodyPublishers.ofString(body))
+        .build();
+  }
+
+  private static String basic(String user, String password) {
+    return "Basic " + Base64.getEncoder().encodeToString((user + ":" + password).getBytes(UTF_8));
+  }
+}

@@ -90,6 +90,7 @@ terms. The entries also use these:
 
 ### Clients
 - [The PostgreSQL protocol](gateway.md). We implement the server's half ourselves, with virtual threads and blocking sockets.
+- [The console and the job API](console.md). HTTP jobs are ordinary sessions, and the console only sends them SQL, so rights and limits are decided in one place.
 - [Users and rights](users-and-rights.md). The catalog checks rights within the three calls that a job already makes.
 - [Limits for each user](user-limits.md). Job keys, temporary bytes and stored bytes are limited for each user.
 - [Limits on clients](client-limits.md). A user's sessions may hold only as much memory as then remains free, and a cancellation works even if the client has stopped reading.
@@ -147,6 +148,13 @@ terms. The entries also use these:
 
 ### Not started
 The whole hour on 600 workers, and MERGE, views, schemas and `pg_catalog`.
+
+### The console and the job API
+- A job has no plan graph: no exchanges and sorts marked as kept or skipped, no estimated against actual rows, and no time, skew or spill for each operator.
+- The console does not show why a job waits, a running job's figures, the use of links and cores, or single repairs. No system table has them yet.
+- Lists end at 100 jobs and 1,000 tables or partitions, without search or paging. The night's page downloads a row for each job. What that costs during a full night is not measured, and twelve hours of jobs may exceed what one query can keep.
+- The API has no COPY, does not return the id of a job in `system.jobs`, and cannot revoke one token. Its OpenAPI description is written by hand, and no test validates it.
+- The API has not been through the fault tests, and the console was tested only in Chromium.
 
 ### SQL
 - Five of the fuzzer's 509,170 queries ran for over 120 s. [In those that were examined](sql-fuzzing.md#the-timeouts), PostgreSQL reorders outer joins, which we now do too,

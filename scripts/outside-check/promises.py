@@ -2,6 +2,7 @@
 
 import collections
 import json
+import math
 import sys
 
 from clients import BATCH_ROWS, digest, is_unknown, joined_rows, joined_summary
@@ -197,7 +198,9 @@ def copies_are_in_two_racks(events):
 
 def third_copy_waits(events, kind):
     """For each table written under congestion, the longest time after which it was still seen to lack a copy."""
-    looks = of(events, "copies", code="ok")
+    # The disks that are emptied afterwards take copies away again. The recovery from that is judged by itself.
+    first_fault = min((fault["at"] for fault in of(events, "fault")), default=math.inf)
+    looks = [look for look in of(events, "copies", code="ok") if look["sent"] < first_fault]
     lacking = {name: look["sent"] for look in looks for name, copies, _ in look["rows"] if copies < 3}
     return {w["table"]: max(0, lacking.get(w["table"], 0) - w["at"]) for w in of(congested(events), kind, code="ok")}
 

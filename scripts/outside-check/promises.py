@@ -128,7 +128,9 @@ def layout_coverage(events):
             counts[f"reads of a {kind}"] += 1
     since = of(events, "layout holders lost")[0]["since"]
     looks = [look for look in of(events, "layouts", code="ok") if look["sent"] > since]
-    counts["looks at a lost layout"] = sum(any(row[4] == 0 for row in look["rows"]) for look in looks)
+    # These layouts had just been refreshed, and nothing was written since, so only the loss can have emptied one.
+    states = [row for look in looks for row in look["rows"] if row[0] in BY_HAND and not row[1]]
+    counts["looks at a lost layout"] = sum(rows == 0 or copies == 0 for _, _, rows, _, copies, *_ in states)
     return counts
 
 

@@ -163,3 +163,79 @@ was repeated but is not counted in `system.jobs`.
 | `CatalogServerTest`, on callers with the wrong secrets | **No.** It went from the catalog's client to one raw call, so it no longer showed that the client gives the reason. It now does both. |
 | `RpcTransportTest` | Nearly. It runs with and without TLS. A caller with the wrong secrets now gets 08006 with the reason, not the error for a wrong password, so a caller with wrong secrets tries again until its timeout. |
 | `ClusterLifecycleTest`, `TaskRecoveryTest`, `ReplicaMaintenanceTest`, `SocketEngineTest`, `MembershipServiceTest` | Yes. They gained cases or arguments, and a worker must now lack ANTLR where it had to lack Calcite. |
+
+## The third check: second layouts, compaction and absent racks
+This one too was made by someone who had written none of the code. The client has a third scenario, `layouts`. The machine's load
+average was 60 to 120 on 32 cores, so times say little.
+
+### The promises
+All those of the second check were tried again. These are new:
+
+| Promise | Check |
+|---|---|
+| A layout, its remainder and its omitted keys are together exactly the table; compaction changes no row | Three clients rank the rows of each barcode, in order, and the answer is computed in Python for the batches that they saw. Those must include every batch that was confirmed or seen before. Two clients insert, and two refresh, compact, split, re-lay, and drop and add layouts. One table has a hot NULL key, and one is left to the system. |
+| The same holds under faults | Workers, coordinators and members are killed or paused, workers come back on old and empty disks, and all nodes are killed at once. |
+| No job fails for the loss of a layout, and a refresh builds it again | The only two disks that hold some files of a layout are emptied while three clients read. No read may fail. |
+| A compaction keeps three copies | Those two disks are emptied as soon as a COMPACT has returned, and the table is then read. |
+| Background jobs keep the bound on bytes; nobody can create the user `system` | Their rows in `system.jobs` are judged like any job's. |
+| Jobs that do not need an absent rack go on | Each rack is cut off for 45 s, which leaves four workers or only two. Joins that start 10 s into that must succeed. |
+| A worker that returns gets its former places | The holders of a table that never changes must become exactly what they were. |
+
+A run also fails unless it has read fresh and lagging layouts and one that omits a key, has seen a layout lost, and has met the
+system's own builds and compactions. Seven deliberately falsified records were each caught.
+
+### Runs
+| Commit | Scenario | Faults | Statements | Answers through a fresh, lagging, omitting layout | Compactions by hand, by the system | Breaches |
+|---|---|--:|--:|---|---|---|
+| 2846f27e | Layouts, seed 1 | 10 | 8,078 | 87, 537, 294† | 83, 141 | finding 1, for both racks |
+| 2846f27e | Faults, seed 6 | 20 | 2,332 | | | none |
+| 2846f27e | Congestion | 1 | 1,291 | | | 116, all of them the check's own error: finding 2 |
+| 42d311ef* | Layouts, seed 2 | 10 | 3,101 | 32, 218, 92 | 31, 49 | none |
+| 530c9d0b | Congestion | 1 | 1,301 | | | 20, likewise finding 2: it had started before that was corrected |
+| 530c9d0b | Layouts, seed 3 | 10 | 3,850 | 63, 292, 165 | 33, 56 | one, the check's own error: finding 4 |
+| 8c8c71c5 | Congestion | 1 | 1,319 | | | none |
+
+\* Before a rebase, with the cure for finding 1. † Counted afterwards from the record: the run itself had no such count yet, and reported that as three breaches.
+One more congestion run never started, because a file of the client was missing.
+
+### Findings
+No run gave a wrong answer, lost a confirmed write, or gave a key two outcomes.
+
+1. **Cured: a rack that returned did not get its former places, although a single worker did.** After the smaller rack had been away, 5 of 12 partitions had other
+   holders. The catalog recorded who had replaced whom. But the first worker to return is also put into the copysets of the others, to
+   span racks, and a copyset that merely shrank had no substitute to record. It now keeps the whole placement from before the absence (`FormerPlacement`).
+   That costs up to 16 placements in the catalog's state. In the state machine alone:
+
+   | Workers that stay, and that leave | Places that differ afterwards, before the cure | Now |
+   |---|---|---|
+   | 20 and 1 | 0 of 126 | 0 |
+   | 4 and 2 | 10 of 36 | 0 |
+   | 6 and 6 | 29 of 72, or 45 if they lose their places one by one | 0 |
+   | 120 and 24 | 45 of 864, or 50 | 0 |
+
+   Our first cure forgot the oldest placement beyond 16, and 24 workers that left one by one then moved 73 places. The two oldest are now made one.
+   A copyset that has been given to a new worker in the meantime is still not restored.
+2. **The check was wrong about third copies, and was changed after it had failed.** It measured until a table was last seen to lack a copy, even
+   after it had emptied two disks itself. Every table had three copies at 258 s; the disks were then emptied, and the repair was seen from 268 to 272 s.
+   Earlier runs passed only because no look fell into that repair. Looks after the fault are now left to the check of recovery, and no limit
+   moved. In all three records, judged so, third copies took at most 3.1 s for outside rows, and a median of 59 s and at most 67 s for computed ones.
+3. **The check did not judge a last reading that failed**, so the loss of the whole ledger or counter would have passed. It does now.
+4. **The check missed a loss that it had caused, and was changed after it had failed.** It looked for a layout with `min_copies` 0. In one run the two workers were back
+   before they had been declared dead, so the layouts went straight to being empty. An emptied layout now counts too.
+
+These were read and not run. A member whose term is restored from its log cannot vote twice in a term, since it votes only after it has been fenced into a later
+epoch than any it took part in. No flaw was found in the pins of layouts or in compaction's rule for replicas. A cut link may now take 8 s to
+notice, and not the documented 6, if a probe succeeded just before the cut.
+
+**Not checked:** a rack that holds members or coordinators; the budget and the timing of automatic layouts; that a build never delays an INSERT; connections
+that have been idle for half an hour; and what the second check left out, apart from racks under faults.
+
+### Fault tests that were changed since 50208543
+| | Is it as strict as before? |
+|---|---|
+| NO_GARBAGE counts second layouts (aa5f4714) | **Nearly.** Two replicas of a layout are live data. But it read the live size after the disks, so a layout that was published in between could hide garbage. It now takes the smaller of the sizes before and after. |
+| The rolling upgrade sends ADD LAYOUT (cd2bdad3, 640a5dec) | **No.** The coordinator refuses that statement by itself, so no test reached the leader's check that keeps newer commands out of the log. `UnknownClusterVersionTest` now does, with three members in one process. Real processes under load still do not. |
+| The simulation with layouts (b6177874) | Yes for all that it checked before, though each seed now draws other events. Its new statements could report a missing table or layout on a table that nobody drops. That is now excused only on the one that is dropped. |
+| `bench faults` with layouts (0cf6acfb) | Yes. It gains a client and two assertions. Its one new excuse covers only 42P01, and only for the statement that races a DROP. |
+| `SqlStatementExecutionTest` (48ce164d) | Yes. It ignores the same command as before the renaming. |
+| `PoisonJobsTest` (3620b460) | Yes. Its fake death could not be told from a broken connection, and now also misses a ping. No assertion moved. Nothing tests a death that is confirmed by a new incarnation. |

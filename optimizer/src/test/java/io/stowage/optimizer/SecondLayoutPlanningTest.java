@@ -128,6 +128,9 @@ final class SecondLayoutPlanningTest {
       CheckedPlan before = plan(sql, OptimizerSettings.DEFAULT);
       for (LayoutCandidate candidate :
           LayoutCandidates.of(before.plan(), PlannerTestTables.TABLES)) {
+        if (candidate.proposal().byRange()) {
+          continue; // Its bounds are known only once it has been built.
+        }
         Table table = PlannerTestTables.TABLES.get(candidate.proposal().table());
         Table built =
             table.withSecondLayouts(

@@ -61,7 +61,7 @@ arrivals for each completed job thus cost an eighth of the cluster before the ca
 Refused rows share the history of 50,000 jobs, so a long flood pushes older rows out of `system.jobs`. Keys outlive that.
 
 ## Memory
-This design was reasoned, and is tested by `MemoryAdmissionTest`, `JobMemoryEstimatorTest` and `AdmissionOverloadTest`; its effect
+This design was reasoned, and is tested by `MemoryAdmissionControllerTest`, `JobMemoryEstimatorTest` and `AdmissionOverloadTest`; its effect
 on a night that spills has not been measured.
 
 A job's size is known only once it is planned, and planning what may be refused is what a flood must not cause. So there are two

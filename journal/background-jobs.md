@@ -13,7 +13,7 @@ reasoned, except where a figure is given.
 | A new kind of job in the catalog | Every place that handles a job would gain a case. |
 | **An ordinary SQL statement of a built-in user** | Recording, the byte bound, takeover and `CANCEL JOB` all work unchanged, and an operator can run the same statement by hand. |
 
-A `MaintenancePlanner` only lists statements. It keeps no promise about what happened to the last ones, and starts from the catalog's
+A `MaintenanceJobGenerator` only lists statements. It keeps no promise about what happened to the last ones, and starts from the catalog's
 state each time. So moving the work to another coordinator needs no handover. If two coordinators briefly both believe that they have
 served longest, the second finds the first one's unfinished job on that table and leaves it alone, or loses the race at Commit.
 

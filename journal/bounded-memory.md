@@ -34,7 +34,7 @@ whatever it is given. Joins needed no change: their output is lazy, and is cut b
 passed on without reading its rows, because a cheap upper bound (its rows times its longest entry) shows that it fits. The same
 class now cuts Parquet pages, the batches of task outputs, exchange blocks and imports, in place of their own halving.
 
-**One rule within expressions.** `ExpressionMemoryBudget` counts the text that an evaluation holds. A builder refuses to grow beyond
+**One rule within expressions.** `ExpressionBatchSizer` counts the text that an evaluation holds. A builder refuses to grow beyond
 what is left, the evaluation is abandoned, and half the rows are tried. Expressions are deterministic, so trying again is safe.
 Predicting each function's length instead would need a second implementation of each, and has no answer for `regexp_replace`.
 Constant folding uses the same code with a limit of 16 KB, and leaves larger constants to the workers.
@@ -42,7 +42,7 @@ Constant folding uses the same code with a limit of 16 KB, and leaves larger con
 **A limit on one row**, since a row cannot be cut. A fixed 16 MB, which COPY already allowed, does not fit two tasks in a heap of
 175 MB, and a fixed 4 MB would take something from large workers for nothing. So it follows from memory per core.
 
-**`WorkLimits`** carries that limit and the cancellation check to the thread's innermost loops, as a scoped value. Passing them as
+**`RowSizeAndCancellationGuard`** carries that limit and the cancellation check to the thread's innermost loops, as a scoped value. Passing them as
 arguments would have touched every kernel, the Parquet reader and every rewrite. Interrupting the thread closes files that other
 tasks read. Only loops whose time is a product of two lengths check it, and only when a step reads more than 256 bytes.
 

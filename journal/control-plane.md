@@ -82,7 +82,7 @@ message a worker. None of these grows with the jobs.
 Each coordinator had an equal share of the jobs that may run at once, so an idle one wasted its share, and a user got one share at
 each. The catalog already knows every waiting and running job. Now a busy coordinator reads their counts four times a second, and
 works out its own max-min fair share; a user with jobs at n coordinators gets one n-th of a share at each. Tokens handed out by
-one scheduler would be exact, but would put a call before every job. This was reasoned, and is tested by `JobDemandTest`,
+one scheduler would be exact, but would put a call before every job. This was reasoned, and is tested by `ClusterJobCountsTest`,
 `AdmissionQueueTest` and `AdmissionOverloadTest`; it was not measured under load.
 
 Running jobs are never stopped, so a coordinator that has lent out its share gets it back as those jobs end, and keeps two in any

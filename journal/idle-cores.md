@@ -23,12 +23,12 @@ time the hot task ran alone, beside three idle cores of its own worker.
 | **Let the task use its worker's idle cores** | Built. It moves no byte, changes no plan, and serves every window function, and also any other task that has far more rows than the rest. |
 
 ## How it works
-`IdleCores` offers short pieces of work to the worker's execution slots, if some are idle and no task is waiting. `ForkedWork` does a piece on the task's own
+`IdleCoreLender` offers short pieces of work to the worker's execution slots, if some are idle and no task is waiting. `IdleCoreSubtask` does a piece on the task's own
 thread if no slot has started it by the time that it is needed. So a task never waits for a slot, and on a busy worker it does all its work itself, as before.
 
 - A sort of at least 524,288 rows is a sample sort: the rows are grouped into 16 ranges of their leading sort digits, and the ranges are sorted side by side.
-- `GatherAhead` gathers the next megabyte of sorted rows while the window works on the present one.
-- `WriteBehind` encodes a megabyte of output while the task computes the next, once the task has returned 65,536 rows.
+- `PrefetchingSortedRowReader` gathers the next megabyte of sorted rows while the window works on the present one.
+- `AsyncTaskOutputWriter` encodes a megabyte of output while the task computes the next, once the task has returned 65,536 rows.
 
 ## The result
 Sixteen quiet cores were not to be had while this was built. So the benchmark's work for each core was reproduced on eight: two workers of four cores, two million

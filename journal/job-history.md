@@ -77,7 +77,7 @@ a thousand records from each of the three logs to keep a thousand in all.
 | With three sums and a maximum as well, on a worker of 4 GB | 16.2 s, with up to 464 MB of the coordinator's heap in use |
 | The same scan with one sum, on a worker of 1 GB | Refused: the plan would exceed that worker's 25 MB |
 | Eight scans at once, at first | **The coordinator ran out of memory** |
-| Eight at once, with `LargeReadLimiter` | Six answered after 16 to 76 s and two were refused after 65 s; a job beside them took 0.3 s |
+| Eight at once, with `SystemTableReadLimiter` | Six answered after 16 to 76 s and two were refused after 65 s; a job beside them took 0.3 s |
 
 Each statement was limited to 32 MB of rows, but as objects and as a message they take many times that, and eight may run at once.
 So a statement now needs a permit to hold more than 1 MB, and each coordinator has only one. A shared budget in bytes would let

@@ -9,7 +9,7 @@ must exchange it again, although routing the first exchange by customer alone wo
 for a declared layout and for an operator further up in the same job. It knew nothing of later jobs.
 
 ## Who the readers are
-Jobs record their exchanges over scans (`WorkloadProfile`). Nightly outputs often have a new name each night, so a table's name cannot connect
+Jobs record their exchanges over scans (`WorkloadLayoutProfile`). Nightly outputs often have a new name each night, so a table's name cannot connect
 it with its predecessors. The list of its column names does. A wrong match costs little, since it only chooses among exchanges that move the same rows.
 
 ## How much they may change
@@ -17,7 +17,7 @@ it with its predecessors. The list of its column names does. A wrong match costs
 |---|---|
 | Lay every output out for its readers | Rejected. Done by hand for the freight output that is exchanged most, it made the night exchange 4% more. It would also move rows that the naive plan does not. |
 | Charge a write the full cost of its readers' exchanges | Not built. A join with a large output would give up a local plan in order to get an exchange. |
-| **Break ties** | Built. `ExpectedReaders` offers each exchange again on each reader's subset of its keys. A routing is charged for the readers that it does not serve, but always less than no routing at all. |
+| **Break ties** | Built. `ExpectedDownstreamKeys` offers each exchange again on each reader's subset of its keys. A routing is charged for the readers that it does not serve, but always less than no routing at all. |
 
 The cost of skew is far larger than this charge, so a key with too few values is still rejected for a large job.
 

@@ -18,7 +18,7 @@ replace those tables (reasoned; no other model was built):
   closure.
 
 `JoinFactRulesTest` compares derived facts with real rows; 100,000 random trees of up to three joins of all kinds showed no
-false one. `PartitionPruningCheckTest` does the same for the intervals that a scan skips.
+false one. `PartitionPruningVerifierTest` does the same for the intervals that a scan skips.
 
 ## Which tables need a data version
 A data version makes a job stale at every INSERT, so it should be listed only if a key or a NULL count is really used. Tracking

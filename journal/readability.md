@@ -28,11 +28,11 @@ customers it shuffled 10.2 MB. A second layout of `orders` by customer changed n
 | Nothing explained `build left`, `/24` on three workers, `@14` on a new table, or "exchange skipped: an exchange below delivers" | docs/optimizer.md has [a table of the notation](../docs/optimizer.md#the-notation-of-plans) |
 | Neither README.md nor CONTRIBUTING.md linked to docs/optimizer.md | Both do |
 | EXPLAIN proposes no layout for an exchange above a join, and no document said what helps | The example above |
-| Five names misled: `SecondLayoutChecks`, `ResultAndWriteChecks`, `StoreFileReader`, `SqlTypeName`, `SharedSubplanRewriter` | They are `SecondLayoutCoverageChecks`, `SinkOperatorChecks`, `LocalFileReader`, `ParsedTypeName` and `SharedSubplanPushdown` |
+| Five names misled: `SecondLayoutChecks`, `ResultAndWriteChecks`, `StoreFileReader`, `SqlTypeName`, `SharedSubplanRewriter` | They are `SecondLayoutCoverageVerifier`, `SinkOperatorVerifier`, `LocalFileReader`, `ParsedTypeName` and `SharedSubplanPushdown` |
 
 ## What is left
-- Two more names misled, and remain. `WorkLimits` sounds like admission, but is a thread's largest row and its cancellation. `AutomaticLayoutPlanner`
-  sounds as if it chose layouts, which `LayoutChooser` does. If the sample is typical, about one name in seven misleads.
-- `TwoLevelAggregation` in `sql` and `AggregateSplitter` in `optimizer` both split aggregates into two levels.
+- Two more names misled, and remain. `RowSizeAndCancellationGuard` sounds like admission, but is a thread's largest row and its cancellation. `SecondLayoutJobGenerator`
+  sounds as if it chose layouts, which `SecondLayoutChooser` does. If the sample is typical, about one name in seven misleads.
+- `TwoLevelAggregateSplitter` in `sql` and `AggregateSplitter` in `optimizer` both split aggregates into two levels.
 - `EXPLAIN ANALYZE` calls a stage's output `scattered` where it is read, although the stage itself shows a partitioning. The notation table explains this.
 - The SQL and layout fuzzers do not generate `bit_and` or `bit_or`.

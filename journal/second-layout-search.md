@@ -21,7 +21,7 @@ A group's offers keep partitionings and orders in separate lists, and the scan r
 with the other's partitioning. Now the offers of a scan's group are only hints for the operators above. A scan claims what its own files have, and each part is a separate group.
 
 We did not add layouts as further *expressions* of the scan's group. The search tries only one expression of each group in its first pass, and later passes depend on the budget.
-A large job would then miss a layout that the operators above had already been told about. So layouts are alternatives of every pass (`SecondLayoutRule`).
+A large job would then miss a layout that the operators above had already been told about. So layouts are alternatives of every pass (`SecondLayoutScanRule`).
 
 ## A layout that lags
 The remainder must be repartitioned, and an exchange may stand only directly below an operator that the naive plan also feeds through one. A union at the scan is therefore useless if
@@ -47,7 +47,7 @@ The price is a scan of the table for the third part. Storing the omitted rows in
 
 ## Skipping by date
 A table's rows usually arrive in the order of their dates, so a scan for one month skips most row groups. A layout sorted by another key reads them all. Scans were costed at their full size before, because there was no
-choice to make. Now `ScanSkipping` estimates the share that is read. No statistic says how well a column is clustered, so it *assumes* that the table's own files are clustered by every
+choice to make. Now `ScanPruningEstimator` estimates the share that is read. No statistic says how well a column is clustered, so it *assumes* that the table's own files are clustered by every
 DATE and TIMESTAMP. If that is wrong, the error is at most 0.5 ns a byte against 8 ns a byte on the network, so a layout is wrongly passed over only for filters that keep under about 6% of the rows.
 The same estimate lets a lookup by the layout's key prune partitions. No existing plan test changed.
 

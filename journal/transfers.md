@@ -47,7 +47,7 @@ not touch values at all: a `ResultRowFormat` now tells the holder how to write i
 that exchanges use was a few lines more. They are 58 bytes a row against 133, and no number is formatted or parsed.
 
 For `import` blocks gained less, and cost more: a client's block can hold a SMALLINT of a million, or broken UTF-8, so
-`ClientBlockReader` checks each column's least and greatest value, and its text. That is under 1% of the cluster's CPU. A
+`BinaryCopyInputReader` checks each column's least and greatest value, and its text. That is under 1% of the cluster's CPU. A
 malicious block can still expand to a gigabyte of text on a worker.
 
 ## What is left

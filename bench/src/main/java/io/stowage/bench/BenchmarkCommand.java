@@ -1,6 +1,6 @@
 package io.stowage.bench;
 
-import io.stowage.bench.arrivals.JobArrivalsCommand;
+import io.stowage.bench.arrivals.JobArrivalsBenchmarkCommand;
 import io.stowage.bench.arrivals.ReferenceChecksumsCommand;
 import io.stowage.bench.controlplane.ControlPlaneThroughputCommand;
 import io.stowage.bench.controlplane.JobLatencyCommand;
@@ -8,7 +8,7 @@ import io.stowage.bench.faults.FaultTestCommand;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.hostile.HostileStatementFuzzer;
 import io.stowage.bench.kernels.KernelBenchmarksCommand;
-import io.stowage.bench.multinight.MultiNightCommand;
+import io.stowage.bench.multinight.MultiNightBenchmarkCommand;
 import io.stowage.bench.planning.PlanningBenchmark;
 import io.stowage.bench.skew.SkewedKeyWorkload;
 import io.stowage.bench.tpch.TpchWorkload;
@@ -27,8 +27,8 @@ import picocli.CommandLine.ScopeType;
     name = "stowage bench",
     description = "Times a workload and checks every answer against DuckDB.",
     subcommands = {
-      MultiNightCommand.class,
-      JobArrivalsCommand.class,
+      MultiNightBenchmarkCommand.class,
+      JobArrivalsBenchmarkCommand.class,
       ReferenceChecksumsCommand.class,
       FaultTestCommand.class,
       HostileStatementFuzzer.class,

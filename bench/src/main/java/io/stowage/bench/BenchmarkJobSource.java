@@ -1,7 +1,7 @@
 package io.stowage.bench;
 
 import io.stowage.bench.comparison.ComparedSystem;
-import io.stowage.bench.comparison.ComparisonRunner;
+import io.stowage.bench.comparison.SystemComparisonRunner;
 import io.stowage.bench.runner.BenchmarkReport;
 import io.stowage.bench.workload.BenchmarkJobList;
 import io.stowage.bench.workload.Workload;
@@ -9,7 +9,7 @@ import java.util.Objects;
 
 /** Generates the timed jobs and the warm-up jobs that the command-line options ask for. */
 record BenchmarkJobSource(String name, Workload workload, int jobs, BenchmarkOptions options)
-    implements ComparisonRunner.JobSource {
+    implements SystemComparisonRunner.JobSource {
   /** Spark goes on getting faster for about 300 jobs. */
   private static final int SPARK_WARM_UP_JOBS = 400;
 

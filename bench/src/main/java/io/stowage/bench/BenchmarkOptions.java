@@ -3,9 +3,9 @@ package io.stowage.bench;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import io.stowage.bench.comparison.ComparedSystem;
-import io.stowage.bench.comparison.ComparisonResult;
-import io.stowage.bench.comparison.ComparisonRunner;
-import io.stowage.bench.comparison.LoadedSystem;
+import io.stowage.bench.comparison.RunningSystemUnderTest;
+import io.stowage.bench.comparison.SystemComparisonResult;
+import io.stowage.bench.comparison.SystemComparisonRunner;
 import io.stowage.bench.faults.inject.LinuxNamespaceSandbox;
 import io.stowage.bench.runner.AnswerChecker;
 import io.stowage.bench.runner.BenchmarkReport;
@@ -129,7 +129,7 @@ final class BenchmarkOptions {
   @Option(names = "--progress", description = "Prints a line as each table and each job is done.")
   boolean progress;
 
-  @Mixin ClusterOptions clusterOptions;
+  @Mixin BenchmarkClusterOptions clusterOptions;
 
   /** Runs the benchmark, prints its report, and returns the exit code. */
   int measure(String name, Workload workload, int jobs)
@@ -147,17 +147,18 @@ final class BenchmarkOptions {
     }
     clusterOptions.pin();
     BenchmarkJobSource jobSource = new BenchmarkJobSource(name, workload, jobs, this);
-    try (BenchmarkedSystems systems = new BenchmarkedSystems(this, name, workload)) {
-      List<LoadedSystem> entries = systems.startAndLoad(names());
+    try (SystemsUnderTestLauncher systems = new SystemsUnderTestLauncher(this, name, workload)) {
+      List<RunningSystemUnderTest> entries = systems.startAndLoad(names());
       if (clusterOptions.loadOnly) {
         return CommandLine.ExitCode.OK;
       }
       AnswerChecker answers = entries.getFirst().runner().answers();
-      for (LoadedSystem entry : entries) {
+      for (RunningSystemUnderTest entry : entries) {
         entry.runner().warmUp(jobSource.warmUp(entry.contestant()));
       }
       if (contestants != null) {
-        ComparisonResult comparison = new ComparisonRunner(entries, jobSource).run(rounds, seed);
+        SystemComparisonResult comparison =
+            new SystemComparisonRunner(entries, jobSource).run(rounds, seed);
         return print(
             comparison.lines(answers.conclusion()), comparison, comparison.problems() == 0);
       }

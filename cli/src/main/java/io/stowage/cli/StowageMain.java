@@ -4,7 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.stowage.cli.client.SqlErrorClassifier;
 import io.stowage.cli.command.AdviseLayoutsCommand;
-import io.stowage.cli.command.CatalogBackupCommand;
+import io.stowage.cli.command.CatalogBackupRestoreCommand;
 import io.stowage.cli.command.ClusterDownCommand;
 import io.stowage.cli.command.ClusterStatusCommand;
 import io.stowage.cli.command.ClusterUpCommand;
@@ -51,7 +51,7 @@ import picocli.CommandLine.ScopeType;
       StartNodeCommand.class,
       DrainWorkerCommand.class,
       UpgradeClusterCommand.class,
-      CatalogBackupCommand.class,
+      CatalogBackupRestoreCommand.class,
       TlsCertificatesCommand.class
     },
     footer = {

@@ -33,10 +33,10 @@ public final class Optimizer {
     SearchBudget budget = budget();
     DraftJobPlan draft = DraftJobPlan.of(query);
     OptimizerSettings ordering = settingsForJoinOrder();
-    PlanningPass first = planning(draft, ordering, RuntimeFeedback.NONE, budget);
+    OptimizerSearchPass first = planning(draft, ordering, RuntimeFeedback.NONE, budget);
     DraftJobPlan chosen;
     if (ordering.equals(settings) && !draft.hasUndecidedLayouts()) {
-      PlanningPass.Outcome outcome = first.build(true);
+      OptimizerSearchPass.Outcome outcome = first.build(true);
       if (first.transformations().isEmpty()) {
         return checked(outcome, List.of(), budget);
       }
@@ -89,7 +89,7 @@ public final class Optimizer {
         settings.transformations());
   }
 
-  private PlanningPass.Outcome withJoinsAsWritten(
+  private OptimizerSearchPass.Outcome withJoinsAsWritten(
       DraftJobPlan draft, OptimizerSettings with, RuntimeFeedback feedback, SearchBudget budget) {
     DraftJobPlan settled =
         draft.hasUndecidedLayouts()
@@ -98,13 +98,13 @@ public final class Optimizer {
     return planning(settled, with, feedback, budget).build(false);
   }
 
-  private PlanningPass planning(
+  private OptimizerSearchPass planning(
       DraftJobPlan draft, OptimizerSettings with, RuntimeFeedback feedback, SearchBudget budget) {
-    return new PlanningPass(draft, feedback.view(tables), cluster, with, feedback, budget);
+    return new OptimizerSearchPass(draft, feedback.view(tables), cluster, with, feedback, budget);
   }
 
   private CheckedPlan checked(
-      PlanningPass.Outcome outcome, List<String> transformations, SearchBudget budget) {
+      OptimizerSearchPass.Outcome outcome, List<String> transformations, SearchBudget budget) {
     List<TableVersionAssumption> assumptions = PlanChecker.check(outcome.plan(), tables);
     return new CheckedPlan(
         outcome.plan(),

@@ -11,8 +11,8 @@ import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.ExchangeWidthPolicy;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.PlannerTableView;
+import io.stowage.optimizer.rule.ImplementationRulePolicy;
 import io.stowage.optimizer.rule.ImplementationRules;
-import io.stowage.optimizer.rule.RulePolicy;
 import io.stowage.optimizer.search.AlternativeGenerator;
 import io.stowage.optimizer.search.OperatorAlternative;
 import io.stowage.optimizer.search.OptimizationGoal;
@@ -171,7 +171,9 @@ final class SearchTest {
               new PlannerTableView(PlannerTestTables.TABLES, true, true, true),
               new CostModel(PlannerTestTables.CLUSTER, ExchangeWidthPolicy.DEFAULT),
               DraftJobPlan.of(query).firstFreeColumnId());
-      rules = new ImplementationRules(memo, new RulePolicy(true, true, Set.of(), Optional.empty()));
+      rules =
+          new ImplementationRules(
+              memo, new ImplementationRulePolicy(true, true, Set.of(), Optional.empty()));
     }
 
     double cost() {

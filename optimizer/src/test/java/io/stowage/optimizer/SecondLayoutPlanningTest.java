@@ -14,8 +14,8 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.table.TableVersionAssumption;
-import io.stowage.optimizer.advice.LayoutCandidate;
-import io.stowage.optimizer.advice.LayoutCandidates;
+import io.stowage.optimizer.advice.SecondLayoutCandidate;
+import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import io.stowage.optimizer.check.PlanChecker;
 import java.util.List;
 import java.util.Optional;
@@ -126,8 +126,8 @@ final class SecondLayoutPlanningTest {
     for (int i = 0; i < 200; i++) {
       String sql = queries.next(1 + i % 2);
       CheckedPlan before = plan(sql, OptimizerSettings.DEFAULT);
-      for (LayoutCandidate candidate :
-          LayoutCandidates.of(before.plan(), PlannerTestTables.TABLES)) {
+      for (SecondLayoutCandidate candidate :
+          SecondLayoutCandidateFinder.of(before.plan(), PlannerTestTables.TABLES)) {
         if (candidate.proposal().byRange()) {
           continue; // Its bounds are known only once it has been built.
         }

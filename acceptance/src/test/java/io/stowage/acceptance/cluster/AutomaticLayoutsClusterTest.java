@@ -2,7 +2,7 @@ package io.stowage.acceptance.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.coordinator.workload.Recurrence;
+import io.stowage.coordinator.workload.RecurrenceStatistics;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,7 +42,7 @@ final class AutomaticLayoutsClusterTest {
       cluster.execute(
           "CREATE TABLE small AS SELECT 1 AS k;"
               + "INSERT INTO small SELECT k FROM small WHERE k = 0;"
-                  .repeat((int) Recurrence.SHORTEST_IDLE_JOBS + 1));
+                  .repeat((int) RecurrenceStatistics.SHORTEST_IDLE_JOBS + 1));
       await(cluster, LAYOUTS, List.of());
     }
   }

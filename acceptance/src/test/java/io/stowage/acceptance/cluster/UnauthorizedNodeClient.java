@@ -5,7 +5,7 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcStub;
 import io.stowage.protocol.rpc.RpcTransport;
-import io.stowage.protocol.security.CertifiedKey;
+import io.stowage.protocol.security.KeyAndCertificate;
 import io.stowage.protocol.wire.CatalogProto.BackupPosition;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -40,7 +40,7 @@ final class UnauthorizedNodeClient {
   /**
    * A TLS context that trusts the attacked node, so that only that node can refuse the connection.
    */
-  static SSLContext tls(Optional<CertifiedKey> own, Certificate victimsAuthority)
+  static SSLContext tls(Optional<KeyAndCertificate> own, Certificate victimsAuthority)
       throws IOException, GeneralSecurityException {
     char[] password = "unused".toCharArray();
     KeyStore store = KeyStore.getInstance("PKCS12");

@@ -9,8 +9,8 @@ import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.KeyringRpcMethods;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
-import io.stowage.protocol.security.CertifiedKey;
 import io.stowage.protocol.security.ClusterCertificateAuthority;
+import io.stowage.protocol.security.KeyAndCertificate;
 import io.stowage.protocol.security.TlsKeyring;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -59,7 +59,7 @@ final class UnauthorizedNodeTest {
     // It knows the cluster's public certificate, and accepts the nodes.
     ClusterCertificateAuthority publicPart =
         new ClusterCertificateAuthority(
-            new CertifiedKey(OURS.root().encodedCertificate(), ""), FOREIGN.node());
+            new KeyAndCertificate(OURS.root().encodedCertificate(), ""), FOREIGN.node());
     TlsKeyring keyring = new TlsKeyring(FOREIGN, Optional.of(publicPart), Optional.empty(), tls);
     ClusterSecrets foreign = new ClusterSecrets(UUID.randomUUID(), "password", () -> keyring);
     try (RpcTransport member = new RpcTransport(ClusterSecrets.read(SECRETS));

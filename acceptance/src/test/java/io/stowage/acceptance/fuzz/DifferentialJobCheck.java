@@ -11,7 +11,7 @@ import io.stowage.acceptance.fuzz.testbed.JobRunConditions;
 import io.stowage.acceptance.fuzz.testbed.TestbedJobRunner;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.plan.JobPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -109,9 +109,9 @@ record DifferentialJobCheck(
 
   private void verifyAnswer(FuzzJobOutcome outcome) {
     switch (outcome.run().output()) {
-      case PlanOutput.Rows result ->
+      case ExecutedPlanOutput.Rows result ->
           DuckDbTestOracle.verify(expected, job.ordered(), result.fields(), outcome.rows());
-      case PlanOutput.Files _ -> {
+      case ExecutedPlanOutput.Files _ -> {
         TableManifest written =
             testbed.after(
                 job.target().orElseThrow(),

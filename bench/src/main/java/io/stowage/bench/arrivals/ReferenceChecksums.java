@@ -29,7 +29,7 @@ record ReferenceChecksums(double scale, long seed, List<TableChecksum> checksums
       for (WorkloadTable table : freight.tables()) {
         reference.load(table);
       }
-      OutputReaderCounter readers = new OutputReaderCounter(jobs);
+      JobOutputReferenceCounter readers = new JobOutputReferenceCounter(jobs);
       for (WorkloadJob job : jobs) {
         reference.execute("CREATE TABLE " + job.name() + " AS " + job.query());
         checksums.add(

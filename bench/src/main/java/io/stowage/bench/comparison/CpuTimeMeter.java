@@ -23,7 +23,7 @@ final class CpuTimeMeter implements WorkloadRunner.TimingListener {
   private double ownSeconds;
   private double allSeconds;
 
-  CpuTimeMeter(LoadedSystem running, List<LoadedSystem> entries) {
+  CpuTimeMeter(RunningSystemUnderTest running, List<RunningSystemUnderTest> entries) {
     own = running.processes();
     all = entries.stream().flatMap(entry -> entry.processes().stream()).collect(Collectors.toSet());
   }

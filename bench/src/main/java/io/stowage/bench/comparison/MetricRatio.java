@@ -22,7 +22,7 @@ public record MetricRatio(
 
   /** The ratios of the metrics that both systems report, and that were never zero for the rival. */
   static List<MetricRatio> between(
-      ComparedSystem first, ComparedSystem rival, List<ComparisonRound> rounds) {
+      ComparedSystem first, ComparedSystem rival, List<SystemComparisonRound> rounds) {
     SystemPair pair = new SystemPair(first, rival, rounds);
     Optional<MetricRatio> speed =
         pair.ratio("jobs_per_hour", report -> Optional.of((double) report.jobsPerHour()), true);
@@ -40,11 +40,11 @@ public record MetricRatio(
   }
 
   private record SystemPair(
-      ComparedSystem first, ComparedSystem rival, List<ComparisonRound> rounds) {
+      ComparedSystem first, ComparedSystem rival, List<SystemComparisonRound> rounds) {
     Optional<MetricRatio> ratio(
         String name, Function<BenchmarkReport, Optional<Double>> figure, boolean moreIsBetter) {
       List<Double> ratios = new ArrayList<>();
-      for (ComparisonRound round : rounds) {
+      for (SystemComparisonRound round : rounds) {
         Optional<Double> ours = figure.apply(round.report(first));
         double theirs = figure.apply(round.report(rival)).orElse(0.0);
         if (ours.isEmpty() || theirs == 0) {

@@ -1,7 +1,7 @@
 package io.stowage.bench.controlplane;
 
 import io.stowage.bench.reference.TemporaryFolder;
-import io.stowage.bench.runner.JobStatistics;
+import io.stowage.bench.runner.BenchmarkJobStatistics;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
 import io.stowage.bench.systems.LocalClusterController;
 import io.stowage.bench.systems.StowageSystemUnderTest;
@@ -106,8 +106,8 @@ public final class ControlPlaneThroughputCommand implements Callable<Integer> {
       List<Double> times =
           ClosedLoopJobSubmitter.run(
               system, concurrency, length, ControlPlaneThroughputCommand::job);
-      JobStatistics.Percentiles percentiles =
-          JobStatistics.Percentiles.of(times.stream().mapToDouble(time -> time));
+      BenchmarkJobStatistics.Percentiles percentiles =
+          BenchmarkJobStatistics.Percentiles.of(times.stream().mapToDouble(time -> time));
       out.printf(
           ROW,
           Stream.concat(

@@ -1,10 +1,10 @@
 package io.stowage.bench.controlplane;
 
 import io.stowage.bench.reference.TemporaryFolder;
-import io.stowage.bench.runner.JobStatistics;
+import io.stowage.bench.runner.BenchmarkJobStatistics;
 import io.stowage.bench.systems.CpuTimeByRoleMeter;
 import io.stowage.bench.systems.LocalClusterController;
-import io.stowage.bench.systems.NaivePlanFallbackCheck;
+import io.stowage.bench.systems.NoNaiveFallbackAssertion;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.systems.TemporaryClusterOptions;
@@ -47,7 +47,7 @@ public final class JobLatencyCommand implements Callable<Integer> {
     try (TemporaryFolder scratch = premises.scratch();
         LocalClusterController cluster = premises.cluster(scratch)) {
       cluster.start(List.of("--workers", Integer.toString(workers), "--worker-memory", "1g"));
-      try (var _ = new NaivePlanFallbackCheck(cluster.urls());
+      try (var _ = new NoNaiveFallbackAssertion(cluster.urls());
           SystemUnderTest system = new StowageSystemUnderTest(cluster.urls(), "aware")) {
         system.run(
             ClosedLoopJobSubmitter.job(
@@ -57,8 +57,8 @@ public final class JobLatencyCommand implements Callable<Integer> {
         ClosedLoopJobSubmitter.run(system, 1, length, JobLatencyCommand::job);
         CpuTimeByRoleMeter meter = new CpuTimeByRoleMeter(cluster.nodes());
         List<Double> times = ClosedLoopJobSubmitter.run(system, 1, length, JobLatencyCommand::job);
-        JobStatistics.Percentiles percentiles =
-            JobStatistics.Percentiles.of(times.stream().mapToDouble(time -> time));
+        BenchmarkJobStatistics.Percentiles percentiles =
+            BenchmarkJobStatistics.Percentiles.of(times.stream().mapToDouble(time -> time));
         command
             .commandLine()
             .getOut()

@@ -2,7 +2,7 @@ package io.stowage.bench.controlplane;
 
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.WorkerLoad;
-import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcService;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -76,7 +76,7 @@ final class StubWorkerPool implements AutoCloseable {
         new WorkerMembershipService(
             config,
             transport,
-            CatalogOriginFile.in(config.data(), secrets.clusterId()),
+            JoinedCatalogIdentityFile.in(config.data(), secrets.clusterId()),
             worker,
             () -> WorkerLoad.IDLE,
             new PeerAddressCache(),

@@ -6,7 +6,7 @@ import io.stowage.bench.runner.BenchmarkJobOutcome;
 import io.stowage.bench.runner.DuckDbAnswerChecker;
 import io.stowage.bench.runner.WorkloadRunner;
 import io.stowage.bench.systems.LocalClusterController;
-import io.stowage.bench.systems.NaivePlanFallbackCheck;
+import io.stowage.bench.systems.NoNaiveFallbackAssertion;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.systems.SystemUnderTest;
 import io.stowage.bench.workload.BenchmarkJobList;
@@ -80,11 +80,13 @@ public final class DemoCommand implements Callable<Integer> {
   private DemoSavingsReport compare(
       FreightWorkload freight, List<URI> urls, DuckDbAnswerChecker answers)
       throws SQLException, IOException, InterruptedException {
-    try (var _ = new NaivePlanFallbackCheck(urls);
+    try (var _ = new NoNaiveFallbackAssertion(urls);
         SystemUnderTest aware =
-            new ProgressReportingSystem(new StowageSystemUnderTest(urls, "aware"), this::say);
+            new ProgressPrintingSystemUnderTest(
+                new StowageSystemUnderTest(urls, "aware"), this::say);
         SystemUnderTest blind =
-            new ProgressReportingSystem(new StowageSystemUnderTest(urls, "blind"), this::say)) {
+            new ProgressPrintingSystemUnderTest(
+                new StowageSystemUnderTest(urls, "blind"), this::say)) {
       WorkloadRunner first = new WorkloadRunner(aware, answers, CONCURRENCY, this::say);
       first.load(freight.tables());
       first.warmUp(BenchmarkJobList.of(freight, _ -> true, "warm", JOBS, ~SEED));

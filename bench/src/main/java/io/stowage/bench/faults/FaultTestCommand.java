@@ -1,7 +1,7 @@
 package io.stowage.bench.faults;
 
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.inject.FaultEpisodeRunner;
 import io.stowage.bench.faults.inject.FaultTargetRole;
@@ -35,11 +35,11 @@ import picocli.CommandLine.Spec;
         "Runs a night while nodes fail, and checks what its clients saw against the promises.",
     showDefaultValues = true,
     subcommands = {
-      KillOneWorkerCommand.class,
-      FailureDetectionCommand.class,
+      KillOneWorkerTestCommand.class,
+      FailureDetectionTestCommand.class,
       OverloadTestCommand.class,
-      RecordHistoryCommand.class,
-      CheckHistoryCommand.class
+      RecordFaultHistoryCommand.class,
+      CheckFaultHistoryCommand.class
     })
 public final class FaultTestCommand implements Callable<Integer> {
   /**
@@ -125,9 +125,9 @@ public final class FaultTestCommand implements Callable<Integer> {
               shape,
               previous.orElse(shape.launcher),
               "A night under faults",
-              HistoryEvent.AllowedFailures.DURING_FAULTS,
+              FaultHistoryEvent.AllowedFailures.DURING_FAULTS,
               test -> runScenario(test, schedule, previous));
-      return CheckHistoryCommand.report(history, setting.scratch, command);
+      return CheckFaultHistoryCommand.report(history, setting.scratch, command);
     }
   }
 
@@ -164,14 +164,14 @@ public final class FaultTestCommand implements Callable<Integer> {
       }
       Thread.sleep(CALM);
       if (faultsAreDue && faults > 0) {
-        for (HistoryEvent.Fault fault : episodeRunner.run(schedule.next())) {
+        for (FaultHistoryEvent.Fault fault : episodeRunner.run(schedule.next())) {
           report(test, "fault %3d".formatted(++injected), fault);
         }
       }
     }
   }
 
-  private void report(FaultTestRun test, String label, HistoryEvent.Fault fault) {
+  private void report(FaultTestRun test, String label, FaultHistoryEvent.Fault fault) {
     command
         .commandLine()
         .getErr()

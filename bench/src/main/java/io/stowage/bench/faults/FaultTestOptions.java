@@ -1,6 +1,6 @@
 package io.stowage.bench.faults;
 
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.freight.FreightWorkload;
 import java.io.IOException;
@@ -38,7 +38,7 @@ final class FaultTestOptions {
     return new FreightWorkload(scale, seed);
   }
 
-  HistoryRecorder recorder(String mode, HistoryEvent.AllowedFailures allowedFailures)
+  HistoryRecorder recorder(String mode, FaultHistoryEvent.AllowedFailures allowedFailures)
       throws IOException {
     HistoryRecorder recorder =
         new HistoryRecorder(
@@ -46,7 +46,7 @@ final class FaultTestOptions {
                 ? record.get()
                 : Files.createTempDirectory(Files.createDirectories(scratch), "stowage-faults"));
     recorder.add(
-        new HistoryEvent.Start(
+        new FaultHistoryEvent.Start(
             "%s; scale %s, seed %d".formatted(mode, scale, seed), allowedFailures));
     return recorder;
   }

@@ -1,10 +1,10 @@
 package io.stowage.bench.faults;
 
+import io.stowage.bench.faults.client.ClusterStateProbe;
 import io.stowage.bench.faults.client.FaultTestWorkload;
 import io.stowage.bench.faults.client.RecordingClientFactory;
-import io.stowage.bench.faults.client.SystemTableAuditor;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.inject.FaultTestCluster;
 import io.stowage.bench.reference.TemporaryFolder;
@@ -19,7 +19,7 @@ record FaultTestRun(
     FaultTestCluster cluster,
     RecordingClientFactory clients,
     FaultTestWorkload workload,
-    SystemTableAuditor auditor) {
+    ClusterStateProbe auditor) {
   /** What happens between loading the tables and reading them all back. */
   interface Scenario {
     void run(FaultTestRun test) throws IOException, InterruptedException;
@@ -33,7 +33,7 @@ record FaultTestRun(
       FaultTestOptions options,
       FaultTestClusterOptions clusterOptions,
       String mode,
-      HistoryEvent.AllowedFailures allowedFailures,
+      FaultHistoryEvent.AllowedFailures allowedFailures,
       Scenario scenario)
       throws IOException, InterruptedException {
     return run(options, clusterOptions, clusterOptions.launcher, mode, allowedFailures, scenario);
@@ -45,7 +45,7 @@ record FaultTestRun(
       FaultTestClusterOptions clusterOptions,
       Path launcher,
       String mode,
-      HistoryEvent.AllowedFailures allowedFailures,
+      FaultHistoryEvent.AllowedFailures allowedFailures,
       Scenario scenario)
       throws IOException, InterruptedException {
     try (HistoryRecorder recorder =
@@ -57,14 +57,14 @@ record FaultTestRun(
             new RecordingClientFactory(testCluster.start(clusterOptions.upOptions()), recorder);
         try (FaultTestWorkload workload =
                 new FaultTestWorkload(clients, options.freight(), options.seed);
-            SystemTableAuditor auditor = new SystemTableAuditor(clients)) {
+            ClusterStateProbe auditor = new ClusterStateProbe(clients)) {
           workload.load();
           scenario.run(new FaultTestRun(testCluster, clients, workload, auditor));
           testCluster.awaitAllUp();
           workload.finish();
           auditor.recordJobs();
           testCluster.recordDiskUse(auditor);
-          recorder.add(new HistoryEvent.End());
+          recorder.add(new FaultHistoryEvent.End());
         }
       } catch (IOException e) {
         recorder.recordProblem("the run broke off: " + e.getMessage());

@@ -1,8 +1,8 @@
 package io.stowage.bench.faults;
 
 import io.stowage.bench.faults.client.OverloadJobSubmitter;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.SubmittedJobHistory;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.inject.SupervisedNodeProcess;
@@ -64,8 +64,12 @@ final class OverloadTestCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     FaultTestHistory history =
         FaultTestRun.run(
-            setting, shape, "Overload", HistoryEvent.AllowedFailures.REFUSALS, this::runScenario);
-    int checked = CheckHistoryCommand.report(history, setting.scratch, command);
+            setting,
+            shape,
+            "Overload",
+            FaultHistoryEvent.AllowedFailures.REFUSALS,
+            this::runScenario);
+    int checked = CheckFaultHistoryCommand.report(history, setting.scratch, command);
     command
         .commandLine()
         .getOut()

@@ -4,7 +4,7 @@ import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.bench.reference.JdbcResultRows;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.PreparedScan;
 import io.stowage.storage.store.LocalFileWriter;
 import io.stowage.storage.write.ParquetWriter;
@@ -32,14 +32,14 @@ public class ParquetBenchmark {
   public String columns;
 
   private ParquetBenchmarkTable parcels;
-  private DataFileReader reader;
+  private DataFileScanFactory reader;
   private PreparedScan everything;
   private DataFile file;
 
   @Setup
   public void write() throws SQLException, IOException {
     parcels = new ParquetBenchmarkTable(columns);
-    reader = new DataFileReader(parcels.store);
+    reader = new DataFileScanFactory(parcels.store);
     everything = parcels.spec();
     file = parcels.write(parcels.batches);
     parcels.store.sync(List.of(file.id()));

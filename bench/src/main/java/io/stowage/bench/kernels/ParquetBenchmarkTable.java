@@ -14,10 +14,10 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.storage.external.ExternalParquetReader;
-import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.DataFileScanner;
 import io.stowage.storage.read.PreparedScan;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.TableWriter;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -51,7 +51,7 @@ final class ParquetBenchmarkTable implements AutoCloseable {
 
   final DuckDbDatabase duck;
   final Path duckFile;
-  final FileStore store;
+  final LocalDataFileStore store;
   final Stage.FieldsAndLayout shape;
   final List<Batch> batches = new ArrayList<>();
   private int tasks;
@@ -60,7 +60,7 @@ final class ParquetBenchmarkTable implements AutoCloseable {
   ParquetBenchmarkTable(String columns) throws SQLException {
     duck = new DuckDbDatabase(Path.of(System.getProperty("java.io.tmpdir")), 1);
     duckFile = duck.folder().resolve("parcels.parquet");
-    store = FileStore.in(duck.folder().resolve("files"));
+    store = LocalDataFileStore.in(duck.folder().resolve("files"));
     duck.execute("CREATE TABLE parcels AS SELECT %s FROM (%s)".formatted(columns, QUERY));
     duck.execute("COPY parcels TO " + DuckDbDatabase.literal(duckFile));
     try (ExternalParquetReader rows = ExternalParquetReader.open(duckFile)) {
@@ -92,7 +92,8 @@ final class ParquetBenchmarkTable implements AutoCloseable {
     return new PreparedScan(shape, new Scan("parcels", columns, all, Literal.TRUE));
   }
 
-  static void scan(DataFileReader reader, PreparedScan spec, DataFile file, Consumer<Object> sink) {
+  static void scan(
+      DataFileScanFactory reader, PreparedScan spec, DataFile file, Consumer<Object> sink) {
     try (DataFileScanner scan = reader.open(spec, file)) {
       for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
         sink.accept(batch.columns());

@@ -3,7 +3,7 @@ package io.stowage.bench.kernels;
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
-import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.PreparedScan;
 import java.sql.SQLException;
 import java.util.List;
@@ -26,7 +26,7 @@ public class SmallFileBenchmark {
   private List<Batch> rows;
   private DataFile file;
   private PreparedScan spec;
-  private DataFileReader reader;
+  private DataFileScanFactory reader;
 
   @Setup
   public void prepare() throws SQLException {
@@ -34,7 +34,7 @@ public class SmallFileBenchmark {
     rows = List.of(parcels.batches.getFirst().slice(0, 100));
     file = parcels.write(rows);
     spec = parcels.spec();
-    reader = new DataFileReader(parcels.store);
+    reader = new DataFileScanFactory(parcels.store);
     parcels.store.sync(List.of(file.id()));
   }
 
@@ -50,7 +50,7 @@ public class SmallFileBenchmark {
 
   @Benchmark
   public void scanUncached(Blackhole sink) {
-    ParquetBenchmarkTable.scan(new DataFileReader(parcels.store), spec, file, sink::consume);
+    ParquetBenchmarkTable.scan(new DataFileScanFactory(parcels.store), spec, file, sink::consume);
   }
 
   @Benchmark

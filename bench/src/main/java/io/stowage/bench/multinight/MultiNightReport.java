@@ -19,15 +19,15 @@ import java.util.stream.IntStream;
  * @param setup the workload and the options that decide the jobs, which two runs must share to be
  *     comparable
  */
-record MultiNightReport(String setup, List<PeriodCosts> periods) {
+record MultiNightReport(String setup, List<BenchmarkPeriodCosts> periods) {
   private static final ObjectMapper JSON =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
 
   private static final List<Figure> FIGURES =
       List.of(
-          new Figure("jobs", 0, Comparison.NONE, PeriodCosts::jobs),
-          new Figure("wrong or failed", 0, Comparison.NONE, PeriodCosts::problems),
-          new Figure("background jobs", 0, Comparison.NONE, PeriodCosts::backgroundJobs),
+          new Figure("jobs", 0, Comparison.NONE, BenchmarkPeriodCosts::jobs),
+          new Figure("wrong or failed", 0, Comparison.NONE, BenchmarkPeriodCosts::problems),
+          new Figure("background jobs", 0, Comparison.NONE, BenchmarkPeriodCosts::backgroundJobs),
           new Figure("exchanges, MB", 1, Comparison.PER_JOB, costs -> costs.exchangeBytes() / 1e6),
           new Figure("background, MB", 1, Comparison.NONE, costs -> costs.backgroundBytes() / 1e6),
           new Figure(
@@ -37,9 +37,16 @@ record MultiNightReport(String setup, List<PeriodCosts> periods) {
           new Figure(
               "sorted rows, millions", 1, Comparison.PER_JOB, costs -> costs.sortedRows() / 1e6),
           new Figure(
-              "workers' CPU, s", 1, Comparison.IF_EQUALLY_LONG, PeriodCosts::workerCpuSeconds),
-          new Figure("running the jobs, s", 1, Comparison.IF_EQUALLY_LONG, PeriodCosts::jobSeconds),
-          new Figure("planning p99, ms", 0, Comparison.NONE, PeriodCosts::planningP99Ms),
+              "workers' CPU, s",
+              1,
+              Comparison.IF_EQUALLY_LONG,
+              BenchmarkPeriodCosts::workerCpuSeconds),
+          new Figure(
+              "running the jobs, s",
+              1,
+              Comparison.IF_EQUALLY_LONG,
+              BenchmarkPeriodCosts::jobSeconds),
+          new Figure("planning p99, ms", 0, Comparison.NONE, BenchmarkPeriodCosts::planningP99Ms),
           new Figure(
               "second layouts", 0, Comparison.NONE, costs -> (double) costs.storage().layouts()),
           new Figure(
@@ -54,14 +61,17 @@ record MultiNightReport(String setup, List<PeriodCosts> periods) {
     /** For times, since a shorter night spends more of its time on compiling code. */
     IF_EQUALLY_LONG;
 
-    boolean allows(PeriodCosts ours, PeriodCosts theirs) {
+    boolean allows(BenchmarkPeriodCosts ours, BenchmarkPeriodCosts theirs) {
       return this == PER_JOB || (this == IF_EQUALLY_LONG && ours.jobs() == theirs.jobs());
     }
   }
 
   private record Figure(
-      String title, int decimals, Comparison comparison, ToDoubleFunction<PeriodCosts> value) {
-    String format(PeriodCosts costs, Optional<PeriodCosts> baseline) {
+      String title,
+      int decimals,
+      Comparison comparison,
+      ToDoubleFunction<BenchmarkPeriodCosts> value) {
+    String format(BenchmarkPeriodCosts costs, Optional<BenchmarkPeriodCosts> baseline) {
       double ours = value.applyAsDouble(costs);
       String share =
           baseline

@@ -3,7 +3,7 @@ package io.stowage.bench.multinight;
 import com.google.common.base.Stopwatch;
 import io.stowage.bench.reference.TableChecksum;
 import io.stowage.bench.runner.DependencyOrderedJobRunner;
-import io.stowage.bench.systems.JobHistoryReader;
+import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import io.stowage.bench.workload.WorkloadJob;
@@ -34,7 +34,7 @@ final class MultiNightRunner {
   private final ReferenceChecksumCache checksums;
   private final DoubleSupplier workerCpuSeconds;
   private final int concurrency;
-  private final JobHistoryReader history;
+  private final FinishedJobPoller history;
   private final List<ReportedJobCosts> userJobs = new ArrayList<>();
   private final List<ReportedJobCosts> backgroundJobs = new ArrayList<>();
   private double cpuAccountedFor;
@@ -50,12 +50,12 @@ final class MultiNightRunner {
     this.checksums = checksums;
     this.workerCpuSeconds = workerCpuSeconds;
     this.concurrency = concurrency;
-    history = new JobHistoryReader(cluster);
+    history = new FinishedJobPoller(cluster);
     cpuAccountedFor = workerCpuSeconds.getAsDouble();
   }
 
   /** A round that {@code endsPeriod} also waits for the background jobs that it gives rise to. */
-  RoundResult run(List<WorkloadJob> jobs, boolean endsPeriod)
+  BenchmarkRoundResult run(List<WorkloadJob> jobs, boolean endsPeriod)
       throws SQLException, InterruptedException {
     List<String> problems = new ArrayList<>();
     Stopwatch clock = Stopwatch.createStarted();
@@ -73,7 +73,7 @@ final class MultiNightRunner {
 
     double cpu = workerCpuSeconds.getAsDouble() - cpuAccountedFor;
     cpuAccountedFor += cpu;
-    return new RoundResult(
+    return new BenchmarkRoundResult(
         jobs.size(), problems, seconds, cpu, drain(userJobs), drain(backgroundJobs), storage());
   }
 
@@ -107,7 +107,7 @@ final class MultiNightRunner {
   private void awaitBackgroundJobs(Duration quietPeriod) throws SQLException, InterruptedException {
     Stopwatch quiet = Stopwatch.createStarted();
     while (true) {
-      JobHistoryReader.Update update = readHistory();
+      FinishedJobPoller.Update update = readHistory();
       if (update.showsBackgroundWork()) {
         quiet.reset().start();
       } else if (quiet.elapsed().compareTo(quietPeriod) >= 0) {
@@ -117,15 +117,15 @@ final class MultiNightRunner {
     }
   }
 
-  private JobHistoryReader.Update readHistory() throws SQLException {
-    JobHistoryReader.Update update = history.next();
+  private FinishedJobPoller.Update readHistory() throws SQLException {
+    FinishedJobPoller.Update update = history.next();
     userJobs.addAll(update.userJobs());
     backgroundJobs.addAll(update.backgroundJobs());
     return update;
   }
 
-  private RoundResult.Storage storage() throws SQLException {
-    return new RoundResult.Storage(
+  private BenchmarkRoundResult.Storage storage() throws SQLException {
+    return new BenchmarkRoundResult.Storage(
         cluster.number("SELECT sum(bytes) FROM system.tables"),
         cluster.number("SELECT sum(files) FROM system.tables"),
         ofLayouts("count(*)"),

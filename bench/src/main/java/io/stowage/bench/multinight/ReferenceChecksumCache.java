@@ -45,7 +45,7 @@ final class ReferenceChecksumCache {
   }
 
   /** Makes sure that the checksums of a round's jobs are known. */
-  void prepare(NightSchedule.Round round, GrowingReferenceTables tables)
+  void prepare(BenchmarkRoundSchedule.Round round, ReferenceTablesByDay tables)
       throws SQLException, IOException, InterruptedException {
     round.jobs().forEach(job -> keyOfJob.put(job.name(), newKey(job, round.daysMissing())));
     if (round.jobs().stream().allMatch(job -> byKey.containsKey(keyOf(job.name())))) {

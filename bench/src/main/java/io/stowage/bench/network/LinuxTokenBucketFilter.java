@@ -2,7 +2,7 @@ package io.stowage.bench.network;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.util.Locale;
 
@@ -31,7 +31,7 @@ final class LinuxTokenBucketFilter {
     long bytes = 0;
     long drops = 0;
     for (JsonNode queue :
-        new ObjectMapper().readTree(ExternalCommands.run("tc", "-s", "-j", "qdisc"))) {
+        new ObjectMapper().readTree(SubprocessRunner.run("tc", "-s", "-j", "qdisc"))) {
       if (queue.path("kind").asText().equals("tbf")) {
         bytes += queue.path("bytes").asLong();
         drops += queue.path("drops").asLong();

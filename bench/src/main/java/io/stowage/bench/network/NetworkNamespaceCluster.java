@@ -1,6 +1,6 @@
 package io.stowage.bench.network;
 
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.io.StringReader;
@@ -51,7 +51,7 @@ public final class NetworkNamespaceCluster implements AutoCloseable {
   public URI start(PerWorkerCappedLinks links, int workerCores, String workerMemory)
       throws IOException {
     Files.createDirectories(folder.resolve("logs"));
-    ExternalCommands.run(launcher.toString(), "init", "--secrets", secrets().toString());
+    SubprocessRunner.run(launcher.toString(), "init", "--secrets", secrets().toString());
     for (int member = 0; member < CATALOGS; member++) {
       startControlNode("catalog", member, FIRST_PORT + member);
     }

@@ -1,6 +1,6 @@
 package io.stowage.bench.network;
 
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,7 @@ public final class PerWorkerCappedLinks implements ClusterNetworkLinks {
   public PerWorkerCappedLinks(int workers, double megabits) throws IOException {
     this.workers = workers;
     this.megabits = megabits;
-    ExternalCommands.shell(
+    SubprocessRunner.shell(
         """
         mount --mkdir -t tmpfs none /run/netns
         echo 1 > /proc/sys/net/ipv4/ip_forward
@@ -88,7 +88,7 @@ public final class PerWorkerCappedLinks implements ClusterNetworkLinks {
   }
 
   private void forEachWorker(IntFunction<String> commands) throws IOException {
-    ExternalCommands.shell(
+    SubprocessRunner.shell(
         IntStream.range(0, workers).mapToObj(commands).collect(Collectors.joining("\n")));
   }
 

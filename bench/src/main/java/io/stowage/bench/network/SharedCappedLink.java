@@ -1,6 +1,6 @@
 package io.stowage.bench.network;
 
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.OptionalDouble;
@@ -15,7 +15,7 @@ public final class SharedCappedLink implements ClusterNetworkLinks {
 
   public SharedCappedLink(double megabits) throws IOException {
     this.megabits = megabits;
-    ExternalCommands.shell("ip link set lo mtu 1500");
+    SubprocessRunner.shell("ip link set lo mtu 1500");
   }
 
   @Override
@@ -30,11 +30,11 @@ public final class SharedCappedLink implements ClusterNetworkLinks {
 
   @Override
   public void cap() throws IOException {
-    ExternalCommands.shell(LinuxTokenBucketFilter.add("lo", megabits));
+    SubprocessRunner.shell(LinuxTokenBucketFilter.add("lo", megabits));
   }
 
   @Override
   public void uncap() throws IOException {
-    ExternalCommands.shell(LinuxTokenBucketFilter.delete("lo"));
+    SubprocessRunner.shell(LinuxTokenBucketFilter.delete("lo"));
   }
 }

@@ -18,10 +18,10 @@ public record BenchmarkReport(
     Setup setup,
     double wallMs,
     long jobsPerHour,
-    JobStatistics total,
+    BenchmarkJobStatistics total,
     @Nullable ClusterUsage cluster,
-    Map<String, JobStatistics> groups,
-    Map<String, JobStatistics> templates,
+    Map<String, BenchmarkJobStatistics> groups,
+    Map<String, BenchmarkJobStatistics> templates,
     List<BenchmarkJobOutcome> jobs) {
   private static final String ROW = "%-22s %5s %6s %6s %9s %9s %11s %12s %9s %9s";
   private static final String UNKNOWN = "-";
@@ -33,7 +33,7 @@ public record BenchmarkReport(
   public static BenchmarkReport of(Setup setup, List<BenchmarkJobOutcome> jobs) {
     double wallMs =
         jobs.stream().mapToDouble(job -> job.startMs() + job.elapsedMs()).max().orElse(0);
-    JobStatistics total = JobStatistics.of(jobs);
+    BenchmarkJobStatistics total = BenchmarkJobStatistics.of(jobs);
     long jobsPerHour = Math.round(total.right() * 3_600_000 / wallMs);
     return new BenchmarkReport(
         setup,
@@ -41,8 +41,8 @@ public record BenchmarkReport(
         jobsPerHour,
         total,
         null,
-        JobStatistics.by(BenchmarkJobOutcome::group, jobs),
-        JobStatistics.by(BenchmarkJobOutcome::template, jobs),
+        BenchmarkJobStatistics.by(BenchmarkJobOutcome::group, jobs),
+        BenchmarkJobStatistics.by(BenchmarkJobOutcome::template, jobs),
         jobs);
   }
 
@@ -105,7 +105,7 @@ public record BenchmarkReport(
         jobsPerHour);
   }
 
-  private static String row(String name, JobStatistics statistics) {
+  private static String row(String name, BenchmarkJobStatistics statistics) {
     return ROW.formatted(
         name,
         statistics.jobs(),
@@ -119,7 +119,7 @@ public record BenchmarkReport(
         megabytes(statistics, JobCostMetric.WIRE_BYTES));
   }
 
-  private static String maxPlanningMs(JobStatistics statistics) {
+  private static String maxPlanningMs(BenchmarkJobStatistics statistics) {
     return statistics.planningMs() == null ? UNKNOWN : tenths(statistics.planningMs().max());
   }
 
@@ -127,7 +127,7 @@ public record BenchmarkReport(
     return total.costs().of(cost).map(bytes -> Long.toString(bytes.longValue())).orElse(UNKNOWN);
   }
 
-  private static String megabytes(JobStatistics statistics, JobCostMetric cost) {
+  private static String megabytes(BenchmarkJobStatistics statistics, JobCostMetric cost) {
     return statistics.costs().of(cost).map(bytes -> tenths(bytes / 1e6)).orElse(UNKNOWN);
   }
 

@@ -1,8 +1,8 @@
 package io.stowage.bench.runner;
 
 import io.stowage.bench.network.ClusterNetworkLinks;
+import io.stowage.bench.systems.FinishedJobPoller;
 import io.stowage.bench.systems.JobCostMetric;
-import io.stowage.bench.systems.JobHistoryReader;
 import io.stowage.bench.systems.ReportedJobCosts;
 import io.stowage.bench.systems.StowageSystemUnderTest;
 import java.io.IOException;
@@ -85,11 +85,11 @@ public record ClusterUsageMeter(
     private Sample copiesEnded = start;
     private Optional<Long> backlog = Optional.empty();
     private boolean copied;
-    private final JobHistoryReader history;
+    private final FinishedJobPoller history;
     private long backgroundBytes;
 
     private Measurement(WorkloadRunner.TimingListener inner) throws SQLException {
-      history = new JobHistoryReader(cluster);
+      history = new FinishedJobPoller(cluster);
       this.inner = inner;
     }
 

@@ -1,7 +1,7 @@
 package io.stowage.bench.skew;
 
+import io.stowage.bench.runner.BenchmarkJobStatistics;
 import io.stowage.bench.runner.BenchmarkReport;
-import io.stowage.bench.runner.JobStatistics;
 import io.stowage.bench.workload.Workload;
 import io.stowage.bench.workload.WorkloadJob;
 import io.stowage.bench.workload.WorkloadTable;
@@ -100,8 +100,8 @@ public record SkewedKeyWorkload(double scale) implements Workload {
   public static List<String> slowdowns(BenchmarkReport report) {
     List<String> lines = new ArrayList<>();
     for (String query : QUERIES.keySet()) {
-      JobStatistics even = report.templates().get(query + "_" + EVEN);
-      JobStatistics skewed = report.templates().get(query + "_" + SKEWED);
+      BenchmarkJobStatistics even = report.templates().get(query + "_" + EVEN);
+      BenchmarkJobStatistics skewed = report.templates().get(query + "_" + SKEWED);
       if (even != null && skewed != null) {
         lines.add(
             String.format(

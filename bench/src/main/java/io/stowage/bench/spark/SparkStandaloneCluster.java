@@ -1,7 +1,7 @@
 package io.stowage.bench.spark;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -57,7 +57,7 @@ final class SparkStandaloneCluster implements AutoCloseable {
   /** Fetches Spark if need be, starts everything, and returns the driver. */
   Process start(Path warehouse) throws IOException {
     String maven = setup.project().resolve("mvnw").toString();
-    ExternalCommands.run(
+    SubprocessRunner.run(
         List.of(maven, "-B", "-q", "-f", module.resolve("pom.xml").toString(), "package"));
     String master = startMaster();
     for (int worker = 1; worker <= setup.workers(); worker++) {

@@ -95,6 +95,6 @@ public final class LocalClusterController implements AutoCloseable {
     List<String> command =
         new ArrayList<>(List.of(launcher.toString(), verb, "--dir", folder.toString()));
     command.addAll(options);
-    return ExternalCommands.run(command);
+    return SubprocessRunner.run(command);
   }
 }

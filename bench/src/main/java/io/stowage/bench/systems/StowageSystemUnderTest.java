@@ -216,7 +216,7 @@ public final class StowageSystemUnderTest implements SystemUnderTest {
     // In order of id, so that the latest job to write a table is the one that counts.
     String query =
         "SELECT * FROM system.jobs WHERE id > %d AND target IS NOT NULL AND user_name <> '%s' ORDER BY id"
-            .formatted(last, JobHistoryReader.BACKGROUND_USER);
+            .formatted(last, FinishedJobPoller.BACKGROUND_USER);
     try (Statement statement = connection.createStatement();
         ResultSet jobs = statement.executeQuery(query)) {
       Set<JobCostMetric> reported = costsAmong(jobs.getMetaData());

@@ -51,8 +51,9 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
       return NONE;
     }
     int each = Math.max(1, Math.round((float) cores(workers) / workers.size()));
-    List<Copyset> homes = repeat(CopysetBalancer.ring(workers), each);
-    return new ClusterPlacement(homes.size(), homes.size(), CopysetBalancer.adjust(homes, workers));
+    List<Copyset> homes = repeat(CopysetMemberAssigner.ring(workers), each);
+    return new ClusterPlacement(
+        homes.size(), homes.size(), CopysetMemberAssigner.adjust(homes, workers));
   }
 
   /** The placement for these workers that is closest to this one. */
@@ -68,7 +69,7 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
     while (2 * count <= cores(workers)) {
       count *= 2;
     }
-    return new ClusterPlacement(firstSlices, count, CopysetBalancer.adjust(finer, workers));
+    return new ClusterPlacement(firstSlices, count, CopysetMemberAssigner.adjust(finer, workers));
   }
 
   public List<RoutingPoint> sliceBounds() {

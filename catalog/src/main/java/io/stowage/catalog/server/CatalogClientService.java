@@ -7,7 +7,7 @@ import io.stowage.catalog.raft.RaftReplica;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -122,7 +122,7 @@ final class CatalogClientService {
    */
   private boolean isMeant(RaftReplica replica, CatalogOrigin origin) {
     return replica.hasOrigin(origin)
-        || answer(replica, new NodeCommand.VerifyOrigin(origin)).isPresent();
+        || answer(replica, new MembershipCatalogCommand.VerifyOrigin(origin)).isPresent();
   }
 
   private <R> Optional<byte[]> answer(RaftReplica replica, CatalogRequest<R> request) {

@@ -15,9 +15,9 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.table.FragmentedTableFinder;
 import io.stowage.catalog.table.ReplicaRepairFinder;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -122,9 +122,9 @@ public final class CatalogState {
 
     Object reply =
         switch ((CatalogCommand<?>) command) {
-          case JobCommand<?> job -> jobs.apply(job, now);
-          case NodeCommand<?> node -> applyToNodes(node, now.millis());
-          case ReplicaCommand copy -> replicas.apply(copy);
+          case JobCatalogCommand<?> job -> jobs.apply(job, now);
+          case MembershipCatalogCommand<?> node -> applyToNodes(node, now.millis());
+          case ReplicaCatalogCommand copy -> replicas.apply(copy);
         };
     return (R) reply;
   }
@@ -148,31 +148,33 @@ public final class CatalogState {
     return originState.origin().equals(Optional.of(origin));
   }
 
-  private Object applyToNodes(NodeCommand<?> command, long now) {
+  private Object applyToNodes(MembershipCatalogCommand<?> command, long now) {
     return switch (command) {
-      case NodeCommand.VerifyOrigin(CatalogOrigin remembered) -> {
+      case MembershipCatalogCommand.VerifyOrigin(CatalogOrigin remembered) -> {
         originState = originState.afterSeeing(remembered);
         yield originState.require(remembered);
       }
-      case NodeCommand.RegisterWorker register -> nodes.register(register, now);
-      case NodeCommand.ReportInventory inventory -> admit(inventory, now);
-      case NodeCommand.DeclareWorkerDead dead -> nodes.declareDead(dead, now);
-      case NodeCommand.Drain drain -> nodes.drain(drain, now);
-      case NodeCommand.Rebalance rebalance -> {
+      case MembershipCatalogCommand.RegisterWorker register -> nodes.register(register, now);
+      case MembershipCatalogCommand.ReportInventory inventory -> admit(inventory, now);
+      case MembershipCatalogCommand.DeclareWorkerDead dead -> nodes.declareDead(dead, now);
+      case MembershipCatalogCommand.Drain drain -> nodes.drain(drain, now);
+      case MembershipCatalogCommand.Rebalance rebalance -> {
         long version = nodes.rebalance(rebalance, now);
         replicas.emptyLostLayouts();
         yield version;
       }
-      case NodeCommand.RegisterCoordinator register -> {
+      case MembershipCatalogCommand.RegisterCoordinator register -> {
         originState = originState.founded(new CatalogOrigin(now, register.token()));
         yield nodes.register(register);
       }
-      case NodeCommand.DeclareCoordinatorDead(CoordinatorId id) -> nodes.declareDead(id);
-      case NodeCommand.RaiseClusterVersion(int version) -> nodes.raiseClusterVersion(version);
+      case MembershipCatalogCommand.DeclareCoordinatorDead(CoordinatorId id) ->
+          nodes.declareDead(id);
+      case MembershipCatalogCommand.RaiseClusterVersion(int version) ->
+          nodes.raiseClusterVersion(version);
     };
   }
 
-  private RegisteredWorker admit(NodeCommand.ReportInventory inventory, long now) {
+  private RegisteredWorker admit(MembershipCatalogCommand.ReportInventory inventory, long now) {
     RegisteredWorker worker = nodes.worker(inventory.worker());
     if (worker.incarnation() != inventory.incarnation() || worker.state() != WorkerState.JOINING) {
       return worker;

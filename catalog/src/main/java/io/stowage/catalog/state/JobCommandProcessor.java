@@ -20,7 +20,7 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.table.CommitConflictDetector;
 import io.stowage.catalog.table.TableChangeApplier;
 import io.stowage.catalog.table.TableMetadataStore;
@@ -91,43 +91,46 @@ final class JobCommandProcessor {
     return counts;
   }
 
-  Object apply(JobCommand<?> command, CatalogTime now) {
+  Object apply(JobCatalogCommand<?> command, CatalogTime now) {
     return switch (command) {
-      case JobCommand.NewJob newJob -> addJob(newJob, now);
-      case JobCommand.NewJobBatch(List<JobCommand.NewJob> arrivals) ->
+      case JobCatalogCommand.NewJob newJob -> addJob(newJob, now);
+      case JobCatalogCommand.NewJobBatch(List<JobCatalogCommand.NewJob> arrivals) ->
           arrivals.stream().map(newJob -> addJobOfBatch(newJob, now)).toList();
-      case JobCommand.Begin begin -> begin(begin, now);
-      case JobCommand.Commit commit -> commit(commit, now);
-      case JobCommand.Finish finish -> finish(finish, now);
-      case JobCommand.Abort abort -> abort(abort, now);
-      case JobCommand.TakeOver takeOver -> takeOver(takeOver, now);
-      case JobCommand.Isolate isolate -> isolate(isolate, now);
-      case JobCommand.ReportCrash crash -> reportCrash(crash, now);
+      case JobCatalogCommand.Begin begin -> begin(begin, now);
+      case JobCatalogCommand.Commit commit -> commit(commit, now);
+      case JobCatalogCommand.Finish finish -> finish(finish, now);
+      case JobCatalogCommand.Abort abort -> abort(abort, now);
+      case JobCatalogCommand.TakeOver takeOver -> takeOver(takeOver, now);
+      case JobCatalogCommand.Isolate isolate -> isolate(isolate, now);
+      case JobCatalogCommand.ReportCrash crash -> reportCrash(crash, now);
     };
   }
 
-  private SubmitReply addJob(JobCommand.NewJob newJob, CatalogTime now) {
+  private SubmitReply addJob(JobCatalogCommand.NewJob newJob, CatalogTime now) {
     return admit(
         newJob.submission(),
         now,
         job ->
             switch (newJob) {
-              case JobCommand.Submit(
+              case JobCatalogCommand.Submit(
                       JobSubmission submission,
                       Optional<JobReadWriteSet> readWriteSet) -> {
                 Optional<BeginReply> beginning =
                     readWriteSet.map(
                         plan ->
                             begin(
-                                new JobCommand.Begin(job.id(), submission.coordinator(), 0, plan),
+                                new JobCatalogCommand.Begin(
+                                    job.id(), submission.coordinator(), 0, plan),
                                 now));
                 yield new SubmitReply.Recorded(jobStore.get(job.id()), beginning);
               }
-              case JobCommand.RunAccessCommand(JobSubmission _, AccessCommand accessCommand) ->
+              case JobCatalogCommand.RunAccessCommand(
+                      JobSubmission _,
+                      AccessCommand accessCommand) ->
                   new SubmitReply.Recorded(
                       job.ended() ? job : runAccessCommand(job, accessCommand, now),
                       Optional.empty());
-              case JobCommand.Refuse(JobSubmission _, JobFailure reason) ->
+              case JobCatalogCommand.Refuse(JobSubmission _, JobFailure reason) ->
                   new SubmitReply.Recorded(
                       end(job, JobState.REFUSED, Optional.of(reason), JobMetrics.NONE, now),
                       Optional.empty());
@@ -151,7 +154,7 @@ final class JobCommandProcessor {
     return end(jobStore.get(job.id()), JobState.DONE, Optional.empty(), JobMetrics.NONE, now);
   }
 
-  private Optional<SubmitReply> addJobOfBatch(JobCommand.NewJob newJob, CatalogTime now) {
+  private Optional<SubmitReply> addJobOfBatch(JobCatalogCommand.NewJob newJob, CatalogTime now) {
     try {
       return Optional.of(addJob(newJob, now));
     } catch (StowageException _) {
@@ -185,7 +188,7 @@ final class JobCommandProcessor {
     return refusal.isPresent() ? end(job, JobState.REFUSED, refusal, JobMetrics.NONE, now) : job;
   }
 
-  private BeginReply begin(JobCommand.Begin command, CatalogTime now) {
+  private BeginReply begin(JobCatalogCommand.Begin command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     Optional<JobAttempt> live = job.liveAttempt();
     if (job.ended()
@@ -254,7 +257,7 @@ final class JobCommandProcessor {
         accessControl.requireUser(job.submission().principal()).limit(UserLimit.MAX_TEMP_BYTES));
   }
 
-  private CommitReply commit(JobCommand.Commit command, CatalogTime now) {
+  private CommitReply commit(JobCatalogCommand.Commit command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     Optional<JobAttempt> named =
         job.attempt().filter(latest -> latest.number() == command.attempt());
@@ -343,7 +346,7 @@ final class JobCommandProcessor {
         .isPresent();
   }
 
-  private DataFile withValidReceipts(DataFile file, JobCommand.Commit commit) {
+  private DataFile withValidReceipts(DataFile file, JobCatalogCommand.Commit commit) {
     return file.heldBy(
         file.holders().stream()
             .distinct()
@@ -353,7 +356,7 @@ final class JobCommandProcessor {
             .toList());
   }
 
-  private static boolean isValidHolder(RegisteredWorker worker, JobCommand.Commit commit) {
+  private static boolean isValidHolder(RegisteredWorker worker, JobCatalogCommand.Commit commit) {
     return worker.serves()
         && (worker.incarnation() < commit.attempt()
             || commit.newcomers().getOrDefault(worker.id(), 0L) == worker.incarnation());
@@ -375,14 +378,14 @@ final class JobCommandProcessor {
     return holders.stream().map(holder -> nodes.worker(holder).spec().machine()).distinct().count();
   }
 
-  private JobRecord finish(JobCommand.Finish command, CatalogTime now) {
+  private JobRecord finish(JobCatalogCommand.Finish command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     return job.owner().equals(command.owner())
         ? end(job, JobState.DONE, Optional.empty(), command.metrics(), now)
         : job;
   }
 
-  private JobRecord abort(JobCommand.Abort command, CatalogTime now) {
+  private JobRecord abort(JobCatalogCommand.Abort command, CatalogTime now) {
     if (!EnumSet.of(JobState.FAILED, JobState.CANCELLED, JobState.REFUSED)
         .contains(command.state())) {
       throw new StowageException(
@@ -396,7 +399,7 @@ final class JobCommandProcessor {
         : job;
   }
 
-  private List<JobRecord> takeOver(JobCommand.TakeOver command, CatalogTime now) {
+  private List<JobRecord> takeOver(JobCatalogCommand.TakeOver command, CatalogTime now) {
     if (!nodes.isAlive(command.newOwner())) {
       return List.of();
     }
@@ -416,7 +419,7 @@ final class JobCommandProcessor {
         .toList();
   }
 
-  private JobRecord isolate(JobCommand.Isolate command, CatalogTime now) {
+  private JobRecord isolate(JobCatalogCommand.Isolate command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     if (!job.ended()
         && job.owner().equals(command.owner())
@@ -427,7 +430,7 @@ final class JobCommandProcessor {
     return jobStore.get(job.id()).abridgedTo(0);
   }
 
-  private JobRecord reportCrash(JobCommand.ReportCrash command, CatalogTime now) {
+  private JobRecord reportCrash(JobCatalogCommand.ReportCrash command, CatalogTime now) {
     JobRecord job = jobStore.get(command.job());
     if (job.liveAttempt().filter(live -> live.number() == command.attempt()).isPresent()) {
       noteDeath(job, now);

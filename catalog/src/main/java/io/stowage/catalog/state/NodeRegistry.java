@@ -9,7 +9,7 @@ import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.placement.FormerPlacement;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -157,7 +157,7 @@ final class NodeRegistry {
     return known != null && known.alive() && known.id().equals(id);
   }
 
-  RegisteredWorker register(NodeCommand.RegisterWorker command, long now) {
+  RegisteredWorker register(MembershipCatalogCommand.RegisterWorker command, long now) {
     Optional<RegisteredWorker> known = find(command.spec().id());
     if (known.isPresent() && known.get().token().equals(command.token())) {
       return known.get();
@@ -213,14 +213,14 @@ final class NodeRegistry {
             .noneMatch(partner -> worker(partner).spec().machine().equals(worker.spec().machine()));
   }
 
-  RegisteredWorker declareDead(NodeCommand.DeclareWorkerDead command, long now) {
+  RegisteredWorker declareDead(MembershipCatalogCommand.DeclareWorkerDead command, long now) {
     RegisteredWorker worker = worker(command.worker());
     return worker.incarnation() == command.incarnation() && worker.state() != WorkerState.DEAD
         ? store(worker.in(WorkerState.DEAD, now))
         : worker;
   }
 
-  RegisteredWorker drain(NodeCommand.Drain command, long now) {
+  RegisteredWorker drain(MembershipCatalogCommand.Drain command, long now) {
     RegisteredWorker worker = worker(command.worker());
     if (worker.leaving() == command.leaving()) {
       return worker;
@@ -242,7 +242,7 @@ final class NodeRegistry {
     return stored;
   }
 
-  long rebalance(NodeCommand.Rebalance command, long now) {
+  long rebalance(MembershipCatalogCommand.Rebalance command, long now) {
     Predicate<RegisteredWorker> awaited = absent -> absent.changedWithin(command.patienceMs(), now);
     if (placedWorkers().stream()
         .map(this::worker)
@@ -262,7 +262,7 @@ final class NodeRegistry {
     }
   }
 
-  CoordinatorId register(NodeCommand.RegisterCoordinator command) {
+  CoordinatorId register(MembershipCatalogCommand.RegisterCoordinator command) {
     RegisteredCoordinator known = coordinators.get(command.name());
     if (known != null && known.token().equals(command.token())) {
       return known.id();

@@ -4,7 +4,7 @@ import io.stowage.catalog.job.JobAttempt;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.GarbageFileList;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.catalog.table.TableMetadataStore;
 import io.stowage.model.table.FileId;
@@ -77,19 +77,20 @@ final class ReplicaTracker {
         new TreeMap<>(lastDiscard));
   }
 
-  int apply(ReplicaCommand command) {
+  int apply(ReplicaCatalogCommand command) {
     return switch (command) {
-      case ReplicaCommand.AddReplicas(List<ReplicaReport> copies) -> add(validReports(copies));
-      case ReplicaCommand.DropDamagedReplicas(List<ReplicaReport> copies) ->
+      case ReplicaCatalogCommand.AddReplicas(List<ReplicaReport> copies) ->
+          add(validReports(copies));
+      case ReplicaCatalogCommand.DropDamagedReplicas(List<ReplicaReport> copies) ->
           dropDamaged(validReports(copies));
-      case ReplicaCommand.DropSurplusReplicas(List<ReplicaReport> copies) ->
+      case ReplicaCatalogCommand.DropSurplusReplicas(List<ReplicaReport> copies) ->
           validReports(copies)
               .filter(each -> revokedOn(each.worker()).size() < MAX_REVOKED)
               .mapToInt(each -> drop(each, this::isFullSet))
               .sum();
-      case ReplicaCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
+      case ReplicaCatalogCommand.ConfirmDiscarded(ReplicaReport replicaReport) ->
           confirmDiscarded(replicaReport);
-      case ReplicaCommand.SuspendGarbageCollection(boolean suspend) -> {
+      case ReplicaCatalogCommand.SuspendGarbageCollection(boolean suspend) -> {
         suspended = suspend;
         yield 0;
       }

@@ -17,13 +17,13 @@ import java.util.stream.Stream;
  */
 public final class FragmentedTableFinder {
   private final long topologyVersion;
-  private final FileMergeSelector selector;
+  private final CompactionFileSelector selector;
   private final Map<TableVersionSet, List<FragmentedTable>> found =
       new MapMaker().weakKeys().makeMap();
 
   public FragmentedTableFinder(ClusterTopology topology) {
     this.topologyVersion = topology.version();
-    this.selector = new FileMergeSelector(CompactionPolicy.MINOR, topology);
+    this.selector = new CompactionFileSelector(CompactionPolicy.MINOR, topology);
   }
 
   public long topologyVersion() {
@@ -57,7 +57,7 @@ public final class FragmentedTableFinder {
                 new FragmentedTable(
                     manifest.table().name(),
                     layout,
-                    FileMergeSelector.fileCount(
+                    CompactionFileSelector.fileCount(
                         selector.select(manifest.part(TablePart.filesOf(layout))))))
         .filter(table -> table.mergeableFiles() > 0)
         .toList();

@@ -19,9 +19,9 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.JobCommand.Begin;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.JobCatalogCommand.Begin;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -73,13 +73,15 @@ public final class CatalogTestDriver {
 
   public CoordinatorId coordinator(String name) {
     return catalog.call(
-        new NodeCommand.RegisterCoordinator(name, NodeAddress.loopback(6000), "m0", token()));
+        new MembershipCatalogCommand.RegisterCoordinator(
+            name, NodeAddress.loopback(6000), "m0", token()));
   }
 
   public RegisteredWorker join(WorkerSpec spec, List<FileId> inventory) {
-    RegisteredWorker joining = catalog.call(new NodeCommand.RegisterWorker(spec, token()));
+    RegisteredWorker joining =
+        catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, token()));
     return catalog.call(
-        new NodeCommand.ReportInventory(spec.id(), joining.incarnation(), inventory));
+        new MembershipCatalogCommand.ReportInventory(spec.id(), joining.incarnation(), inventory));
   }
 
   public RegisteredWorker worker(WorkerId id) {
@@ -87,7 +89,7 @@ public final class CatalogTestDriver {
   }
 
   public void kill(WorkerId id) {
-    catalog.call(new NodeCommand.DeclareWorkerDead(id, worker(id).incarnation()));
+    catalog.call(new MembershipCatalogCommand.DeclareWorkerDead(id, worker(id).incarnation()));
   }
 
   public JobSubmission submission(String text, Optional<String> key) {
@@ -156,7 +158,7 @@ public final class CatalogTestDriver {
     var recorded =
         (SubmitReply.Recorded)
             catalog.call(
-                new JobCommand.Submit(
+                new JobCatalogCommand.Submit(
                     submission("write " + target, Optional.empty()),
                     Optional.of(intent(target, inputs))));
     var begun = (BeginReply.Begun) recorded.beginReply().orElseThrow();
@@ -169,12 +171,13 @@ public final class CatalogTestDriver {
 
   public CommitReply commit(RunningJob job, TableChange change) {
     return catalog.call(
-        new JobCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE));
+        new JobCatalogCommand.Commit(job.job(), job.attempt(), change, Map.of(), JobMetrics.NONE));
   }
 
   public JobRecord cancel(long job) {
     return catalog.call(
-        new JobCommand.Abort(job, Optional.empty(), JobState.CANCELLED, FAILURE, JobMetrics.NONE));
+        new JobCatalogCommand.Abort(
+            job, Optional.empty(), JobState.CANCELLED, FAILURE, JobMetrics.NONE));
   }
 
   /** Creates or replaces an unpartitioned table of one file. */

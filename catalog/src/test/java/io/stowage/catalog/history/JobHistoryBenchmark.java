@@ -8,8 +8,8 @@ import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.job.SubmissionFingerprint;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.SubmitReply;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.stage.TaskCounters;
@@ -48,7 +48,8 @@ final class JobHistoryBenchmark {
     this.statementsPerJob = statementsPerJob;
     coordinator =
         state.apply(
-            new NodeCommand.RegisterCoordinator("coordinator-0", NodeAddress.loopback(1), "m", "t"),
+            new MembershipCatalogCommand.RegisterCoordinator(
+                "coordinator-0", NodeAddress.loopback(1), "m", "t"),
             CatalogTime.exactly(0));
   }
 
@@ -71,15 +72,15 @@ final class JobHistoryBenchmark {
       chars += submission.text().length();
       var intent = Optional.of(new JobReadWriteSet(List.of(), Optional.empty()));
       var recorded =
-          (SubmitReply.Recorded) state.apply(new JobCommand.Submit(submission, intent), now);
-      state.apply(new JobCommand.Finish(recorded.job().id(), coordinator, figures()), now);
+          (SubmitReply.Recorded) state.apply(new JobCatalogCommand.Submit(submission, intent), now);
+      state.apply(new JobCatalogCommand.Finish(recorded.job().id(), coordinator, figures()), now);
     }
     IO.println(
         "%,d jobs of %,d characters: %d us each"
             .formatted(jobs, chars / jobs, (System.nanoTime() - started) / 1000 / jobs));
     for (int n = 0; n < REFUSALS; n++) {
       state.apply(
-          new JobCommand.Refuse(submission(jobs + n), CatalogTestDriver.FAILURE),
+          new JobCatalogCommand.Refuse(submission(jobs + n), CatalogTestDriver.FAILURE),
           CatalogTime.exactly(end));
     }
     ManagementFactory.getMemoryMXBean().gc();

@@ -20,7 +20,7 @@ import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
 import io.stowage.model.access.AccessCommand;
@@ -141,9 +141,11 @@ class StoredLogCompatibilityTest {
             new AccessCommand.CreateUser(name, Optional.of(PASSWORD), false, List.of()),
             new AccessCommand.GrantPrivileges(privileges))) {
       s.catalog.call(
-          new JobCommand.RunAccessCommand(s.submission("decree", Optional.empty()), accessCommand));
+          new JobCatalogCommand.RunAccessCommand(
+              s.submission("decree", Optional.empty()), accessCommand));
     }
-    var keyed = new JobCommand.Submit(s.submission("keyed", Optional.of(name)), Optional.empty());
+    var keyed =
+        new JobCatalogCommand.Submit(s.submission("keyed", Optional.of(name)), Optional.empty());
     s.cancel(((SubmitReply.Recorded) s.catalog.call(keyed)).job().id());
   }
 
@@ -179,7 +181,7 @@ class StoredLogCompatibilityTest {
     assertThat(catalog.call(new CatalogQuery.ListGrants()))
         .contains(new TableGrant(name, name, Privilege.INSERT));
     var again = new CatalogTestDriver(catalog, 0).submission("keyed", Optional.of(name));
-    assertThat(catalog.call(new JobCommand.Submit(again, Optional.empty())))
+    assertThat(catalog.call(new JobCatalogCommand.Submit(again, Optional.empty())))
         .isInstanceOf(SubmitReply.Repeated.class);
   }
 

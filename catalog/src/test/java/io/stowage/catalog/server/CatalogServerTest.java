@@ -9,9 +9,9 @@ import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
@@ -104,7 +104,7 @@ class CatalogServerTest {
       Catalog hasty = new RemoteCatalog(group.transport, group.seeds, Duration.ofSeconds(2));
       assertThatThrownBy(hasty::topology)
           .hasMessageContaining("a majority of its members must be up");
-      assertThatThrownBy(() -> hasty.call(new NodeCommand.Rebalance(0)))
+      assertThatThrownBy(() -> hasty.call(new MembershipCatalogCommand.Rebalance(0)))
           .isInstanceOfSatisfying(
               StowageException.class,
               e -> assertThat(e.state()).isEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN));
@@ -186,7 +186,7 @@ class CatalogServerTest {
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       for (int i = 0; i < 60; i++) {
         group.catalog.call(
-            new JobCommand.Refuse(
+            new JobCatalogCommand.Refuse(
                 s.submission("x".repeat(500_000), Optional.empty()), CatalogTestDriver.FAILURE));
       }
       s.write("t", w(0), w(1));
@@ -279,7 +279,7 @@ class CatalogServerTest {
       group.found().stop(1);
       assertThat(names(group)).containsExactly("saved");
       assertThat(group.catalog.call(later).dead()).isEmpty();
-      group.catalog.call(new ReplicaCommand.SuspendGarbageCollection(false));
+      group.catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
       assertThat(group.catalog.call(later).dead()).hasSize(1);
     }
   }

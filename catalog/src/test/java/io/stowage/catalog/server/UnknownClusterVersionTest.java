@@ -9,8 +9,8 @@ import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.reply.SubmitReply;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -32,7 +32,9 @@ class UnknownClusterVersionTest {
       group.catalog.call(register("second", next));
 
       assertThatThrownBy(
-              () -> hasty.call(new NodeCommand.RaiseClusterVersion(next.newestVersion())))
+              () ->
+                  hasty.call(
+                      new MembershipCatalogCommand.RaiseClusterVersion(next.newestVersion())))
           .hasMessageContaining("the catalog gave no answer");
       assertThat(group.awaitFatalError(0)).hasMessageContaining("start it with a newer release");
 
@@ -55,7 +57,7 @@ class UnknownClusterVersionTest {
       CatalogTestDriver s = new CatalogTestDriver(group.catalog, 2);
       s.write("t", w(0), w(1));
       var compaction =
-          new JobCommand.Submit(
+          new JobCatalogCommand.Submit(
               s.submission("ALTER TABLE t COMPACT", Optional.empty()),
               Optional.of(
                   JobReadWriteSet.forMaintenance(
@@ -67,12 +69,14 @@ class UnknownClusterVersionTest {
               e -> assertThat(e.state()).isEqualTo(SqlState.FEATURE_NOT_SUPPORTED))
           .hasMessageContaining("upgrade --finalize");
 
-      group.catalog.call(new NodeCommand.RaiseClusterVersion(version));
+      group.catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(version));
       assertThat(group.catalog.call(compaction)).isInstanceOf(SubmitReply.Recorded.class);
     }
   }
 
-  private static NodeCommand.RegisterCoordinator register(String token, SoftwareRelease release) {
-    return new NodeCommand.RegisterCoordinator("c0", NodeAddress.loopback(1), "m", token, release);
+  private static MembershipCatalogCommand.RegisterCoordinator register(
+      String token, SoftwareRelease release) {
+    return new MembershipCatalogCommand.RegisterCoordinator(
+        "c0", NodeAddress.loopback(1), "m", token, release);
   }
 }

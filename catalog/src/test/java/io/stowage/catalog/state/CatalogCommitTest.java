@@ -17,7 +17,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.PartitionSummary;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
@@ -65,7 +65,7 @@ class CatalogCommitTest {
     Function<Long, CommitReply> commit =
         incarnation ->
             catalog.call(
-                new JobCommand.Commit(
+                new JobCatalogCommand.Commit(
                     job.job(), job.attempt(), change, Map.of(w(1), incarnation), JobMetrics.NONE));
 
     assertThat(s.commit(job, change)).isInstanceOf(CommitReply.TooFewReplicas.class);

@@ -4,10 +4,10 @@ import static io.stowage.catalog.client.CatalogTestDriver.w;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.catalog.client.ClusterUpgrade;
+import io.stowage.catalog.client.ClusterUpgradeStatus;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.util.UUID;
@@ -39,13 +39,13 @@ class ClusterVersionTest {
   @Test
   void itIsRaisedOnlyWhenEveryLiveNodeSupportsTheNextAndThenNeverFalls() {
     startWorker(0, NEW);
-    assertThatThrownBy(() -> catalog.call(new NodeCommand.RaiseClusterVersion(6)))
+    assertThatThrownBy(() -> catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(6)))
         .hasMessageContaining("not supported by c0, w1");
     startCoordinator(NEW);
     startWorker(1, NEW);
 
-    assertThat(ClusterUpgrade.read(catalog).finalizeAt(catalog, false)).isEqualTo(6);
-    assertThat(catalog.call(new NodeCommand.RaiseClusterVersion(5))).isEqualTo(6);
+    assertThat(ClusterUpgradeStatus.read(catalog).finalizeAt(catalog, false)).isEqualTo(6);
+    assertThat(catalog.call(new MembershipCatalogCommand.RaiseClusterVersion(5))).isEqualTo(6);
     assertThatThrownBy(() -> startWorker(1, OLD)).hasMessageContaining("a newer release");
     assertThatThrownBy(() -> startCoordinator(OLD)).hasMessageContaining("a newer release");
   }
@@ -54,8 +54,9 @@ class ClusterVersionTest {
   void aNodeThatIsDownHoldsTheUpgradeUpUnlessTheOperatorGivesItUp() {
     startCoordinator(NEW);
     startWorker(0, NEW);
-    catalog.call(new NodeCommand.DeclareWorkerDead(w(1), startWorker(1, OLD).incarnation()));
-    ClusterUpgrade upgrade = ClusterUpgrade.read(catalog);
+    catalog.call(
+        new MembershipCatalogCommand.DeclareWorkerDead(w(1), startWorker(1, OLD).incarnation()));
+    ClusterUpgradeStatus upgrade = ClusterUpgradeStatus.read(catalog);
 
     assertThatThrownBy(() -> upgrade.finalizeAt(catalog, false)).hasMessageContaining("by w1");
     assertThat(upgrade.finalizeAt(catalog, true)).isEqualTo(6);
@@ -69,12 +70,13 @@ class ClusterVersionTest {
 
   private void startCoordinator(SoftwareRelease release) {
     catalog.call(
-        new NodeCommand.RegisterCoordinator("c0", NodeAddress.loopback(1), "m", token(), release));
+        new MembershipCatalogCommand.RegisterCoordinator(
+            "c0", NodeAddress.loopback(1), "m", token(), release));
   }
 
   private RegisteredWorker startWorker(int number, SoftwareRelease release) {
     var spec = new WorkerSpec(w(number), NodeAddress.loopback(2), "m" + number, "", 1, 1, release);
-    return catalog.call(new NodeCommand.RegisterWorker(spec, token()));
+    return catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, token()));
   }
 
   private static String token() {

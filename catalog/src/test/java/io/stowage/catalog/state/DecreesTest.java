@@ -10,7 +10,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.Privilege;
 import io.stowage.model.access.ScramVerifier;
@@ -38,7 +38,7 @@ class DecreesTest {
 
   @Test
   void aLateCopyOfAGrantDoesNotUndoARevoke() {
-    JobCommand.RunAccessCommand grant = enact(new AccessCommand.GrantPrivileges(READING));
+    JobCatalogCommand.RunAccessCommand grant = enact(new AccessCommand.GrantPrivileges(READING));
     enact(new AccessCommand.RevokePrivileges(READING));
     catalog.call(grant);
     assertThat(catalog.call(new CatalogQuery.ListGrants())).isEmpty();
@@ -72,9 +72,10 @@ class DecreesTest {
     assertThat(s.commit(job, new TableChange.Drop())).isInstanceOf(CommitReply.Fenced.class);
   }
 
-  private JobCommand.RunAccessCommand enact(AccessCommand accessCommand) {
+  private JobCatalogCommand.RunAccessCommand enact(AccessCommand accessCommand) {
     var command =
-        new JobCommand.RunAccessCommand(s.submission("decree", Optional.empty()), accessCommand);
+        new JobCatalogCommand.RunAccessCommand(
+            s.submission("decree", Optional.empty()), accessCommand);
     assertThat(((SubmitReply.Recorded) catalog.call(command)).job().state())
         .isEqualTo(JobState.DONE);
     return command;

@@ -23,8 +23,8 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
@@ -46,7 +46,7 @@ class JobCommandProcessorTest {
     assertThat(((SubmitReply.Repeated) submit("a", "k")).job().id()).isEqualTo(id);
     assertThatThrownBy(() -> submit("b", "k")).hasMessageContaining("different statement");
 
-    catalog.call(new JobCommand.Finish(id, s.coordinator, JobMetrics.NONE));
+    catalog.call(new JobCatalogCommand.Finish(id, s.coordinator, JobMetrics.NONE));
     catalog.now += IdempotencyKeyStore.LIFE_MS;
     assertThat(((SubmitReply.Repeated) submit("a", "k")).job().state()).isEqualTo(JobState.DONE);
     catalog.now++;
@@ -80,7 +80,7 @@ class JobCommandProcessorTest {
         sql ->
             recorded(
                 fast.catalog.call(
-                    new JobCommand.Submit(
+                    new JobCatalogCommand.Submit(
                         fast.submission(sql, Optional.empty()), Optional.empty())));
     List<JobRecord> jobs = Stream.generate(() -> submit.apply(text)).limit(100).toList();
 
@@ -96,7 +96,9 @@ class JobCommandProcessorTest {
   @Test
   void aRefusedJobsKeyMayBeUsedAgain() {
     JobRecord refused =
-        recorded(catalog.call(new JobCommand.Refuse(s.submission("a", Optional.of("k")), FAILURE)));
+        recorded(
+            catalog.call(
+                new JobCatalogCommand.Refuse(s.submission("a", Optional.of("k")), FAILURE)));
     assertThat(refused.state()).isEqualTo(JobState.REFUSED);
     assertThat(recorded(submit("a", "k")).state()).isEqualTo(JobState.QUEUED);
   }
@@ -106,11 +108,13 @@ class JobCommandProcessorTest {
     JobRecord holder = recorded(submit("a", "held"));
     List<Optional<SubmitReply>> answers =
         catalog.call(
-            new JobCommand.NewJobBatch(
+            new JobCatalogCommand.NewJobBatch(
                 List.of(
-                    new JobCommand.Refuse(s.submission("a", Optional.of("held")), FAILURE),
-                    new JobCommand.Refuse(s.submission("other", Optional.of("held")), FAILURE),
-                    new JobCommand.Refuse(s.submission("a", Optional.of("free")), FAILURE))));
+                    new JobCatalogCommand.Refuse(s.submission("a", Optional.of("held")), FAILURE),
+                    new JobCatalogCommand.Refuse(
+                        s.submission("other", Optional.of("held")), FAILURE),
+                    new JobCatalogCommand.Refuse(
+                        s.submission("a", Optional.of("free")), FAILURE))));
     assertThat(answers.get(0)).contains(new SubmitReply.Repeated(holder));
     assertThat(answers.get(1)).isEmpty();
     assertThat(recorded(answers.get(2).orElseThrow()).state()).isEqualTo(JobState.REFUSED);
@@ -121,7 +125,8 @@ class JobCommandProcessorTest {
     long waiting = recorded(submit("a", "k")).id();
     JobRecord ended =
         catalog.call(
-            new JobCommand.Finish(recorded(submit("b", "l")).id(), s.coordinator, JobMetrics.NONE));
+            new JobCatalogCommand.Finish(
+                recorded(submit("b", "l")).id(), s.coordinator, JobMetrics.NONE));
     assertThat(
             catalog.call(
                 new CatalogQuery.FindEndedJobs(List.of(waiting, ended.id(), ended.id(), -1L))))
@@ -134,7 +139,8 @@ class JobCommandProcessorTest {
         new CatalogTestDriver(new InMemoryCatalog(InstantSource.fixed(Instant.EPOCH)), 0);
     Function<Optional<String>, SubmitReply> submit =
         key ->
-            fast.catalog.call(new JobCommand.Submit(fast.submission("a", key), Optional.empty()));
+            fast.catalog.call(
+                new JobCatalogCommand.Submit(fast.submission("a", key), Optional.empty()));
     long id = recorded(submit.apply(Optional.of("k"))).id();
     fast.cancel(id);
     for (int i = 0; i < MORE_THAN_THE_HISTORY_KEEPS; i++) {
@@ -207,10 +213,10 @@ class JobCommandProcessorTest {
   void jobsAreTakenOverOnlyFromDeadCoordinatorsAndTheirAttemptsAreFenced() {
     CatalogTestDriver.RunningJob job = s.start("t");
     CoordinatorId newOwner = s.coordinator("c1");
-    assertThat(catalog.call(new JobCommand.TakeOver(newOwner, 10))).isEmpty();
+    assertThat(catalog.call(new JobCatalogCommand.TakeOver(newOwner, 10))).isEmpty();
 
-    catalog.call(new NodeCommand.DeclareCoordinatorDead(s.coordinator));
-    assertThat(catalog.call(new JobCommand.TakeOver(newOwner, 10)))
+    catalog.call(new MembershipCatalogCommand.DeclareCoordinatorDead(s.coordinator));
+    assertThat(catalog.call(new JobCatalogCommand.TakeOver(newOwner, 10)))
         .extracting(JobRecord::state)
         .containsExactly(JobState.QUEUED);
     assertThat(s.commit(job, new TableChange.Create(unpartitioned())))
@@ -219,7 +225,7 @@ class JobCommandProcessorTest {
     assertThat(
             catalog
                 .call(
-                    new JobCommand.Abort(
+                    new JobCatalogCommand.Abort(
                         job.job(),
                         Optional.of(s.coordinator),
                         JobState.FAILED,
@@ -229,13 +235,13 @@ class JobCommandProcessorTest {
         .isFalse();
     assertThat(submit("a", "k")).isEqualTo(new SubmitReply.CoordinatorFenced());
     assertThat(catalog.call(new CatalogQuery.ListLiveAttempts()).hasEnded(job.attempt())).isTrue();
-    assertThat(catalog.call(new JobCommand.Begin(job.job(), newOwner, 0, s.intent("t"))))
+    assertThat(catalog.call(new JobCatalogCommand.Begin(job.job(), newOwner, 0, s.intent("t"))))
         .isInstanceOf(BeginReply.Begun.class);
   }
 
   private SubmitReply submit(String text, String key) {
     return catalog.call(
-        new JobCommand.Submit(s.submission(text, Optional.of(key)), Optional.empty()));
+        new JobCatalogCommand.Submit(s.submission(text, Optional.of(key)), Optional.empty()));
   }
 
   private static JobRecord recorded(SubmitReply reply) {

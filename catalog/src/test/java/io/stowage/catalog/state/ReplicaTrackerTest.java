@@ -13,8 +13,8 @@ import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.TableSummary;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.DataFile;
@@ -72,7 +72,7 @@ class ReplicaTrackerTest {
     assertThat(new CatalogTestDriver(catalog, 2).write("t", w(0), w(1)).attempt())
         .isGreaterThan(forgotten.attempt());
     assertThat(garbage(w(0), List.of(forgotten)).dead()).isEmpty();
-    catalog.call(new ReplicaCommand.SuspendGarbageCollection(false));
+    catalog.call(new ReplicaCatalogCommand.SuspendGarbageCollection(false));
     assertThat(garbage(w(0), List.of(forgotten)).dead()).containsExactly(forgotten);
   }
 
@@ -82,8 +82,10 @@ class ReplicaTrackerTest {
     FileId found = s.write("b", w(1), w(2));
     ReplicaReport lateReceipt = copies(w(0), lost.attempt(), lost);
     s.join(spec(0, "m0"), List.of(found));
-    catalog.call(new NodeCommand.ReportInventory(w(0), lateReceipt.incarnation(), List.of(lost)));
-    catalog.call(new ReplicaCommand.AddReplicas(List.of(lateReceipt)));
+    catalog.call(
+        new MembershipCatalogCommand.ReportInventory(
+            w(0), lateReceipt.incarnation(), List.of(lost)));
+    catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(lateReceipt)));
 
     assertThat(holders("a")).containsExactly(w(1));
     assertThat(holders("b")).containsExactly(w(1), w(2), w(0));
@@ -97,7 +99,7 @@ class ReplicaTrackerTest {
     ReplicaReport early = copies(w(3), file.attempt(), file);
     assertThat(
             catalog.call(
-                new ReplicaCommand.DropSurplusReplicas(
+                new ReplicaCatalogCommand.DropSurplusReplicas(
                     List.of(early, copies(w(2), file.attempt(), file)))))
         .isEqualTo(1);
 
@@ -106,12 +108,12 @@ class ReplicaTrackerTest {
     GarbageFileList verdict = garbage(w(3), List.of());
     assertThat(verdict.revoked()).containsExactly(file);
     ReplicaReport raced = copies(w(3), verdict.asOf(), file);
-    assertThat(catalog.call(new ReplicaCommand.AddReplicas(List.of(raced)))).isZero();
-    catalog.call(new ReplicaCommand.ConfirmDiscarded(raced));
-    assertThat(catalog.call(new ReplicaCommand.AddReplicas(List.of(early, raced)))).isZero();
+    assertThat(catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(raced)))).isZero();
+    catalog.call(new ReplicaCatalogCommand.ConfirmDiscarded(raced));
+    assertThat(catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(early, raced)))).isZero();
     assertThat(
             catalog.call(
-                new ReplicaCommand.AddReplicas(
+                new ReplicaCatalogCommand.AddReplicas(
                     List.of(copies(w(3), garbage(w(3), List.of()).asOf(), file)))))
         .isEqualTo(1);
   }
@@ -121,7 +123,7 @@ class ReplicaTrackerTest {
     FileId file = s.write("t", w(0), w(1));
     s.kill(w(1));
     catalog.call(
-        new ReplicaCommand.DropDamagedReplicas(List.of(copies(w(0), file.attempt(), file))));
+        new ReplicaCatalogCommand.DropDamagedReplicas(List.of(copies(w(0), file.attempt(), file))));
     assertThat(holders("t")).contains(w(0));
   }
 
@@ -129,7 +131,7 @@ class ReplicaTrackerTest {
   void theLastCopyIsKeptEvenIfDamaged() {
     FileId file = s.write("t", w(0), w(1));
     catalog.call(
-        new ReplicaCommand.DropDamagedReplicas(
+        new ReplicaCatalogCommand.DropDamagedReplicas(
             List.of(copies(w(0), file.attempt(), file), copies(w(1), file.attempt(), file))));
     assertThat(holders("t")).containsExactly(w(1));
   }
@@ -156,14 +158,14 @@ class ReplicaTrackerTest {
     s.writeHashed("t", catalog.topology().placement(), partitioned(slices));
     s.write("loose", w(0), w(1), w(2));
     s.kill(w(0));
-    catalog.call(new NodeCommand.Rebalance(60_000));
+    catalog.call(new MembershipCatalogCommand.Rebalance(60_000));
     assertThat(catalog.call(new CatalogQuery.FindRepairs(99)).repairs())
         .as("while the dead worker is awaited")
         .isEmpty();
 
     catalog.now += 60_000;
-    catalog.call(new NodeCommand.Rebalance(60_000));
-    catalog.call(new NodeCommand.Drain(w(1), true));
+    catalog.call(new MembershipCatalogCommand.Rebalance(60_000));
+    catalog.call(new MembershipCatalogCommand.Drain(w(1), true));
     s.join(spec(5, "m5"), List.of());
     repair();
     repair();
@@ -190,7 +192,7 @@ class ReplicaTrackerTest {
     List<FileId> disk3 = filesOfT(w(3));
     s.kill(w(0));
     s.kill(w(3));
-    catalog.call(new NodeCommand.Rebalance(0));
+    catalog.call(new MembershipCatalogCommand.Rebalance(0));
     assertThat(catalog.topology().placement().members()).hasSize(3);
 
     s.join(spec(3, "m3"), disk3);
@@ -212,9 +214,11 @@ class ReplicaTrackerTest {
     for (ReplicaRepairList.FileRepair repair : work.repairs()) {
       Function<WorkerId, ReplicaReport> report =
           worker -> copies(worker, work.asOf(), repair.file().id());
-      catalog.call(new ReplicaCommand.AddReplicas(repair.targets().stream().map(report).toList()));
       catalog.call(
-          new ReplicaCommand.DropSurplusReplicas(repair.surplus().stream().map(report).toList()));
+          new ReplicaCatalogCommand.AddReplicas(repair.targets().stream().map(report).toList()));
+      catalog.call(
+          new ReplicaCatalogCommand.DropSurplusReplicas(
+              repair.surplus().stream().map(report).toList()));
     }
   }
 

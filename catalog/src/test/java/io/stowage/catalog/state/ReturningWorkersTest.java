@@ -7,7 +7,7 @@ import io.stowage.catalog.client.CatalogTestDriver;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.placement.ClusterPlacement;
 import io.stowage.catalog.placement.Copyset;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -84,7 +84,7 @@ class ReturningWorkersTest {
   }
 
   private void rebalance() {
-    s.catalog.call(new NodeCommand.Rebalance(0));
+    s.catalog.call(new MembershipCatalogCommand.Rebalance(0));
   }
 
   private ClusterPlacement placement() {

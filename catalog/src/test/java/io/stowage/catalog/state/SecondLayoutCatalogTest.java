@@ -19,9 +19,9 @@ import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
@@ -159,14 +159,14 @@ class SecondLayoutCatalogTest {
     assertThat(repairsOf(built))
         .singleElement()
         .satisfies(repair -> assertThat(repair.targets()).containsExactly(home.get(2)));
-    catalog.call(new ReplicaCommand.AddReplicas(List.of(report(home.get(2), built))));
+    catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(report(home.get(2), built))));
     driver.join(driver.worker(home.get(0)).spec(), List.of(first, built));
     assertThat(repairsOf(built))
         .singleElement()
         .satisfies(repair -> assertThat(repair.surplus()).containsExactly(home.get(2)));
     assertThat(
             catalog.call(
-                new ReplicaCommand.DropSurplusReplicas(List.of(report(home.get(2), built)))))
+                new ReplicaCatalogCommand.DropSurplusReplicas(List.of(report(home.get(2), built)))))
         .isOne();
   }
 
@@ -175,7 +175,7 @@ class SecondLayoutCatalogTest {
     FileId built = build();
     driver.kill(home.get(0));
     driver.kill(home.get(1));
-    catalog.call(new NodeCommand.Rebalance(60_000));
+    catalog.call(new MembershipCatalogCommand.Rebalance(60_000));
     assertThat(driver.table("t").secondLayouts()).isEmpty();
     assertThat(summaries())
         .singleElement()
@@ -183,21 +183,22 @@ class SecondLayoutCatalogTest {
     assertThat(dead(built)).isEmpty();
 
     catalog.now += 60_000;
-    catalog.call(new NodeCommand.Rebalance(60_000));
+    catalog.call(new MembershipCatalogCommand.Rebalance(60_000));
     assertEmptied(built);
   }
 
   @Test
   void aLayoutIsEmptiedWhenTheLastReplicaOfAFileIsMissingOrDamaged() {
     FileId built = build();
-    catalog.call(new ReplicaCommand.DropDamagedReplicas(List.of(report(home.get(0), built))));
+    catalog.call(
+        new ReplicaCatalogCommand.DropDamagedReplicas(List.of(report(home.get(0), built))));
     driver.join(driver.worker(home.get(1)).spec(), List.of(first));
     assertEmptied(built);
 
     publish(driver.start("t"), new TableChange.DropLayout("l"));
     FileId again = build();
     catalog.call(
-        new ReplicaCommand.DropDamagedReplicas(
+        new ReplicaCatalogCommand.DropDamagedReplicas(
             List.of(report(home.get(0), again), report(home.get(1), again))));
     assertEmptied(again);
   }
@@ -282,7 +283,7 @@ class SecondLayoutCatalogTest {
   private SubmitReply.Recorded submit(JobReadWriteSet readWriteSet) {
     return (SubmitReply.Recorded)
         catalog.call(
-            new JobCommand.Submit(
+            new JobCatalogCommand.Submit(
                 driver.submission("job", Optional.empty()), Optional.of(readWriteSet)));
   }
 

@@ -6,7 +6,7 @@ import io.stowage.cli.local.LocalClusterStarter;
 import io.stowage.cli.node.MemorySize;
 import io.stowage.cli.node.NodeMemoryBudget;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.repair.RepairSettings;
 import java.io.IOException;
 import java.util.LinkedHashSet;
@@ -96,7 +96,7 @@ public final class ClusterUpCommand extends CliSubcommand {
       paramLabel = "PERCENT",
       description =
           "Disk that automatic second layouts may use, as a share of the tables'. 0 turns them off. Default: "
-              + AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT
+              + SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT
               + ".")
   Optional<Integer> layoutBudgetPercent = Optional.empty();
 

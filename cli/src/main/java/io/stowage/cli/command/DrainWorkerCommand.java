@@ -16,7 +16,7 @@ import picocli.CommandLine.Parameters;
       "The drain goes on if this command is interrupted, and outlasts restarts."
     })
 public final class DrainWorkerCommand extends CliSubcommand {
-  @Mixin CatalogBackupCommand.CatalogAddressOptions members;
+  @Mixin CatalogBackupRestoreCommand.CatalogAddressOptions members;
 
   @Parameters(paramLabel = "WORKER", description = "Its name, as in system.nodes.")
   String worker;

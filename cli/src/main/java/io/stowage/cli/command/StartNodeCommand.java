@@ -7,7 +7,7 @@ import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.node.NodeMemoryBudget;
 import io.stowage.cli.node.NodeRole;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.repair.RepairSettings;
 import io.stowage.protocol.rpc.NodeAddress;
 import java.io.IOException;
@@ -146,7 +146,7 @@ public final class StartNodeCommand extends CliSubcommand {
       paramLabel = "PERCENT",
       description =
           "Disk that automatic second layouts may use, as a share of the tables'. 0 turns them off. Give all coordinators the same. Default: ${DEFAULT-VALUE}.")
-  int layoutBudgetPercent = AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT;
+  int layoutBudgetPercent = SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT;
 
   @Override
   public Integer call() throws IOException {

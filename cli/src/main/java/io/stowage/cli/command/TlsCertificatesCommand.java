@@ -16,7 +16,7 @@ public final class TlsCertificatesCommand {
   @Spec CommandSpec spec;
 
   @Command(description = "Prints the authority's certificate, for clients' sslrootcert.")
-  void authority(@Mixin CatalogBackupCommand.CatalogAddressOptions catalogOptions)
+  void authority(@Mixin CatalogBackupRestoreCommand.CatalogAddressOptions catalogOptions)
       throws IOException {
     TlsKeyring keyring = ClusterSecrets.read(catalogOptions.secrets()).keyring().get();
     keyring.trusted().forEach(authority -> out().print(authority.root().certificateAsPem()));
@@ -28,7 +28,7 @@ public final class TlsCertificatesCommand {
         "Replaces the authority and all certificates, while jobs run.",
         "With --seeds it takes one of three steps, after each of which you copy the secrets to every machine."
       })
-  void rotate(@Mixin CatalogBackupCommand.CatalogAddressOptions catalogOptions)
+  void rotate(@Mixin CatalogBackupRestoreCommand.CatalogAddressOptions catalogOptions)
       throws IOException, InterruptedException {
     CertificateRotation rotation =
         new CertificateRotation(catalogOptions.secrets(), catalogOptions.seeds(), out()::println);

@@ -1,6 +1,6 @@
 package io.stowage.cli.command;
 
-import io.stowage.catalog.client.ClusterUpgrade;
+import io.stowage.catalog.client.ClusterUpgradeStatus;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import picocli.CommandLine.Command;
@@ -12,7 +12,7 @@ import picocli.CommandLine.Option;
     name = "upgrade",
     description = "Shows which release each node runs, and finalizes a rolling upgrade.")
 public final class UpgradeClusterCommand extends CliSubcommand {
-  @Mixin CatalogBackupCommand.CatalogAddressOptions members;
+  @Mixin CatalogBackupRestoreCommand.CatalogAddressOptions members;
 
   @Option(
       names = "--finalize",
@@ -29,7 +29,7 @@ public final class UpgradeClusterCommand extends CliSubcommand {
   public Integer call() throws IOException {
     members.withCatalog(
         catalog -> {
-          ClusterUpgrade upgrade = ClusterUpgrade.read(catalog);
+          ClusterUpgradeStatus upgrade = ClusterUpgradeStatus.read(catalog);
           if (finalizing) {
             out()
                 .printf("The cluster is at version %d.%n", upgrade.finalizeAt(catalog, ignoreDown));
@@ -40,8 +40,8 @@ public final class UpgradeClusterCommand extends CliSubcommand {
     return OK;
   }
 
-  private void show(ClusterUpgrade upgrade) {
-    for (ClusterUpgrade.NodeRelease node : upgrade.nodes()) {
+  private void show(ClusterUpgradeStatus upgrade) {
+    for (ClusterUpgradeStatus.NodeRelease node : upgrade.nodes()) {
       out()
           .printf(
               "%-20s %-5s %s%n",

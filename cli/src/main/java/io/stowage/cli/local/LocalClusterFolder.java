@@ -5,7 +5,7 @@ import io.stowage.cli.node.ClusterBootstrapPermit;
 import io.stowage.cli.node.MachineResources;
 import io.stowage.cli.node.NodeLaunchSpec;
 import io.stowage.cli.node.NodeRole;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.rpc.ClusterSecrets;
@@ -137,7 +137,7 @@ public final class LocalClusterFolder {
                     config.copyDeadlineSeconds(),
                     Objects.requireNonNullElse(
                         config.layoutBudgetPercent(),
-                        AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT)))
+                        SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT)))
         .toList();
   }
 

@@ -5,7 +5,7 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -35,11 +35,11 @@ public record WorkerDrain(Catalog catalog, WorkerId worker) {
           "without %s, too few machines are up to keep two copies; add a worker first"
               .formatted(worker));
     }
-    catalog.call(new NodeCommand.Drain(worker, true));
+    catalog.call(new MembershipCatalogCommand.Drain(worker, true));
   }
 
   public void undo() {
-    catalog.call(new NodeCommand.Drain(worker, false));
+    catalog.call(new MembershipCatalogCommand.Drain(worker, false));
   }
 
   /**

@@ -25,7 +25,7 @@ public final class HealthCheckEndpoint {
    * Answers 200 while the node is up, and 503 while it is not; and {@link PrometheusMetrics} at
    * /metrics.
    */
-  static void serve(NodeAddress address, NodeService node) {
+  static void serve(NodeAddress address, RunningNode node) {
     System.setProperty("jdk.httpserver.maxConnections", "256");
     System.setProperty("sun.net.httpserver.maxReqTime", "10");
     try {

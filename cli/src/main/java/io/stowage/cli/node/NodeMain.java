@@ -28,7 +28,7 @@ public final class NodeMain {
     LogManager.getLogManager().readConfiguration(new ByteArrayInputStream(LOGGING.getBytes(UTF_8)));
     NodeLaunchSpec node = NodeLaunchSpec.fromArguments(List.of(args));
     try {
-      NodeService service = start(node, ClusterSecrets.watch(node.secrets()));
+      RunningNode service = start(node, ClusterSecrets.watch(node.secrets()));
       node.http().ifPresent(service::serveHttp);
       Runtime.getRuntime().addShutdownHook(new Thread(service::close));
       System.getLogger(NodeMain.class.getName())
@@ -43,12 +43,12 @@ public final class NodeMain {
     }
   }
 
-  private static NodeService start(NodeLaunchSpec node, ClusterSecrets secrets)
+  private static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets)
       throws IOException, InterruptedException {
     return switch (node.role()) {
-      case CATALOG -> CatalogNodeService.start(node, secrets);
-      case COORDINATOR -> CoordinatorNodeService.start(node, secrets);
-      case WORKER -> WorkerNodeService.start(node, secrets);
+      case CATALOG -> CatalogNodeRunner.start(node, secrets);
+      case COORDINATOR -> CoordinatorNodeRunner.start(node, secrets);
+      case WORKER -> WorkerNodeRunner.start(node, secrets);
     };
   }
 }

@@ -4,7 +4,7 @@ package io.stowage.columns.codec;
 final class BitmapCodec {
   private BitmapCodec() {}
 
-  static void write(boolean[] flags, int count, BlockWriter out) {
+  static void write(boolean[] flags, int count, BlockEncodeBuffer out) {
     int length = Math.ceilDiv(count, Byte.SIZE);
     byte[] bytes = out.reserve(length);
     int start = out.position();
@@ -19,7 +19,7 @@ final class BitmapCodec {
   }
 
   /** Skips a bitmap of {@code count} flags, and returns the position where it starts. */
-  static int skip(int count, BlockReader in) {
+  static int skip(int count, BlockByteCursor in) {
     return in.take(Math.ceilDiv(count, Byte.SIZE));
   }
 

@@ -49,7 +49,7 @@ public final class BlockCodec {
    * decoded.
    */
   public static int length(byte[] header, int from) {
-    return BlockReader.within(header(header, from, LENGTH_AT), HEADER_BYTES, Integer.MAX_VALUE);
+    return BlockByteCursor.within(header(header, from, LENGTH_AT), HEADER_BYTES, Integer.MAX_VALUE);
   }
 
   /**
@@ -57,7 +57,7 @@ public final class BlockCodec {
    * decoded.
    */
   public static int rows(byte[] header, int from) {
-    return BlockReader.within(header(header, from, ROWS_AT), 0, MAX_ROWS);
+    return BlockByteCursor.within(header(header, from, ROWS_AT), 0, MAX_ROWS);
   }
 
   /** Reads a block's checksum from its header, without verifying it. */
@@ -82,7 +82,7 @@ public final class BlockCodec {
   }
 
   private static byte[] write(List<Vector> columns) {
-    BlockWriter out = BlockWriter.acquire();
+    BlockEncodeBuffer out = BlockEncodeBuffer.acquire();
     try {
       out.advance(HEADER_BYTES);
       columns.forEach(column -> ColumnCodec.write(column, out));
@@ -103,13 +103,14 @@ public final class BlockCodec {
    */
   public Batch decode(byte[] bytes, int from, int length) {
     if (length(bytes, from) != length) {
-      throw BlockReader.corrupt("its length is wrong");
+      throw BlockByteCursor.corrupt("its length is wrong");
     }
     if (checksum(bytes, from) != computeChecksum(bytes, from, length)) {
-      throw BlockReader.corrupt("its checksum is wrong");
+      throw BlockByteCursor.corrupt("its checksum is wrong");
     }
     int rows = rows(bytes, from);
-    BlockReader in = new BlockReader(bytes, from + HEADER_BYTES, from + length, mostExpandedBytes);
+    BlockByteCursor in =
+        new BlockByteCursor(bytes, from + HEADER_BYTES, from + length, mostExpandedBytes);
     Batch batch = Batch.of(rows, types.stream().map(t -> ColumnCodec.read(t, rows, in)).toList());
     in.requireEnd();
     return batch;
@@ -117,7 +118,7 @@ public final class BlockCodec {
 
   private static int header(byte[] bytes, int from, int field) {
     if (bytes.length - from < HEADER_BYTES) {
-      throw BlockReader.corrupt("it ends within its header");
+      throw BlockByteCursor.corrupt("it ends within its header");
     }
     return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN).getInt(from + field);
   }

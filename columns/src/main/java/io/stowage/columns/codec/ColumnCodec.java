@@ -19,7 +19,7 @@ final class ColumnCodec {
 
   private ColumnCodec() {}
 
-  static void write(Vector column, BlockWriter out) {
+  static void write(Vector column, BlockEncodeBuffer out) {
     int rows = column.size();
     boolean[] nulls = NullMasks.ifAny(column.nulls(), rows);
     if (nulls == null) {
@@ -48,7 +48,7 @@ final class ColumnCodec {
     }
   }
 
-  static Vector read(DataType type, int rows, BlockReader in) {
+  static Vector read(DataType type, int rows, BlockByteCursor in) {
     in.expandBy((long) rows * Math.max(type.width(), Long.BYTES));
     int kind = in.readCount(ONLY_NULLS);
     if (kind == ONLY_NULLS) {
@@ -73,19 +73,19 @@ final class ColumnCodec {
   }
 
   private static Vector readWhole(
-      DataType type, boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
+      DataType type, boolean @Nullable [] nulls, int rows, int count, BlockByteCursor in) {
     if (!in.readFlag()) {
       return new LongVector(readNumbers(nulls, rows, count, in), nulls, rows);
     }
     if (type.width() <= Long.BYTES) {
-      throw BlockReader.corrupt("it has 128-bit values for a " + type);
+      throw BlockByteCursor.corrupt("it has 128-bit values for a " + type);
     }
     long[] high = readNumbers(nulls, rows, count, in);
     return new Int128Vector(high, readNumbers(nulls, rows, count, in), nulls, rows).narrow();
   }
 
   private static void writeNumbers(
-      long[] values, boolean @Nullable [] nulls, int rows, BlockWriter out) {
+      long[] values, boolean @Nullable [] nulls, int rows, BlockEncodeBuffer out) {
     if (nulls == null) {
       NumberColumnCodec.write(values, rows, out);
       return;
@@ -104,7 +104,7 @@ final class ColumnCodec {
    * starting from the back.
    */
   private static long[] readNumbers(
-      boolean @Nullable [] nulls, int rows, int count, BlockReader in) {
+      boolean @Nullable [] nulls, int rows, int count, BlockByteCursor in) {
     long[] values = new long[rows];
     NumberColumnCodec.read(values, count, in);
     if (nulls != null) {

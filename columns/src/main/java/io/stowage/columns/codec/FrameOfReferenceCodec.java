@@ -39,7 +39,7 @@ final class FrameOfReferenceCodec {
     }
   }
 
-  static void write(long[] values, int count, BlockWriter out) {
+  static void write(long[] values, int count, BlockEncodeBuffer out) {
     long previous = 0;
     for (int from = 0; from < count; from += FRAME) {
       writeFrame(values, from, Math.min(from + FRAME, count), previous, out);
@@ -51,7 +51,8 @@ final class FrameOfReferenceCodec {
    * A frame starts with its bit width, which is complemented if it holds deltas. Its base is stored
    * relative to the previous frame's last value.
    */
-  private static void writeFrame(long[] values, int from, int to, long previous, BlockWriter out) {
+  private static void writeFrame(
+      long[] values, int from, int to, long previous, BlockEncodeBuffer out) {
     FrameRange range = FrameRange.of(values, from, to);
     long[] steps = out.steps();
     if (to - from > SAMPLE && stepsOf(values, from, SAMPLE, steps).bits() < range.bits()) {
@@ -69,18 +70,18 @@ final class FrameOfReferenceCodec {
     pack(values, from, to, range.least(), range.bits(), out);
   }
 
-  static long[] read(int count, BlockReader in) {
+  static long[] read(int count, BlockByteCursor in) {
     long[] values = new long[count];
     read(values, count, in);
     return values;
   }
 
   /** Reads into the start of {@code values}. */
-  static void read(long[] values, int count, BlockReader in) {
+  static void read(long[] values, int count, BlockByteCursor in) {
     long previous = 0;
     for (int from = 0; from < count; from += FRAME) {
       int to = Math.min(from + FRAME, count);
-      int bits = BlockReader.within(in.readNumber(), ~Long.SIZE, Long.SIZE);
+      int bits = BlockByteCursor.within(in.readNumber(), ~Long.SIZE, Long.SIZE);
       long base = previous + in.readNumber();
       if (bits < 0) {
         values[from] = base;
@@ -108,7 +109,8 @@ final class FrameOfReferenceCodec {
     }
   }
 
-  private static void pack(long[] values, int from, int to, long least, int bits, BlockWriter out) {
+  private static void pack(
+      long[] values, int from, int to, long least, int bits, BlockEncodeBuffer out) {
     int length = packedLength(to - from, bits);
     byte[] bytes = out.reserve((long) length + Long.BYTES);
     int at = out.position();
@@ -150,7 +152,7 @@ final class FrameOfReferenceCodec {
   }
 
   private static void unpack(
-      long[] values, int from, int to, long least, int bits, BlockReader in) {
+      long[] values, int from, int to, long least, int bits, BlockByteCursor in) {
     if (bits == 0) {
       Arrays.fill(values, from, to, least);
       return;

@@ -28,8 +28,8 @@ final class NumberColumnCodec {
 
   private NumberColumnCodec() {}
 
-  /** May overwrite {@link BlockWriter#numbers}, which {@code values} may be. */
-  static void write(long[] values, int count, BlockWriter out) {
+  /** May overwrite {@link BlockEncodeBuffer#numbers}, which {@code values} may be. */
+  static void write(long[] values, int count, BlockEncodeBuffer out) {
     boolean runs = count >= FEWEST_TO_EXAMINE && runLengthSavesSpace(values, count);
     out.writeFlag(runs);
     if (!runs) {
@@ -54,7 +54,7 @@ final class NumberColumnCodec {
   }
 
   /** Reads into the start of {@code values}. */
-  static void read(long[] values, int count, BlockReader in) {
+  static void read(long[] values, int count, BlockByteCursor in) {
     if (!in.readFlag()) {
       readDivided(values, count, in);
       return;
@@ -62,7 +62,7 @@ final class NumberColumnCodec {
     int repeats = BitmapCodec.skip(count, in);
     byte[] bytes = in.bytes();
     if (count == 0 || BitmapCodec.bit(bytes, repeats, 0) == 1) {
-      throw BlockReader.corrupt("its first value is marked as a repeat");
+      throw BlockByteCursor.corrupt("its first value is marked as a repeat");
     }
     int heads = count - BitmapCodec.countSet(bytes, repeats, count);
     readDivided(values, heads, in);
@@ -91,7 +91,7 @@ final class NumberColumnCodec {
     return repeats * bits >= LEAST_BITS_SAVED_BY_RUNS * SAMPLE;
   }
 
-  private static void writeDivided(long[] values, int count, BlockWriter out) {
+  private static void writeDivided(long[] values, int count, BlockEncodeBuffer out) {
     long divisor = count < FEWEST_TO_EXAMINE ? 1 : sampledDivisor(values, count);
     if (divisor > 1) {
       long base = values[0];
@@ -107,7 +107,7 @@ final class NumberColumnCodec {
     FrameOfReferenceCodec.write(values, count, out);
   }
 
-  private static void readDivided(long[] values, int count, BlockReader in) {
+  private static void readDivided(long[] values, int count, BlockByteCursor in) {
     long divisor = in.readNumber();
     long base = divisor == 1 ? 0 : in.readNumber();
     FrameOfReferenceCodec.read(values, count, in);

@@ -31,7 +31,7 @@ final class TextColumnCodec {
 
   private TextColumnCodec() {}
 
-  static void write(TextVector text, BlockWriter out) {
+  static void write(TextVector text, BlockEncodeBuffer out) {
     Optional<BlockTextDictionary> dictionary = BlockTextDictionary.ifRepetitive(text);
     out.writeFlag(dictionary.isPresent());
     if (dictionary.isPresent()) {
@@ -41,7 +41,7 @@ final class TextColumnCodec {
     writeEntries(dictionary.map(BlockTextDictionary::values).orElse(text), out);
   }
 
-  static TextVector read(int count, BlockReader in) {
+  static TextVector read(int count, BlockByteCursor in) {
     if (!in.readFlag()) {
       return new TextVector(readEntries(count, in), null, null, count);
     }
@@ -50,12 +50,12 @@ final class TextColumnCodec {
     NumberColumnCodec.read(packed, count, in);
     int[] codes = new int[count];
     for (int i = 0; i < count; i++) {
-      codes[i] = BlockReader.within(packed[i], 0, entries - 1);
+      codes[i] = BlockByteCursor.within(packed[i], 0, entries - 1);
     }
     return new TextVector(readEntries(entries, in), codes, null, count);
   }
 
-  private static void writeEntries(TextVector text, BlockWriter out) {
+  private static void writeEntries(TextVector text, BlockEncodeBuffer out) {
     TextVector flat = text.codes() == null ? text : text.flatten();
     int[] offsets = flat.entries().offsets();
     int count = flat.size();
@@ -67,12 +67,12 @@ final class TextColumnCodec {
     writeBytes(flat.bytes(), offsets[0], offsets[count] - offsets[0], count, out);
   }
 
-  private static TextEntryBuffer readEntries(int count, BlockReader in) {
+  private static TextEntryBuffer readEntries(int count, BlockByteCursor in) {
     long[] lengths = FrameOfReferenceCodec.read(count, in);
     int[] offsets = new int[count + 1];
     for (int i = 0; i < count; i++) {
       offsets[i + 1] =
-          offsets[i] + BlockReader.within(lengths[i], 0, Integer.MAX_VALUE - offsets[i]);
+          offsets[i] + BlockByteCursor.within(lengths[i], 0, Integer.MAX_VALUE - offsets[i]);
     }
     in.expandBy(offsets[count]);
     byte[] bytes =
@@ -80,7 +80,8 @@ final class TextColumnCodec {
     return new TextEntryBuffer(bytes, offsets, count);
   }
 
-  private static void writeBytes(byte[] bytes, int from, int length, int count, BlockWriter out) {
+  private static void writeBytes(
+      byte[] bytes, int from, int length, int count, BlockEncodeBuffer out) {
     Optional<NibbleTextCodec.Alphabet> alphabet =
         LEAST_BYTES_TO_COMPRESS <= length && length <= (long) LONGEST_MEAN_TO_PACK * count
             ? NibbleTextCodec.alphabetOf(bytes, from, length)
@@ -97,7 +98,7 @@ final class TextColumnCodec {
    * Stores the bytes compressed only if that saves an eighth. The reader can tell from the stored
    * length.
    */
-  private static void compress(byte[] bytes, int from, int length, BlockWriter out) {
+  private static void compress(byte[] bytes, int from, int length, BlockEncodeBuffer out) {
     if (LEAST_BYTES_TO_COMPRESS <= length && length <= MOST_BYTES_TO_COMPRESS) {
       LZ4Compressor compressor = LZ4.fastCompressor();
       byte[] compressed = new byte[compressor.maxCompressedLength(length)];
@@ -112,21 +113,21 @@ final class TextColumnCodec {
     out.writeBytes(bytes, from, length);
   }
 
-  private static byte[] decompress(int length, BlockReader in) {
+  private static byte[] decompress(int length, BlockByteCursor in) {
     int stored = in.readCount(length);
     int at = in.take(stored);
     if (stored == length) {
       return Arrays.copyOfRange(in.bytes(), at, at + length);
     }
     if (length > Math.min((long) MAX_EXPANSION * stored, MOST_BYTES_TO_COMPRESS)) {
-      throw BlockReader.corrupt("%d bytes cannot decompress to %d".formatted(stored, length));
+      throw BlockByteCursor.corrupt("%d bytes cannot decompress to %d".formatted(stored, length));
     }
     byte[] bytes = new byte[length];
     try {
       int unfolded = LZ4.safeDecompressor().decompress(in.bytes(), at, stored, bytes, 0);
-      BlockReader.within(unfolded, length, length);
+      BlockByteCursor.within(unfolded, length, length);
     } catch (LZ4Exception _) {
-      throw BlockReader.corrupt("its text does not decompress");
+      throw BlockByteCursor.corrupt("its text does not decompress");
     }
     return bytes;
   }

@@ -37,7 +37,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     int size = context.rows();
     int[] all = SelectionVectors.all(size);
     EvaluationContext.SelectedValues a = context.values(left, all, size);
-    Optional<Int64Range> range = acceptedRange(context, a);
+    Optional<BranchlessRangePredicate> range = acceptedRange(context, a);
     if (range.isPresent()) {
       return range.get().test((LongVector) a.vector);
     }
@@ -50,14 +50,14 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
   @Override
   public int select(EvaluationContext context, int[] rows, int count, int[] kept) {
     EvaluationContext.SelectedValues a = context.values(left, rows, count);
-    Optional<Int64Range> range = acceptedRange(context, a);
+    Optional<BranchlessRangePredicate> range = acceptedRange(context, a);
     return range.isPresent()
         ? range.get().select((LongVector) a.vector, a.positions, rows, count, kept)
         : select(a, context.values(right, rows, count), rows, count, kept);
   }
 
   /** The values of the left side that pass, if it has longs and the right side is a constant. */
-  private Optional<Int64Range> acceptedRange(
+  private Optional<BranchlessRangePredicate> acceptedRange(
       EvaluationContext context, EvaluationContext.SelectedValues a) {
     if (!(a.vector instanceof LongVector
         && right instanceof ConstantEvaluator constant
@@ -70,7 +70,7 @@ record ComparisonEvaluator(ExpressionEvaluator left, ExpressionEvaluator right, 
     int inside = outside ? ~accepted : accepted;
     long least = (inside & LESS) == 0 ? scalar.values()[0] : Long.MIN_VALUE;
     long most = (inside & GREATER) == 0 ? scalar.values()[0] : Long.MAX_VALUE;
-    return Optional.of(Int64Range.of(least, most, outside));
+    return Optional.of(BranchlessRangePredicate.of(least, most, outside));
   }
 
   private int select(

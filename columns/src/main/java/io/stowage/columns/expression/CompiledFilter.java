@@ -9,7 +9,7 @@ import java.util.List;
 /** Finds the rows for which a predicate is true. It keeps caches, so it belongs to one thread. */
 public final class CompiledFilter {
   private final PredicateEvaluator condition;
-  private final ExpressionMemoryBudget budget = new ExpressionMemoryBudget();
+  private final ExpressionBatchSizer budget = new ExpressionBatchSizer();
   private int[] scratch = new int[0];
 
   /**

@@ -12,7 +12,7 @@ import java.util.List;
 public final class CompiledProjection {
   private final List<DataType> computedTypes = new ArrayList<>();
   private final List<ExpressionEvaluator> computed = new ArrayList<>();
-  private final ExpressionMemoryBudget budget = new ExpressionMemoryBudget();
+  private final ExpressionBatchSizer budget = new ExpressionBatchSizer();
 
   /** Each output's place among the input's columns followed by the computed ones. */
   private final int[] positions;

@@ -14,18 +14,18 @@ import org.jspecify.annotations.Nullable;
  */
 final class EvaluationContext {
   private final Batch input;
-  private final ExpressionMemoryBudget budget;
+  private final ExpressionBatchSizer budget;
   private final @Nullable EvaluationContext parent;
   private final int[] rowsOfParent;
   private final IdentityHashMap<ExpressionEvaluator, Vector> known = new IdentityHashMap<>(4);
 
-  EvaluationContext(Batch input, ExpressionMemoryBudget budget) {
+  EvaluationContext(Batch input, ExpressionBatchSizer budget) {
     this(input, budget, null, new int[0]);
   }
 
   private EvaluationContext(
       Batch input,
-      ExpressionMemoryBudget budget,
+      ExpressionBatchSizer budget,
       @Nullable EvaluationContext parent,
       int[] rowsOfParent) {
     this.budget = budget;
@@ -49,7 +49,7 @@ final class EvaluationContext {
     return input;
   }
 
-  ExpressionMemoryBudget budget() {
+  ExpressionBatchSizer budget() {
     return budget;
   }
 

@@ -50,7 +50,7 @@ final class ExpressionCompiler {
           ScalarFunction.IN);
 
   private final List<Column> inputs;
-  private final ExpressionMemoryBudget budget;
+  private final ExpressionBatchSizer budget;
 
   /**
    * Whether a call may be evaluated through a lookup table over all the values that its column can
@@ -62,14 +62,14 @@ final class ExpressionCompiler {
   private final Map<Expr, ExpressionEvaluator> compiled = new HashMap<>();
 
   ExpressionCompiler(
-      List<? extends Expr> expressions, List<Column> inputs, ExpressionMemoryBudget budget) {
+      List<? extends Expr> expressions, List<Column> inputs, ExpressionBatchSizer budget) {
     this(expressions, inputs, budget, true);
   }
 
   private ExpressionCompiler(
       List<? extends Expr> expressions,
       List<Column> inputs,
-      ExpressionMemoryBudget budget,
+      ExpressionBatchSizer budget,
       boolean tabulates) {
     this.budget = budget;
     this.inputs = inputs;
@@ -144,23 +144,24 @@ final class ExpressionCompiler {
     return switch (call.function()) {
       case AND -> new AndOrEvaluator(arguments(call), 0);
       case OR -> new AndOrEvaluator(arguments(call), 1);
-      case IS_NULL, IS_NOT_NULL -> NonStrictFunctions.truthOf(nullTest(call, true));
+      case IS_NULL, IS_NOT_NULL -> NonStrictFunctionEvaluators.truthOf(nullTest(call, true));
       case EQUAL -> comparison(call, EQUAL);
       case NOT_EQUAL -> comparison(call, LESS | GREATER);
       case LESS -> comparison(call, LESS);
       case LESS_OR_EQUAL -> comparison(call, LESS | EQUAL);
       case GREATER -> comparison(call, GREATER);
       case GREATER_OR_EQUAL -> comparison(call, GREATER | EQUAL);
-      case NOT_DISTINCT -> NonStrictFunctions.notDistinct(comparand(call, 0), comparand(call, 1));
+      case NOT_DISTINCT ->
+          NonStrictFunctionEvaluators.notDistinct(comparand(call, 0), comparand(call, 1));
       case IN -> inList(call);
       case CASE -> caseOf(call.arguments());
-      case COALESCE -> ConditionalExpressions.firstPresent(arguments(call));
+      case COALESCE -> ConditionalExpressionEvaluators.firstPresent(arguments(call));
       case GREATEST ->
-          ConditionalExpressions.first(arguments(call), new SortDirection(true, false));
-      case LEAST -> ConditionalExpressions.first(arguments(call), SortDirection.ASC);
+          ConditionalExpressionEvaluators.first(arguments(call), new SortDirection(true, false));
+      case LEAST -> ConditionalExpressionEvaluators.first(arguments(call), SortDirection.ASC);
       case ONLY_ROW ->
-          NonStrictFunctions.onlyRow(compile(call.argument(0)), compile(call.argument(1)));
-      case KEY_HASH -> NonStrictFunctions.keyHash(arguments(call));
+          NonStrictFunctionEvaluators.onlyRow(compile(call.argument(0)), compile(call.argument(1)));
+      case KEY_HASH -> NonStrictFunctionEvaluators.keyHash(arguments(call));
       case ADD, SUBTRACT -> strict(withLiteralsAtScale(call));
       default -> strict(call);
     };
@@ -233,7 +234,7 @@ final class ExpressionCompiler {
       results.add(compile(arguments.get(a + 1)));
     }
     results.add(compile(arguments.getLast()));
-    return ConditionalExpressions.firstTrue(conditions, results);
+    return ConditionalExpressionEvaluators.firstTrue(conditions, results);
   }
 
   private ExpressionEvaluator perEntry(FunctionCall call, Column text) {

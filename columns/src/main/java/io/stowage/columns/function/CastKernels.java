@@ -10,7 +10,7 @@ import io.stowage.columns.vector.Vector;
 import io.stowage.columns.vector.VectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
@@ -104,7 +104,7 @@ final class CastKernels {
     }
     VectorBuilder out = VectorBuilder.of(type, text.size());
     for (int row = 0; row < text.size(); row++) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       out.append(ValueTextFormat.parse(type, text.string(row)));
     }
     return out.build();

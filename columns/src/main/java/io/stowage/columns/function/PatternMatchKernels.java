@@ -7,7 +7,7 @@ import io.stowage.columns.time.TimestampFormatter;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -82,7 +82,7 @@ final class PatternMatchKernels {
       if (!samePattern || !sameOptions || compiled == null) {
         // If compiling fails, the pattern before must not stand in for this one.
         compiled = null;
-        WorkLimits.checkCancelled();
+        RowSizeAndCancellationGuard.checkCancelled();
         compiled = compiler.apply(pattern.text, options.text);
       }
       return compiled;

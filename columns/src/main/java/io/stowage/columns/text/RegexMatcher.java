@@ -6,7 +6,7 @@ import com.google.re2j.PatternSyntaxException;
 import io.stowage.columns.vector.TextVectorBuilder;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -145,7 +145,7 @@ public final class RegexMatcher {
    * for that.
    */
   private static boolean find(Matcher match, int from) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     try {
       return match.find(from);
     } catch (StackOverflowError _) {
@@ -172,7 +172,7 @@ public final class RegexMatcher {
   private record CancellableText(String text) implements CharSequence {
     @Override
     public char charAt(int index) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       return text.charAt(index);
     }
 

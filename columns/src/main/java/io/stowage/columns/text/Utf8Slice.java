@@ -3,7 +3,7 @@ package io.stowage.columns.text;
 import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.columns.vector.TextVectorBuilder;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -156,7 +156,7 @@ public final class Utf8Slice {
    */
   static void checkCancelledBeforeReading(int count) {
     if (count > LONG_STEP) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
     }
   }
 

@@ -1,6 +1,6 @@
 package io.stowage.columns.vector;
 
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.NoSuchElementException;
@@ -15,8 +15,8 @@ import java.util.NoSuchElementException;
  * slices, each made only when it is asked for.
  *
  * <p>A row that is larger than the target is a slice of its own, and a row that is larger than
- * {@link WorkLimits#rowBytes} is an error. An ordinary batch passes whole, at the cost of one look
- * at each column.
+ * {@link RowSizeAndCancellationGuard#rowBytes} is an error. An ordinary batch passes whole, at the
+ * cost of one look at each column.
  */
 public final class BatchSplitter implements Iterator<Batch> {
   private final Batch batch;
@@ -65,7 +65,7 @@ public final class BatchSplitter implements Iterator<Batch> {
    */
   private static int[] ends(Batch sized, long extraBytesPerRow) {
     long[] text = sized.textLengths();
-    WorkLimits limits = WorkLimits.current();
+    RowSizeAndCancellationGuard limits = RowSizeAndCancellationGuard.current();
     if (Arrays.stream(text).max().orElse(0) > limits.rowBytes()) {
       throw limits.exceededBy("a row");
     }

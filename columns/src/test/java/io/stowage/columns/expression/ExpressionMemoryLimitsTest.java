@@ -14,7 +14,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
 import java.util.List;
@@ -68,9 +68,11 @@ final class ExpressionMemoryLimitsTest {
 
   @Test
   void aValueMayHaveTheLargestSizeAndNoMore() {
-    assertThat(((TextVector) evaluate(REPEATED, WorkLimits.MAX_ROW_BYTES).column(0)).length(0))
-        .isEqualTo(WorkLimits.MAX_ROW_BYTES);
-    assertRefused(REPEATED, WorkLimits.MAX_ROW_BYTES + 1);
+    assertThat(
+            ((TextVector) evaluate(REPEATED, RowSizeAndCancellationGuard.MAX_ROW_BYTES).column(0))
+                .length(0))
+        .isEqualTo(RowSizeAndCancellationGuard.MAX_ROW_BYTES);
+    assertRefused(REPEATED, RowSizeAndCancellationGuard.MAX_ROW_BYTES + 1);
     assertRefused(REPEATED, Long.MAX_VALUE);
     assertRefused(textCall(ScalarFunction.REPLACE, REPEATED, text("x"), REPEATED), 50_000);
     assertRefused(
@@ -108,7 +110,8 @@ final class ExpressionMemoryLimitsTest {
       assertThatExceptionOfType(StowageException.class)
           .isThrownBy(
               () ->
-                  new WorkLimits(WorkLimits.MAX_ROW_BYTES, cancelLater)
+                  new RowSizeAndCancellationGuard(
+                          RowSizeAndCancellationGuard.MAX_ROW_BYTES, cancelLater)
                       .apply(() -> evaluate(expr, 4_000_000)))
           .withMessage("cancelled");
     }

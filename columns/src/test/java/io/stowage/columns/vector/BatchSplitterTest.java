@@ -3,7 +3,7 @@ package io.stowage.columns.vector;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -43,7 +43,7 @@ final class BatchSplitterTest {
 
   @Test
   void aRowMayExceedTheTargetButNotTheLimit() {
-    Vector half = text(WorkLimits.MAX_ROW_BYTES / 2, 3);
+    Vector half = text(RowSizeAndCancellationGuard.MAX_ROW_BYTES / 2, 3);
     assertThat(slices(Batch.of(3, half, half))).hasSize(3);
     assertThatThrownBy(() -> slices(Batch.of(3, half, half, text(1, 3))))
         .hasMessageContainingAll("a row is too large", "16 MB");

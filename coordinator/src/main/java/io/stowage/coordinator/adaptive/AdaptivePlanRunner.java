@@ -116,12 +116,12 @@ public final class AdaptivePlanRunner {
       dispatcher.run(wave, thresholds.maxExchangePeers());
       excessBytes += budget.charge(wave);
       wave.forEach(this::count);
-      if (PlanFragmenter.isSame(wave.getLast().plan(), replanner.plan().root())) {
+      if (ReadyFragmentFinder.isSame(wave.getLast().plan(), replanner.plan().root())) {
         return finish(wave.getLast());
       }
       replanner.advance(wave, thresholds.replanning());
       dispatcher.releaseAllBut(
-          PlanFragmenter.stillRead(replanner.plan(), replanner.finished()),
+          ReadyFragmentFinder.stillRead(replanner.plan(), replanner.finished()),
           thresholds.workerMemory() / LINGERING_OUTPUTS);
     }
     throw new StowageException(
@@ -131,16 +131,16 @@ public final class AdaptivePlanRunner {
 
   /** The stages that may run now; none if the plan had to change first. */
   private List<StageExecution> nextWave() throws InterruptedException {
-    FragmentAdapter before = newAdapter();
-    List<PlanFragmenter.Fragment> ready =
-        PlanFragmenter.ready(replanner.plan(), replanner.finished(), before::isInputReady);
+    AdaptiveFragmentDecider before = newAdapter();
+    List<ReadyFragmentFinder.Fragment> ready =
+        ReadyFragmentFinder.ready(replanner.plan(), replanner.finished(), before::isInputReady);
     dispatcher.recomputeLostOutputs(
         ready.stream()
-            .flatMap(fragment -> PlanFragmenter.materializedInputs(fragment.plan()).stream())
+            .flatMap(fragment -> ReadyFragmentFinder.materializedInputs(fragment.plan()).stream())
             .distinct()
             .toList());
     List<StageExecution> wave = new ArrayList<>();
-    for (PlanFragmenter.Fragment fragment : ready) {
+    for (ReadyFragmentFinder.Fragment fragment : ready) {
       FragmentDecision decision = newAdapter().decide(fragment);
       while (decision instanceof FragmentDecision.CountRows(PhysicalPlan input, long bytes)) {
         countFirstRows(input, bytes);
@@ -163,9 +163,10 @@ public final class AdaptivePlanRunner {
     return wave;
   }
 
-  private FragmentAdapter newAdapter() {
+  private AdaptiveFragmentDecider newAdapter() {
     boolean mayBroadcast = settings.broadcast() && settings.planner() != PlannerMode.NAIVE;
-    return new FragmentAdapter(data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
+    return new AdaptiveFragmentDecider(
+        data, budget, dispatcher.taskPlacement(), thresholds, mayBroadcast);
   }
 
   /**
@@ -204,16 +205,16 @@ public final class AdaptivePlanRunner {
   }
 
   private ExecutedPlan finish(StageExecution last) throws InterruptedException {
-    PlanOutput output;
+    ExecutedPlanOutput output;
     if (last.plan().operator() instanceof TableWrite write) {
-      output = new PlanOutput.Files(contents(write, last));
+      output = new ExecutedPlanOutput.Files(contents(write, last));
     } else {
       dispatcher.recomputeLostOutputs(List.of(last.id()));
       List<TaskOutput> outputs =
           last.taskOutputs().stream()
               .filter(taskOutput -> taskOutput.measure().rows() > 0)
               .toList();
-      output = new PlanOutput.Rows(((ResultSink) last.plan().operator()).fields(), outputs);
+      output = new ExecutedPlanOutput.Rows(((ResultSink) last.plan().operator()).fields(), outputs);
     }
     return new ExecutedPlan(output, replanner.plan(), budget.measured(), jobMetrics(last));
   }

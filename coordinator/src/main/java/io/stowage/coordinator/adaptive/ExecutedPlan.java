@@ -15,4 +15,7 @@ import java.util.Map;
  *     client; the planning time is that of the re-plans
  */
 public record ExecutedPlan(
-    PlanOutput output, JobPlan plan, Map<PhysicalPlan, DataSize> measured, JobMetrics metrics) {}
+    ExecutedPlanOutput output,
+    JobPlan plan,
+    Map<PhysicalPlan, DataSize> measured,
+    JobMetrics metrics) {}

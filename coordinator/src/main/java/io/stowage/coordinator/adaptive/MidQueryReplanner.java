@@ -83,15 +83,15 @@ final class MidQueryReplanner {
 
   /** Puts a launch's aligning exchanges into the plan, which must still pass the checker. */
   void adopt(FragmentDecision.Launch launch) {
-    if (!PlanFragmenter.isSame(launch.subtree(), launch.stage())) {
-      plan = PlanFragmenter.replace(plan, launch.subtree(), launch.stage());
+    if (!ReadyFragmentFinder.isSame(launch.subtree(), launch.stage())) {
+      plan = ReadyFragmentFinder.replace(plan, launch.subtree(), launch.stage());
       PlanChecker.checkPinned(plan, tables());
     }
   }
 
   /** The id for a subtree's output: its own if it is a shared subplan, or else a new one. */
   int idFor(PhysicalPlan subtree, int offset) {
-    return PlanFragmenter.idOf(plan, subtree)
+    return ReadyFragmentFinder.idOf(plan, subtree)
         .orElseGet(
             () ->
                 plan.materialized().keySet().stream().max(Integer::compare).orElse(0) + 1 + offset);
@@ -104,7 +104,8 @@ final class MidQueryReplanner {
    */
   void advance(List<StageExecution> stages, Duration enough) {
     for (StageExecution stage : stages) {
-      plan = PlanFragmenter.materialize(plan, stage.plan(), stage.id(), stage.plan(), finished());
+      plan =
+          ReadyFragmentFinder.materialize(plan, stage.plan(), stage.id(), stage.plan(), finished());
       measured.put(stage.id(), stage.output());
     }
     if (time().compareTo(enough) < 0 && !isVeryLarge()) {

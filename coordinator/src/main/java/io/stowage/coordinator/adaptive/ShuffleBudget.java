@@ -3,7 +3,7 @@ package io.stowage.coordinator.adaptive;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.dispatch.StageExecution;
 import io.stowage.coordinator.taskplanning.AssignedInput;
-import io.stowage.coordinator.taskplanning.OperatorInputs;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.coordinator.taskplanning.TaskAssignment;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -11,7 +11,7 @@ import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskReport;
 import io.stowage.model.type.DataSize;
 import java.util.Collections;
@@ -121,12 +121,13 @@ final class ShuffleBudget {
   /** The bytes that the naive plan is proven to move where this input enters its operator. */
   long provenBytes(PhysicalPlan input) {
     long derived;
-    if (OperatorInputs.onlyPrepares(input.operator()) || input.operator() instanceof Exchange) {
+    if (NaiveExchangePointFinder.onlyPrepares(input.operator())
+        || input.operator() instanceof Exchange) {
       derived = input.inputs().stream().mapToLong(this::provenBytes).sum();
     } else if (input.operator() instanceof MaterializedScan scan && isWhole(scan)) {
       derived = provenBytes(data.stage(scan.outputId()).plan());
     } else {
-      derived = OutputLowerBound.of(input, data).bytes();
+      derived = OutputSizeLowerBound.of(input, data).bytes();
     }
     // What an exchange returns may have been read by many tasks; what went into it is exact.
     return input.operator() instanceof Exchange
@@ -148,7 +149,7 @@ final class ShuffleBudget {
   private long naivePlanWouldMove(PhysicalPlan stage) {
     return stage
         .nodes()
-        .filter(node -> ByteMetering.hasNaiveTwin(node.operator()))
+        .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
         .flatMap(twin -> twin.inputs().stream())
         .mapToLong(this::provenBytes)
         .sum();
@@ -203,7 +204,9 @@ final class ShuffleBudget {
       for (TaskReport report : reports) {
         DataSize own = report.nodes().get(number);
         total =
-            OperatorInputs.isReplicated(nodes.get(number)) ? larger(total, own) : total.plus(own);
+            NaiveExchangePointFinder.isReplicated(nodes.get(number))
+                ? larger(total, own)
+                : total.plus(own);
       }
       measured.merge(nodes.get(number), total, ShuffleBudget::larger);
     }

@@ -29,12 +29,12 @@ public record AdmissionCapacity(int jobs, long memory) {
 
   /** An equal share, among the live coordinators, of what the workers' cores and memory allow. */
   public static AdmissionCapacity of(ClusterTopology topology) {
-    return of(topology, JobDemand.NONE, "");
+    return of(topology, ClusterJobCounts.NONE, "");
   }
 
   /** The share that one coordinator gets, given how many jobs are waiting or running at each. */
   public static AdmissionCapacity of(
-      ClusterTopology topology, JobDemand demand, String coordinator) {
+      ClusterTopology topology, ClusterJobCounts demand, String coordinator) {
     List<WorkerSpec> workers = topology.up().stream().map(RegisteredWorker::spec).toList();
     long byCores = JOBS_PER_CORE * workers.stream().mapToLong(WorkerSpec::cores).sum();
     long byMemory = workers.stream().mapToLong(WorkerSpec::memory).sum() / MEMORY_PER_JOB;

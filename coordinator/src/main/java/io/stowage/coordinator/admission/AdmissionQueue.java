@@ -28,7 +28,7 @@ public final class AdmissionQueue {
   private int capacity;
   private int running;
   private int queued;
-  private JobDemand demand = JobDemand.NONE;
+  private ClusterJobCounts demand = ClusterJobCounts.NONE;
   private long turns;
   private long round;
   private double typicalNanos;
@@ -150,7 +150,7 @@ public final class AdmissionQueue {
   }
 
   /** Changes the capacity. If it shrinks, the jobs that are already running still finish. */
-  public synchronized void resize(int jobsAtOnce, JobDemand everywhere) {
+  public synchronized void resize(int jobsAtOnce, ClusterJobCounts everywhere) {
     capacity = jobsAtOnce;
     demand = everywhere;
     admit();

@@ -9,15 +9,15 @@ import io.stowage.catalog.job.JobFilter;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.layouts.LayoutDesigner;
+import io.stowage.coordinator.layouts.LayoutDemandMerger;
 import io.stowage.coordinator.request.JobSubmissionCodec;
 import io.stowage.coordinator.workload.LayoutDemand;
-import io.stowage.coordinator.workload.Recurrence;
+import io.stowage.coordinator.workload.RecurrenceStatistics;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.JobPlan;
@@ -32,8 +32,8 @@ import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
 import io.stowage.optimizer.Optimizer;
 import io.stowage.optimizer.OptimizerSettings;
-import io.stowage.optimizer.advice.LayoutCandidate;
-import io.stowage.optimizer.advice.LayoutCandidates;
+import io.stowage.optimizer.advice.SecondLayoutCandidate;
+import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import io.stowage.sql.bind.StatementBinder;
 import io.stowage.sql.statement.SqlStatement;
 import io.stowage.sql.statement.StatementParser;
@@ -91,7 +91,7 @@ public final class LayoutAdvisor {
   }
 
   /** A change, what it would bring, and the jobs as they would be planned after it. */
-  private record Trial(LayoutChange change, LayoutAdvice advice, List<PlannedJob> jobs) {}
+  private record Trial(CandidateLayoutChange change, LayoutAdvice advice, List<PlannedJob> jobs) {}
 
   /** The tables must include the jobs' inputs, unless those have been dropped. */
   LayoutAdvisor(List<JobRecord> recorded, List<Table> existing, ClusterShape cluster) {
@@ -172,7 +172,7 @@ public final class LayoutAdvisor {
    * nor refreshing. So it is preferred where it saves as much, hurts no job, and still pays.
    */
   private Optional<Trial> withoutExtraDisk(Trial trial) {
-    return Optional.of(tryOut(new LayoutChange.SetOwnLayout(trial.change().layout())))
+    return Optional.of(tryOut(new CandidateLayoutChange.SetOwnLayout(trial.change().layout())))
         .filter(
             own ->
                 own.advice().netBytes() > 0
@@ -181,10 +181,11 @@ public final class LayoutAdvisor {
                         >= (1 - NEGLIGIBLE_SHARE) * trial.advice().savedBytes());
   }
 
-  private Stream<LayoutChange> suggestions() {
+  private Stream<CandidateLayoutChange> suggestions() {
     Map<String, List<LayoutDemand>> demands = new TreeMap<>();
     for (PlannedJob job : jobs) {
-      for (LayoutCandidate candidate : LayoutCandidates.of(job.plan(), lookup(tables))) {
+      for (SecondLayoutCandidate candidate :
+          SecondLayoutCandidateFinder.of(job.plan(), lookup(tables))) {
         String table = candidate.proposal().table();
         long runs = job.job().runsThatReadThisVersion(table(table));
         double bytes =
@@ -193,13 +194,15 @@ public final class LayoutAdvisor {
             .computeIfAbsent(table, _ -> new ArrayList<>())
             .add(
                 new LayoutDemand(
-                    candidate.proposal(), 0, new Recurrence(runs, Math.round(bytes), 0, 0, 0)));
+                    candidate.proposal(),
+                    0,
+                    new RecurrenceStatistics(runs, Math.round(bytes), 0, 0, 0)));
       }
     }
     return demands.entrySet().stream()
         .flatMap(
             entry ->
-                new LayoutDesigner(table(entry.getKey()), cluster.slices())
+                new LayoutDemandMerger(table(entry.getKey()), cluster.slices())
                     .design(entry.getValue()).stream())
         // A range layout cannot be tried out, since its bounds come from a sample of the rows.
         .filter(design -> !design.layout().byRange())
@@ -208,11 +211,11 @@ public final class LayoutAdvisor {
         .flatMap(
             design ->
                 Stream.of(
-                    new LayoutChange.AddSecondLayout(design.layout()),
-                    new LayoutChange.SetOwnLayout(design.layout())));
+                    new CandidateLayoutChange.AddSecondLayout(design.layout()),
+                    new CandidateLayoutChange.SetOwnLayout(design.layout())));
   }
 
-  private Trial tryOut(LayoutChange change) {
+  private Trial tryOut(CandidateLayoutChange change) {
     Table table = table(change.layout().table());
     Table changed = change.applyTo(table, cluster);
     TableLookup after =
@@ -243,7 +246,7 @@ public final class LayoutAdvisor {
         hurt += runs;
       }
     }
-    if (change instanceof LayoutChange.SetOwnLayout) {
+    if (change instanceof CandidateLayoutChange.SetOwnLayout) {
       for (JobRecord job : unplanned) {
         long atRisk = bytesAtRisk(job, table);
         added += atRisk;
@@ -324,7 +327,7 @@ public final class LayoutAdvisor {
           new PlannedJob(job, run, query, plan, estimated > 0 ? measured / estimated : 1));
     } catch (StowageException _) {
 
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       return Optional.empty();
     }
   }

@@ -4,7 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -35,7 +35,7 @@ public final class BatchedJobRequests implements AutoCloseable {
   private static final Duration CLIENT_CHECK_INTERVAL = Duration.ofSeconds(2);
 
   private final Catalog catalog;
-  private final CatalogRequestBatcher<JobCommand.NewJob, Optional<SubmitReply>> arrivals;
+  private final CatalogRequestBatcher<JobCatalogCommand.NewJob, Optional<SubmitReply>> arrivals;
   private final CatalogRequestBatcher<Long, Optional<JobRecord>> endings;
 
   public BatchedJobRequests(Catalog catalog) {
@@ -50,7 +50,7 @@ public final class BatchedJobRequests implements AutoCloseable {
    * Records an arrival. If the catalog rejects it within a batch, it is sent again alone to learn
    * why.
    */
-  SubmitReply record(JobCommand.NewJob newJob) {
+  SubmitReply record(JobCatalogCommand.NewJob newJob) {
     Optional<SubmitReply> shared =
         newJob.submission().chars() <= MOST_SHARED_CHARS
             ? answerOf(arrivals.ask(newJob))
@@ -58,15 +58,16 @@ public final class BatchedJobRequests implements AutoCloseable {
     return shared.orElseGet(() -> catalog.call(newJob));
   }
 
-  private Map<JobCommand.NewJob, Optional<SubmitReply>> recordAll(List<JobCommand.NewJob> all) {
+  private Map<JobCatalogCommand.NewJob, Optional<SubmitReply>> recordAll(
+      List<JobCatalogCommand.NewJob> all) {
     List<Optional<SubmitReply>> answers = answersTo(all);
     return IntStream.range(0, all.size()).boxed().collect(Collectors.toMap(all::get, answers::get));
   }
 
   /** The catalog refuses a whole batch if one arrival needs a later cluster version. */
-  private List<Optional<SubmitReply>> answersTo(List<JobCommand.NewJob> all) {
+  private List<Optional<SubmitReply>> answersTo(List<JobCatalogCommand.NewJob> all) {
     try {
-      return catalog.call(new JobCommand.NewJobBatch(all));
+      return catalog.call(new JobCatalogCommand.NewJobBatch(all));
     } catch (StowageException e) {
       if (e.state() != SqlState.FEATURE_NOT_SUPPORTED && e.state() != SqlState.PROTOCOL_VIOLATION) {
         throw e;

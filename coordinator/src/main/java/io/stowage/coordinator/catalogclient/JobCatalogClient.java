@@ -12,7 +12,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.error.SqlState;
@@ -92,10 +92,10 @@ public final class JobCatalogClient {
     return submit(batchedRequests::record);
   }
 
-  private Optional<JobRecord> submit(Function<JobCommand.NewJob, SubmitReply> route) {
+  private Optional<JobRecord> submit(Function<JobCatalogCommand.NewJob, SubmitReply> route) {
     return id.isPresent()
         ? Optional.empty()
-        : jobWithOutcome(send(own -> new JobCommand.Submit(own, Optional.empty()), route));
+        : jobWithOutcome(send(own -> new JobCatalogCommand.Submit(own, Optional.empty()), route));
   }
 
   /** Begins an attempt. This takes one log entry, even for a job that was not yet recorded. */
@@ -106,11 +106,11 @@ public final class JobCatalogClient {
           .orElseGet(
               () ->
                   catalog.call(
-                      new JobCommand.Begin(id.orElseThrow(), owner, turn++, readWriteSet)));
+                      new JobCatalogCommand.Begin(id.orElseThrow(), owner, turn++, readWriteSet)));
     }
     turn++;
     SubmitReply reply =
-        send(own -> new JobCommand.Submit(own, Optional.of(readWriteSet)), catalog::call);
+        send(own -> new JobCatalogCommand.Submit(own, Optional.of(readWriteSet)), catalog::call);
     return jobWithOutcome(reply)
         .<BeginReply>map(BeginReply.Superseded::new)
         .orElseGet(() -> ((SubmitReply.Recorded) reply).beginReply().orElseThrow());
@@ -127,7 +127,7 @@ public final class JobCatalogClient {
    */
   public Optional<JobRecord> awaitIsolation(StatementCancellation cancellation) {
     while (!isolated) {
-      JobRecord job = catalog.call(new JobCommand.Isolate(id.orElseThrow(), owner));
+      JobRecord job = catalog.call(new JobCatalogCommand.Isolate(id.orElseThrow(), owner));
       if (job.ended() || !job.owner().equals(owner)) {
         return Optional.of(job);
       }
@@ -144,24 +144,24 @@ public final class JobCatalogClient {
    * finds it failed.
    */
   public void reportCrash(long attempt) {
-    catalog.call(new JobCommand.ReportCrash(id.orElseThrow(), attempt));
+    catalog.call(new JobCatalogCommand.ReportCrash(id.orElseThrow(), attempt));
     isolated = false;
   }
 
   /** Records and carries out an access command, such as GRANT, in one log entry. */
   public JobRecord runAccessCommand(AccessCommand accessCommand) {
     return jobWithOutcome(
-            send(own -> new JobCommand.RunAccessCommand(own, accessCommand), catalog::call))
+            send(own -> new JobCatalogCommand.RunAccessCommand(own, accessCommand), catalog::call))
         .orElseThrow();
   }
 
   public CommitReply commit(long attempt, TableChange change, JobMetrics jobMetrics) {
     return catalog.call(
-        new JobCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
+        new JobCatalogCommand.Commit(id.orElseThrow(), attempt, change, Map.of(), jobMetrics));
   }
 
   public JobRecord finish(JobMetrics jobMetrics) {
-    return catalog.call(new JobCommand.Finish(id.orElseThrow(), owner, jobMetrics));
+    return catalog.call(new JobCatalogCommand.Finish(id.orElseThrow(), owner, jobMetrics));
   }
 
   /**
@@ -172,14 +172,14 @@ public final class JobCatalogClient {
     JobState state = stateAfter(reason.state());
     if (state == JobState.REFUSED && !sent) {
       return jobWithOutcome(
-              send(own -> new JobCommand.Refuse(own, failure), batchedRequests::record))
+              send(own -> new JobCatalogCommand.Refuse(own, failure), batchedRequests::record))
           .orElseThrow();
     }
     return submit()
         .orElseGet(
             () ->
                 catalog.call(
-                    new JobCommand.Abort(
+                    new JobCatalogCommand.Abort(
                         id.orElseThrow(), Optional.of(owner), state, failure, jobMetrics)));
   }
 
@@ -203,7 +203,7 @@ public final class JobCatalogClient {
         throw e;
       }
       return catalog.call(
-          new JobCommand.Abort(
+          new JobCatalogCommand.Abort(
               job.id(), Optional.empty(), JobState.CANCELLED, JobFailure.of(e), JobMetrics.NONE));
     }
   }
@@ -219,8 +219,8 @@ public final class JobCatalogClient {
   }
 
   private SubmitReply send(
-      Function<JobSubmission, JobCommand.NewJob> command,
-      Function<JobCommand.NewJob, SubmitReply> route) {
+      Function<JobSubmission, JobCatalogCommand.NewJob> command,
+      Function<JobCatalogCommand.NewJob, SubmitReply> route) {
     sent = true;
     SubmitReply reply = route.apply(command.apply(submission));
     for (int tries = 1;

@@ -4,7 +4,7 @@ import io.stowage.sql.statement.CopyOptions;
 import java.util.List;
 
 /** Finds where the input of a COPY can be split between records, without parsing the records. */
-sealed interface CopyInputSplitter permits TextInputSplitter, BlockInputSplitter {
+sealed interface CopyInputSplitter permits TextCopyInputSplitter, BinaryCopyInputSplitter {
   int MOST_RECORD_BYTES = 16 << 20;
 
   /** A range of the input that holds only whole records. */
@@ -15,8 +15,8 @@ sealed interface CopyInputSplitter permits TextInputSplitter, BlockInputSplitter
    */
   static CopyInputSplitter of(CopyOptions options, int rangeBytes) {
     return options.format() == CopyOptions.Format.BLOCKS
-        ? new BlockInputSplitter(rangeBytes)
-        : new TextInputSplitter(options, rangeBytes);
+        ? new BinaryCopyInputSplitter(rangeBytes)
+        : new TextCopyInputSplitter(options, rangeBytes);
   }
 
   /** Reads the next bytes of the input. */

@@ -28,7 +28,7 @@ public final class PoisonJobDetector {
   private boolean isolated;
 
   public ExecutionEngine watching(ExecutionEngine engine, Supplier<ClusterTopology> topologies) {
-    return attempt -> new CrashWatchingExecution(engine.open(attempt), this, topologies);
+    return attempt -> new CrashReportingAttemptExecution(engine.open(attempt), this, topologies);
   }
 
   public synchronized boolean needIsolation() {

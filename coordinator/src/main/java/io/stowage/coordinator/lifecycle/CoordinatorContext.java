@@ -3,13 +3,13 @@ package io.stowage.coordinator.lifecycle;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.catalogclient.RetryingClusterView;
 import io.stowage.coordinator.copyin.CopyInputSpool;
-import io.stowage.coordinator.engine.LowPriorityExecution;
+import io.stowage.coordinator.engine.LowPriorityAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -17,8 +17,8 @@ import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.PlanningSnapshot;
 import io.stowage.coordinator.statement.StatementPlanner;
-import io.stowage.coordinator.systemtables.LargeReadLimiter;
-import io.stowage.coordinator.workload.WorkloadHistory;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.access.UserLimit;
 import io.stowage.model.error.SqlState;
@@ -39,12 +39,12 @@ record CoordinatorContext(
     Catalog catalog,
     RetryingClusterView clusterView,
     Map<String, ExecutionEngine> engines,
-    MemoryAdmission memoryAdmission,
-    LargeReadLimiter largeReads,
+    MemoryAdmissionController memoryAdmission,
+    SystemTableReadLimiter largeReads,
     BatchedJobRequests batchedRequests,
     ReplicaReporter replicaReporter,
     CancelledJobWatcher cancelledJobs,
-    WorkloadHistory workload,
+    WorkloadProfileUpdater workload,
     BooleanSupplier hasUserJobs,
     Duration patience) {
   JobCatalogClient newJobClient(JobSubmission submission) {
@@ -61,7 +61,7 @@ record CoordinatorContext(
       Instant now,
       OptimizerSettings settings,
       JobMetricsCollector metrics,
-      LargeReadLimiter.Reader reader) {
+      SystemTableReadLimiter.Reader reader) {
     // A statement that was only skimmed is parsed here.
     var _ = metrics.planning(request.statement()::reads);
     StatementPlanner planner =
@@ -90,7 +90,9 @@ record CoordinatorContext(
 
   ExecutionEngine engineFor(JobSettings settings) {
     ExecutionEngine engine = engine(settings.engine());
-    return settings.isMaintenance() ? LowPriorityExecution.engine(engine, hasUserJobs) : engine;
+    return settings.isMaintenance()
+        ? LowPriorityAttemptExecution.engine(engine, hasUserJobs)
+        : engine;
   }
 
   ExecutionEngine engine(String engine) {

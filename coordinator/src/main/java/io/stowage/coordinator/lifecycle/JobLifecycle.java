@@ -5,12 +5,12 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.reply.BeginReply;
 import io.stowage.coordinator.admission.AdmissionQueue;
-import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.engine.PoisonJobDetector;
-import io.stowage.coordinator.engine.TempQuotaExecution;
+import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -18,7 +18,7 @@ import io.stowage.coordinator.statement.AttemptResult;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
 import io.stowage.coordinator.statement.StatementRows;
-import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -45,7 +45,7 @@ final class JobLifecycle {
   private final JobMetricsCollector metrics;
   private final PoisonJobDetector poisonDetector = new PoisonJobDetector();
 
-  /** Whether a {@link ResultDelivery} has taken the job over, and will end it. */
+  /** Whether a {@link QueryResultStreamer} has taken the job over, and will end it. */
   private boolean delivering;
 
   /** {@code onDoubt} is called if the job is left unfinished because the catalog is unreachable. */
@@ -121,12 +121,12 @@ final class JobLifecycle {
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings) {
-    try (LargeReadLimiter.Reader reader = context.largeReads().newReader()) {
+    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
       return attempt(settings, reader);
     }
   }
 
-  private AttemptOutcome attempt(OptimizerSettings settings, LargeReadLimiter.Reader reader) {
+  private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     if (poisonDetector.needIsolation() || jobClient.isSuspect()) {
       Optional<JobRecord> ended = jobClient.awaitIsolation(cancellation);
       if (ended.isPresent()) {
@@ -146,7 +146,7 @@ final class JobLifecycle {
     // A claim by maintenance could make a user's job wait. Its operators spill like any others.
     long memoryEstimate = request.jobSettings().isMaintenance() ? 0 : planned.memoryEstimate();
     // Other jobs may wait for a second attempt to commit, so it must not wait for their memory.
-    try (MemoryAdmission.MemoryClaim memory =
+    try (MemoryAdmissionController.MemoryClaim memory =
         jobClient.hasBegun()
             ? context.memoryAdmission().claimWithoutWaiting(memoryEstimate)
             : context.memoryAdmission().claim(memoryEstimate)) {
@@ -173,7 +173,7 @@ final class JobLifecycle {
     var _ = context.clusterView().topology(begun.topologyVersion());
     TempQuota quota = new TempQuota(request.jobSettings().user().name(), begun.maxTempBytes());
     ExecutionEngine engine =
-        TempQuotaExecution.engine(context.engineFor(request.jobSettings()), () -> quota);
+        TempQuotaAttemptExecution.engine(context.engineFor(request.jobSettings()), () -> quota);
     AttemptContext attemptContext =
         context.attemptContext(
             poisonDetector.watching(engine, context.clusterView()::topology),
@@ -185,14 +185,14 @@ final class JobLifecycle {
           cancellation.polled(() -> cancellation.during(() -> planned.body().run(attemptContext)));
       if (result.change().isPresent()) {
         return new OutputCommitter(context, jobClient, attemptContext, metrics, cancellation)
-            .publish(result.change().get(), ResultDelivery.inMemoryRows(result.answer()));
+            .publish(result.change().get(), QueryResultStreamer.inMemoryRows(result.answer()));
       }
       if (result.answer() instanceof StatementRows.None) {
         return new AttemptOutcome.Recorded(jobClient.finish(metrics.total()));
       }
       delivering = true;
       return new AttemptOutcome.Delivering(
-          new ResultDelivery(
+          new QueryResultStreamer(
               request.statement(), result.answer(), attemptContext, cancellation, this::delivered));
     } catch (WorkersUnavailableException e) {
       if (poisonDetector.crashedInIsolation()) {
@@ -219,7 +219,7 @@ final class JobLifecycle {
     }
   }
 
-  private void delivered(ResultDelivery.DeliveryOutcome sent) {
+  private void delivered(QueryResultStreamer.DeliveryOutcome sent) {
     context.cancelledJobs().forget(jobClient);
     JobMetrics jobMetrics = metrics.total(sent.rows(), sent.bytes());
     JobRecord job =

@@ -5,7 +5,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.admission.AdmissionQueue;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
 import io.stowage.coordinator.catalogclient.JobCatalogClient;
@@ -74,7 +74,7 @@ final class JobRecovery implements AutoCloseable {
       return;
     }
     int taken = 0;
-    for (JobRecord job : context.catalog().call(new JobCommand.TakeOver(self, room))) {
+    for (JobRecord job : context.catalog().call(new JobCatalogCommand.TakeOver(self, room))) {
       Adoption adoption = new Adoption(job.id(), self);
       if (adopted.add(adoption)) {
         taken++;

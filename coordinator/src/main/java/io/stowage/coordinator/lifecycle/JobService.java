@@ -8,8 +8,8 @@ import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.admission.AdmissionQueue;
-import io.stowage.coordinator.admission.JobDemand;
-import io.stowage.coordinator.admission.MemoryAdmission;
+import io.stowage.coordinator.admission.ClusterJobCounts;
+import io.stowage.coordinator.admission.MemoryAdmissionController;
 import io.stowage.coordinator.catalogclient.BatchedJobRequests;
 import io.stowage.coordinator.catalogclient.CancelledJobWatcher;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
@@ -27,8 +27,8 @@ import io.stowage.coordinator.request.StatementExecutor;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.StatementRows;
-import io.stowage.coordinator.systemtables.LargeReadLimiter;
-import io.stowage.coordinator.workload.WorkloadHistory;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.access.AccessCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.model.access.UserIdentity;
@@ -87,12 +87,12 @@ public final class JobService implements StatementExecutor, AutoCloseable {
             this.catalog,
             clusterView,
             Map.copyOf(engines),
-            new MemoryAdmission(capacity),
-            new LargeReadLimiter(LARGE_READ_PATIENCE),
+            new MemoryAdmissionController(capacity),
+            new SystemTableReadLimiter(LARGE_READ_PATIENCE),
             new BatchedJobRequests(this.catalog),
             new ReplicaReporter(this.catalog),
             new CancelledJobWatcher(this.catalog),
-            new WorkloadHistory(this.catalog),
+            new WorkloadProfileUpdater(this.catalog),
             this::hasUserJobs,
             options.patience());
     this.spools = options.spools();
@@ -108,10 +108,10 @@ public final class JobService implements StatementExecutor, AutoCloseable {
    */
   public void tick() {
     ClusterTopology topology = context.clusterView().topology();
-    JobDemand demand =
+    ClusterJobCounts demand =
         topology.liveCoordinators().size() > 1 && !queue.isIdle()
-            ? new JobDemand(catalog.call(new CatalogQuery.CountJobs()))
-            : JobDemand.NONE;
+            ? new ClusterJobCounts(catalog.call(new CatalogQuery.CountJobs()))
+            : ClusterJobCounts.NONE;
     AdmissionCapacity capacity =
         AdmissionCapacity.of(topology, demand, context.clusterView().self().name());
     queue.resize(capacity.jobs(), demand);
@@ -181,7 +181,7 @@ public final class JobService implements StatementExecutor, AutoCloseable {
   }
 
   /** What past jobs of all coordinators wanted from layouts. */
-  public WorkloadHistory workload() {
+  public WorkloadProfileUpdater workload() {
     return context.workload();
   }
 

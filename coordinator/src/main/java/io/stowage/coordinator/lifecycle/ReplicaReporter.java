@@ -1,7 +1,7 @@
 package io.stowage.coordinator.lifecycle;
 
 import io.stowage.catalog.client.Catalog;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.statement.AttemptContext;
@@ -117,8 +117,8 @@ final class ReplicaReporter implements AutoCloseable {
       while (true) {
         List<Report> reports = new ArrayList<>(List.of(waiting.take()));
         waiting.drainTo(reports, MOST_IN_ONE_ENTRY - 1);
-        tell(reports, Report::added, ReplicaCommand.AddReplicas::new);
-        tell(reports, Report::damaged, ReplicaCommand.DropDamagedReplicas::new);
+        tell(reports, Report::added, ReplicaCatalogCommand.AddReplicas::new);
+        tell(reports, Report::damaged, ReplicaCatalogCommand.DropDamagedReplicas::new);
         Thread.sleep(reports.size() < MOST_IN_ONE_ENTRY ? PAUSE : Duration.ZERO);
       }
     } catch (InterruptedException _) {
@@ -129,7 +129,7 @@ final class ReplicaReporter implements AutoCloseable {
   private void tell(
       List<Report> reports,
       Function<Report, List<ReplicaReport>> part,
-      Function<List<ReplicaReport>, ReplicaCommand> command) {
+      Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
     List<ReplicaReport> copies = reports.stream().map(part).flatMap(List::stream).toList();
     try {
       if (!copies.isEmpty()) {

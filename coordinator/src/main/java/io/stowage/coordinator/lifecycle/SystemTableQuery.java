@@ -3,14 +3,14 @@ package io.stowage.coordinator.lifecycle;
 import com.google.common.base.Suppliers;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.coordinator.catalogclient.CatalogUnreachableException;
-import io.stowage.coordinator.engine.TempQuotaExecution;
+import io.stowage.coordinator.engine.TempQuotaAttemptExecution;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.statement.AttemptContext;
 import io.stowage.coordinator.statement.JobMetricsCollector;
 import io.stowage.coordinator.statement.PlannedStatement;
-import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
@@ -44,12 +44,12 @@ record SystemTableQuery(
   }
 
   private AttemptOutcome attempt(OptimizerSettings settings) {
-    try (LargeReadLimiter.Reader reader = context.largeReads().newReader()) {
+    try (SystemTableReadLimiter.Reader reader = context.largeReads().newReader()) {
       return attempt(settings, reader);
     }
   }
 
-  private AttemptOutcome attempt(OptimizerSettings settings, LargeReadLimiter.Reader reader) {
+  private AttemptOutcome attempt(OptimizerSettings settings, SystemTableReadLimiter.Reader reader) {
     PlannedStatement planned =
         cancellation.polled(
             () -> context.prepare(request, Optional.empty(), now, settings, metrics, reader));
@@ -67,7 +67,7 @@ record SystemTableQuery(
     }
     AttemptContext attemptContext =
         context.attemptContext(
-            TempQuotaExecution.engine(
+            TempQuotaAttemptExecution.engine(
                 context.engine(JobSettings.NATIVE),
                 Suppliers.memoize(() -> context.tempQuotaOf(request.jobSettings().user()))),
             AttemptContext.unlistedAttempt(),
@@ -75,7 +75,7 @@ record SystemTableQuery(
             metrics);
     try {
       return new AttemptOutcome.Delivering(
-          new ResultDelivery(
+          new QueryResultStreamer(
               request.statement(),
               cancellation.during(() -> planned.body().run(attemptContext)).answer(),
               attemptContext,

@@ -25,8 +25,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /**
- * Runs the jobs of {@link MaintenancePlanner}s as the user {@code system}. It has no threads of its
- * own: each planner's thread calls {@link #step}, so a long build does not hold up compaction.
+ * Runs the jobs of {@link MaintenanceJobGenerator}s as the user {@code system}. It has no threads
+ * of its own: each planner's thread calls {@link #step}, so a long build does not hold up
+ * compaction.
  *
  * <p>Maintenance must neither delay users' jobs nor starve on a cluster that is always busy. So it
  * does not compete for admission, and is limited instead. Each planner has one job running at most.
@@ -75,7 +76,7 @@ public final class MaintenanceRunner {
   }
 
   /** Runs the jobs that a planner finds now, and returns how long to pause before the next step. */
-  public Duration step(MaintenancePlanner planner) {
+  public Duration step(MaintenanceJobGenerator planner) {
     if (!isOnDuty()) {
       return WHEN_IDLE;
     }

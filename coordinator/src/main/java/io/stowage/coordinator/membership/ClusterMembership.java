@@ -3,7 +3,7 @@ package io.stowage.coordinator.membership;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.link.PeriodicTask;
@@ -47,7 +47,7 @@ public final class ClusterMembership implements AutoCloseable {
         new ClusterView(
             catalog,
             () ->
-                new NodeCommand.RegisterCoordinator(
+                new MembershipCatalogCommand.RegisterCoordinator(
                     name, advertised.join(), machine, UUID.randomUUID().toString()),
             onJoining);
     membershipService =

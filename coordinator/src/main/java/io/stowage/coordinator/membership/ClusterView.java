@@ -5,7 +5,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -24,12 +24,12 @@ import org.jspecify.annotations.Nullable;
 /** A coordinator's own identity, and its copy of the topology. Reading them never blocks. */
 public final class ClusterView implements WorkerDirectory {
   private final Catalog catalog;
-  private final Supplier<NodeCommand.RegisterCoordinator> registrations;
+  private final Supplier<MembershipCatalogCommand.RegisterCoordinator> registrations;
   private final Consumer<CatalogOrigin> onJoining;
   private final AtomicLong requests = new AtomicLong();
   private final Lock reading = new ReentrantLock();
   private long served;
-  private NodeCommand.@Nullable RegisterCoordinator unanswered;
+  private MembershipCatalogCommand.@Nullable RegisterCoordinator unanswered;
   private volatile @Nullable KnownState known;
 
   private record KnownState(CatalogOrigin origin, CoordinatorId self, ClusterTopology topology) {}
@@ -40,7 +40,7 @@ public final class ClusterView implements WorkerDirectory {
    */
   public ClusterView(
       Catalog catalog,
-      Supplier<NodeCommand.RegisterCoordinator> registrations,
+      Supplier<MembershipCatalogCommand.RegisterCoordinator> registrations,
       Consumer<CatalogOrigin> onJoining) {
     this.catalog = catalog;
     this.onJoining = onJoining;

@@ -4,7 +4,7 @@ import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.protocol.link.CoordinatorApi;
 import io.stowage.protocol.link.CoordinatorApi.SilentNodeReport;
 import java.time.Duration;
@@ -27,7 +27,7 @@ final class FailureDetector {
    * A node is dead if neither this coordinator nor any other that replied has heard from it in
    * time.
    */
-  static List<NodeCommand<?>> deadNodeCommands(
+  static List<MembershipCatalogCommand<?>> deadNodeCommands(
       ClusterTopology topology,
       CoordinatorId self,
       HeartbeatTracker tracker,
@@ -39,15 +39,16 @@ final class FailureDetector {
                 ? tracker.silentLongerThan(TIMEOUT_WHEN_ISOLATED)
                 : silent);
     peerReports.forEach(report -> dead.retainAll(report.silent()));
-    List<NodeCommand<?>> commands = new ArrayList<>();
+    List<MembershipCatalogCommand<?>> commands = new ArrayList<>();
     for (RegisteredWorker worker : topology.workers().values()) {
       if (dead.contains(worker.incarnation())) {
-        commands.add(new NodeCommand.DeclareWorkerDead(worker.id(), worker.incarnation()));
+        commands.add(
+            new MembershipCatalogCommand.DeclareWorkerDead(worker.id(), worker.incarnation()));
       }
     }
     for (RegisteredCoordinator other : topology.coordinators()) {
       if (dead.contains(other.id().incarnation())) {
-        commands.add(new NodeCommand.DeclareCoordinatorDead(other.id()));
+        commands.add(new MembershipCatalogCommand.DeclareCoordinatorDead(other.id()));
       }
     }
     return commands;

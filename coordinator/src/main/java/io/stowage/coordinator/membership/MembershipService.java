@@ -7,8 +7,8 @@ import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.node.WorkerState;
 import io.stowage.catalog.reply.GarbageFileList;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -72,7 +72,7 @@ public final class MembershipService implements CoordinatorApi {
     List<SilentNodeReport> peerReports = askOtherCoordinators(threads);
     peerReports.forEach(report -> tracker.heard(report.coordinator(), clock.get()));
     if (tracker.isUpToDate(clock.get())) {
-      for (NodeCommand<?> command :
+      for (MembershipCatalogCommand<?> command :
           FailureDetector.deadNodeCommands(view.topology(), view.self(), tracker, peerReports)) {
         System.getLogger(MembershipService.class.getName())
             .log(System.Logger.Level.WARNING, "no heartbeat in time: " + command);
@@ -108,7 +108,7 @@ public final class MembershipService implements CoordinatorApi {
             said.release());
     return new WorkerIncarnation(
         said.worker(),
-        catalog.call(new NodeCommand.RegisterWorker(spec, said.token())).incarnation(),
+        catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, said.token())).incarnation(),
         view.origin());
   }
 
@@ -118,7 +118,9 @@ public final class MembershipService implements CoordinatorApi {
       return status(false);
     }
     RegisteredWorker worker =
-        catalog.call(new NodeCommand.ReportInventory(member.worker(), member.incarnation(), files));
+        catalog.call(
+            new MembershipCatalogCommand.ReportInventory(
+                member.worker(), member.incarnation(), files));
     view.refresh();
     return status(worker.serves() && worker.incarnation() == member.incarnation());
   }
@@ -141,7 +143,7 @@ public final class MembershipService implements CoordinatorApi {
     if (!garbage.unlisted().isEmpty()) {
       ReplicaReport found =
           new ReplicaReport(member.worker(), member.incarnation(), asOf, garbage.unlisted());
-      catalog.call(new ReplicaCommand.AddReplicas(List.of(found)));
+      catalog.call(new ReplicaCatalogCommand.AddReplicas(List.of(found)));
     }
     return new DeletionVerdict(
         garbage.asOf(), garbage.dead(), garbage.revoked(), garbage.suspects());
@@ -151,7 +153,7 @@ public final class MembershipService implements CoordinatorApi {
   public void confirmDiscarded(WorkerIncarnation member, long asOf, List<FileId> files) {
     requireOwn(member.origin());
     catalog.call(
-        new ReplicaCommand.ConfirmDiscarded(
+        new ReplicaCatalogCommand.ConfirmDiscarded(
             new ReplicaReport(member.worker(), member.incarnation(), asOf, files)));
   }
 
@@ -179,7 +181,7 @@ public final class MembershipService implements CoordinatorApi {
    */
   private void requireOwn(CatalogOrigin origin) {
     if (!origin.equals(view.origin())) {
-      catalog.call(new NodeCommand.VerifyOrigin(origin));
+      catalog.call(new MembershipCatalogCommand.VerifyOrigin(origin));
     }
   }
 

@@ -4,7 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.CatalogMember;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import java.util.List;
@@ -33,10 +33,10 @@ public record WorkerConfirmedCatalog(Catalog catalog, ClusterView view) implemen
   }
 
   private static boolean concernsTables(CatalogRequest<?> request) {
-    return request instanceof JobCommand.Submit
+    return request instanceof JobCatalogCommand.Submit
         || request instanceof CatalogQuery.ListTables
         || request instanceof CatalogQuery.ListPartitions
-        || request instanceof JobCommand.RunAccessCommand
+        || request instanceof JobCatalogCommand.RunAccessCommand
         || (request instanceof CatalogQuery.ReadTables read && !read.needs().isEmpty());
   }
 }

@@ -4,10 +4,10 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
-import io.stowage.coordinator.maintenance.CompactionPlanner;
-import io.stowage.coordinator.maintenance.MaintenancePlanner;
+import io.stowage.coordinator.maintenance.CompactionJobGenerator;
+import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.coordinator.membership.WorkerConfirmedCatalog;
 import io.stowage.coordinator.repair.RepairSettings;
@@ -21,7 +21,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.protocol.dispatch.NativeEngine;
 import io.stowage.protocol.engine.ExecutionEngine;
 import io.stowage.protocol.link.PeriodicTask;
-import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.rpc.NodeAddress;
 import io.stowage.protocol.rpc.RpcTransport;
 import java.time.Duration;
@@ -58,7 +58,8 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   private CoordinatorNode(CoordinatorConfig config) {
-    CatalogOriginFile joined = CatalogOriginFile.in(config.data(), config.secrets().clusterId());
+    JoinedCatalogIdentityFile joined =
+        JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
     transport = new RpcTransport(config.secrets());
     catalog =
         new RemoteCatalog(transport, config.seeds(), RemoteCatalog.DEFAULT_TIMEOUT, joined::origin);
@@ -181,13 +182,13 @@ public final class CoordinatorNode implements AutoCloseable {
   }
 
   /** The kinds of background work, by the names that the log uses for them. */
-  private Map<String, MaintenancePlanner> maintenancePlanners(
+  private Map<String, MaintenanceJobGenerator> maintenancePlanners(
       CoordinatorConfig config, JobService jobs) {
     return Map.of(
         "compaction",
-        new CompactionPlanner(catalog, () -> Duration.ofNanos(System.nanoTime())),
+        new CompactionJobGenerator(catalog, () -> Duration.ofNanos(System.nanoTime())),
         "choosing second layouts",
-        new AutomaticLayoutPlanner(
+        new SecondLayoutJobGenerator(
             catalog, membership.view(), jobs.workload(), config.layoutBudgetPercent()));
   }
 

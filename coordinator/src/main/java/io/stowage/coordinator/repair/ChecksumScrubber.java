@@ -3,7 +3,7 @@ package io.stowage.coordinator.repair;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
@@ -73,7 +73,7 @@ public final class ChecksumScrubber {
         .orTimeout(STEP_TIMEOUT_MINUTES, TimeUnit.MINUTES)
         .exceptionally(_ -> null)
         .join();
-    damaged.report(catalog, ReplicaCommand.DropDamagedReplicas::new);
+    damaged.report(catalog, ReplicaCatalogCommand.DropDamagedReplicas::new);
     return Collections.max(
         List.of(SHORTEST_STEP, RepairSettings.timeFor(heaviest, settings.scrubBytesPerSecond())));
   }

@@ -2,7 +2,7 @@ package io.stowage.coordinator.repair;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.placement.ClusterTopology;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
@@ -38,7 +38,7 @@ final class ReplicaChangeReport {
    * Sends what has been collected so far, if anything. It holds no lock during the call, so {@link
    * #add} never waits for the catalog.
    */
-  void report(Catalog catalog, Function<List<ReplicaReport>, ReplicaCommand> command) {
+  void report(Catalog catalog, Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
     List<ReplicaReport> copies = soFar();
     if (!copies.isEmpty()) {
       catalog.call(command.apply(copies));

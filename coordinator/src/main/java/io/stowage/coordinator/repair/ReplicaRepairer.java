@@ -6,8 +6,8 @@ import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.reply.LiveAttempts;
 import io.stowage.catalog.reply.ReplicaRepairList;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.WorkerLoadMonitor;
 import io.stowage.model.table.DataFile;
@@ -76,7 +76,7 @@ public final class ReplicaRepairer {
    */
   public Duration round(ClusterTopology topology, Instant now) {
     if (hasOverdueMember(topology, now)) {
-      catalog.call(new NodeCommand.Rebalance(settings.patience().toMillis()));
+      catalog.call(new MembershipCatalogCommand.Rebalance(settings.patience().toMillis()));
     }
     transfers.forEach(transfer -> transfer.cancelIfStuck(load, clock.get()));
     reportEndedTransfers();
@@ -181,7 +181,7 @@ public final class ReplicaRepairer {
                         route, files, priority, workers, topology, asOf, clock.get())));
     ReplicaChangeReport surplus = new ReplicaChangeReport(topology, asOf);
     plan.surplus().forEach(surplus::add);
-    surplus.report(catalog, ReplicaCommand.DropSurplusReplicas::new);
+    surplus.report(catalog, ReplicaCatalogCommand.DropSurplusReplicas::new);
   }
 
   private static void awaitBriefly(List<RepairTransfer> started) {
@@ -193,14 +193,16 @@ public final class ReplicaRepairer {
   private void reportEndedTransfers() {
     List<RepairTransfer> ended = transfers.stream().filter(each -> each.ended().isDone()).toList();
     transfers.removeAll(ended);
-    report(ended.stream().flatMap(RepairTransfer::made).toList(), ReplicaCommand.AddReplicas::new);
+    report(
+        ended.stream().flatMap(RepairTransfer::made).toList(),
+        ReplicaCatalogCommand.AddReplicas::new);
     report(
         ended.stream().flatMap(RepairTransfer::damaged).toList(),
-        ReplicaCommand.DropDamagedReplicas::new);
+        ReplicaCatalogCommand.DropDamagedReplicas::new);
   }
 
   private void report(
-      List<ReplicaReport> copies, Function<List<ReplicaReport>, ReplicaCommand> command) {
+      List<ReplicaReport> copies, Function<List<ReplicaReport>, ReplicaCatalogCommand> command) {
     if (!copies.isEmpty()) {
       catalog.call(command.apply(copies));
     }

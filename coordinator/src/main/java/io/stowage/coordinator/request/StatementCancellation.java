@@ -2,7 +2,7 @@ package io.stowage.coordinator.request;
 
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -94,10 +94,11 @@ public final class StatementCancellation {
 
   /**
    * Runs work that computes, such as planning. It ends with QUERY_CANCELED at its next {@link
-   * WorkLimits#checkCancelled}.
+   * RowSizeAndCancellationGuard#checkCancelled}.
    */
   public <T> T polled(Supplier<T> work) {
-    return new WorkLimits(WorkLimits.MAX_ROW_BYTES, this::check).apply(work);
+    return new RowSizeAndCancellationGuard(RowSizeAndCancellationGuard.MAX_ROW_BYTES, this::check)
+        .apply(work);
   }
 
   public void sleep(Duration time) {

@@ -4,7 +4,7 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.placement.ClusterTopology;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
-import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.copyin.CopyInputLoader;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
@@ -98,12 +98,12 @@ public final class AttemptContext implements AutoCloseable {
   }
 
   /** Runs a plan over the pinned tables. */
-  ExecutedPlan run(RunnablePlan plan) throws InterruptedException {
+  ExecutedPlan run(PlanWithReplanSettings plan) throws InterruptedException {
     return run(plan, inputs, attempt, execution, 0);
   }
 
   /** Runs a plan over one table that the attempt has made itself. */
-  ExecutedPlan run(RunnablePlan plan, TableManifest input, int firstTask)
+  ExecutedPlan run(PlanWithReplanSettings plan, TableManifest input, int firstTask)
       throws InterruptedException {
     return run(plan, Map.of(input.table().name(), input), attempt, execution, firstTask);
   }
@@ -112,12 +112,13 @@ public final class AttemptContext implements AutoCloseable {
    * Runs a small query that prepares the attempt's real work, such as finding a median, and returns
    * its rows.
    */
-  List<List<Value>> runSideQuery(RunnablePlan plan, TableManifest input)
+  List<List<Value>> runSideQuery(PlanWithReplanSettings plan, TableManifest input)
       throws InterruptedException {
     long aside = unlistedAttempt();
     try (AttemptExecution own = engine.open(aside)) {
       var result =
-          (PlanOutput.Rows) run(plan, Map.of(input.table().name(), input), aside, own, 0).output();
+          (ExecutedPlanOutput.Rows)
+              run(plan, Map.of(input.table().name(), input), aside, own, 0).output();
       List<DataType> types = result.fields().stream().map(Field::type).toList();
       return result.taskOutputs().stream()
           .flatMap(output -> own.read(output, types, ResultRowFormat.VALUES))
@@ -150,7 +151,7 @@ public final class AttemptContext implements AutoCloseable {
   }
 
   private ExecutedPlan run(
-      RunnablePlan plan,
+      PlanWithReplanSettings plan,
       Map<String, TableManifest> manifests,
       long number,
       AttemptExecution on,

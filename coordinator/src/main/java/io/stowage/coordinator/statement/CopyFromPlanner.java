@@ -20,7 +20,7 @@ import java.util.List;
 record CopyFromPlanner(
     PlanningSnapshot snapshot,
     OptimizerSettings settings,
-    TargetTableChanges targets,
+    TableChangeBuilder targets,
     SqlStatement statement) {
   private static final LazilyParsedQuery LOADED =
       ((SqlStatement.Select) StatementParser.parseOne("SELECT * FROM " + CopyInputLoader.TABLE))
@@ -41,7 +41,8 @@ record CopyFromPlanner(
               attemptContext
                   .metrics()
                   .planning(() -> targets.placed(write, with.binder().bind(write)));
-          RunnablePlan plan = attemptContext.metrics().planning(() -> with.plan(query, settings));
+          PlanWithReplanSettings plan =
+              attemptContext.metrics().planning(() -> with.plan(query, settings));
           return new AttemptResult(
               targets.change(
                   write, query, attemptContext.run(plan, loaded, loader.tasks()), attemptContext),

@@ -10,7 +10,7 @@ import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogQuery.ReadTables;
 import io.stowage.coordinator.adaptive.AdaptiveThresholds;
-import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
@@ -59,7 +59,7 @@ public record PlanningSnapshot(
             : catalog.call(new ReadTables(user, needs));
     TableLookup stored = TableLookup.of(read.tables());
     return new PlanningSnapshot(
-        name -> stored.find(name).or(() -> SystemTables.find(name)),
+        name -> stored.find(name).or(() -> SystemTableScanInliner.find(name)),
         topologies.apply(read.topologyVersion()),
         now,
         user);
@@ -90,10 +90,10 @@ public record PlanningSnapshot(
         user);
   }
 
-  RunnablePlan plan(LogicalQuery query, OptimizerSettings settings) {
+  PlanWithReplanSettings plan(LogicalQuery query, OptimizerSettings settings) {
     ClusterShape cluster = cluster();
     PlanSizeLimit.check(query, cluster);
-    return new RunnablePlan(
+    return new PlanWithReplanSettings(
         new Optimizer(tables, cluster, settings).plan(query),
         settings,
         AdaptiveThresholds.of(cluster.workerMemory()));

@@ -1,7 +1,7 @@
 package io.stowage.coordinator.statement;
 
 import io.stowage.catalog.access.RequiredPrivilege;
-import io.stowage.coordinator.systemtables.SystemTables;
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ final class RequiredPrivileges {
                 .map(table -> new RequiredPrivilege(table, toWrite(statement)))
                 .stream(),
             statement.reads().stream()
-                .filter(table -> SystemTables.find(table).isEmpty())
+                .filter(table -> SystemTableScanInliner.find(table).isEmpty())
                 .map(table -> new RequiredPrivilege(table, RequiredPrivilege.Right.SELECT)))
         .toList();
   }
@@ -31,7 +31,7 @@ final class RequiredPrivileges {
       return RequiredPrivilege.Right.INSERT;
     }
     boolean onlyCreates =
-        TargetTableChanges.ifExists(statement)
+        TableChangeBuilder.ifExists(statement)
             .filter(choice -> choice != SqlStatement.IfExists.REPLACE)
             .isPresent();
     return onlyCreates ? RequiredPrivilege.Right.NONE : RequiredPrivilege.Right.OWNERSHIP;

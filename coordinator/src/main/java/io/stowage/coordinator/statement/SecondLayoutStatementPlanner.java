@@ -4,7 +4,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobPurpose;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.catalog.job.TableChange;
-import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -47,7 +47,7 @@ record SecondLayoutStatementPlanner(
     Catalog catalog,
     PlanningSnapshot snapshot,
     OptimizerSettings settings,
-    TargetTableChanges targets) {
+    TableChangeBuilder targets) {
 
   PlannedStatement plan(SqlStatement.ChangeSecondLayout statement) {
     snapshot.requireClusterVersion(SoftwareRelease.SECOND_LAYOUTS_VERSION, "a second layout");
@@ -191,9 +191,9 @@ record SecondLayoutStatementPlanner(
                     layout.layout().order(),
                     List.of()),
                 LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter))));
-    RunnablePlan plan = planOver(table, query, context);
+    PlanWithReplanSettings plan = planOver(table, query, context);
     TableChange.TableContents written =
-        ((PlanOutput.Files) context.run(plan, source, 0).output()).contents();
+        ((ExecutedPlanOutput.Files) context.run(plan, source, 0).output()).contents();
     // The files may be sorted further than the layout is. Without files, no range bounds are
     // chosen.
     return written.files().isEmpty()
@@ -213,7 +213,7 @@ record SecondLayoutStatementPlanner(
     if (sampler.isEmpty() || source.files().isEmpty()) {
       return List.of();
     }
-    RunnablePlan plan = planOver(source.table(), sampler.get().query(), context);
+    PlanWithReplanSettings plan = planOver(source.table(), sampler.get().query(), context);
     return sampler.get().keysToOmit(context.runSideQuery(plan, source));
   }
 
@@ -225,7 +225,7 @@ record SecondLayoutStatementPlanner(
         : Optional.empty();
   }
 
-  private RunnablePlan planOver(Table table, LogicalQuery query, AttemptContext context) {
+  private PlanWithReplanSettings planOver(Table table, LogicalQuery query, AttemptContext context) {
     OptimizerSettings plain = settings.distrustingContents().withSecondLayouts(false);
     return context.metrics().planning(() -> snapshot.with(table).plan(query, plain));
   }

@@ -3,17 +3,17 @@ package io.stowage.coordinator.statement;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.job.JobReadWriteSet;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
-import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.admission.JobMemoryEstimator;
 import io.stowage.coordinator.copyin.CopyInputSpool;
 import io.stowage.coordinator.reply.ResultFormat;
 import io.stowage.coordinator.request.StatementRequest;
 import io.stowage.coordinator.systemtables.ConstantQueryEvaluator;
-import io.stowage.coordinator.systemtables.LargeReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableReadLimiter;
+import io.stowage.coordinator.systemtables.SystemTableScanInliner;
 import io.stowage.coordinator.systemtables.SystemTableSources;
-import io.stowage.coordinator.systemtables.SystemTables;
 import io.stowage.coordinator.workload.LayoutUsageRecorder;
-import io.stowage.coordinator.workload.WorkloadHistory;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
@@ -30,24 +30,24 @@ import java.util.function.BiFunction;
 /** Plans any statement that is a job, or that reads system tables, for one attempt. */
 public final class StatementPlanner {
   private final Catalog catalog;
-  private final WorkloadHistory workload;
+  private final WorkloadProfileUpdater workload;
   private final PlanningSnapshot snapshot;
   private final OptimizerSettings settings;
-  private final TargetTableChanges targets;
-  private final LargeReadLimiter.Reader reader;
+  private final TableChangeBuilder targets;
+  private final SystemTableReadLimiter.Reader reader;
 
   public StatementPlanner(
       Catalog catalog,
-      WorkloadHistory workload,
+      WorkloadProfileUpdater workload,
       PlanningSnapshot snapshot,
       OptimizerSettings settings,
-      LargeReadLimiter.Reader reader) {
+      SystemTableReadLimiter.Reader reader) {
     this.reader = reader;
     this.catalog = catalog;
     this.workload = workload;
     this.snapshot = snapshot;
     this.settings = settings;
-    this.targets = new TargetTableChanges(catalog, snapshot);
+    this.targets = new TableChangeBuilder(catalog, snapshot);
   }
 
   /** Plans a request. A COPY FROM also brings its input. */
@@ -65,11 +65,11 @@ public final class StatementPlanner {
       case SqlStatement.DropTable drop ->
           PlannedStatement.withKnownResult(drop.writes(), AttemptResult.of(targets.drop(drop)));
       case SqlStatement.SplitPartition split ->
-          new PartitionSplitter(
+          new SplitPartitionPlanner(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())
               .planStatement();
       case SqlStatement.CompactTable compact ->
-          new TableCompactor(catalog, snapshot, compact).planStatement();
+          new CompactStatementPlanner(catalog, snapshot, compact).planStatement();
       case SqlStatement.ChangeSecondLayout change ->
           new SecondLayoutStatementPlanner(catalog, snapshot, settings, targets).plan(change);
       case SqlStatement.CopyIn _, SqlStatement.CreateTableFrom _ ->
@@ -91,7 +91,7 @@ public final class StatementPlanner {
     LogicalQuery query =
         targets.placed(
             statement,
-            SystemTables.inline(
+            SystemTableScanInliner.inline(
                 snapshot.binder().bind(statement, request.parameters()),
                 new SystemTableSources(catalog, workload, snapshot.cluster()),
                 snapshot.user(),
@@ -126,7 +126,7 @@ public final class StatementPlanner {
                     statement,
                     query,
                     (_, executed) ->
-                        executed.output() instanceof PlanOutput.Rows rows
+                        executed.output() instanceof ExecutedPlanOutput.Rows rows
                             ? new StatementRows.OnWorkers(rows.fields(), rows.taskOutputs())
                             : StatementRows.NONE));
   }
@@ -156,7 +156,7 @@ public final class StatementPlanner {
       BiFunction<CheckedPlan, ExecutedPlan, StatementRows> answer) {
     targets.check(statement);
     statement.writes().ifPresentOrElse(snapshot::requireTwoMachines, snapshot::requireWorker);
-    RunnablePlan plan = snapshot.plan(query, settings);
+    PlanWithReplanSettings plan = snapshot.plan(query, settings);
     return new PlannedStatement(
         new JobReadWriteSet(plan.checked().assumptions(), statement.writes()),
         new JobMemoryEstimator(snapshot.cluster().workers()).of(plan.checked().plan()),

@@ -5,7 +5,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
@@ -72,7 +72,7 @@ public final class ConstantQueryEvaluator {
     }
     List<List<Value>> results = new ArrayList<>();
     for (List<Value> row : rows) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       List<Value> result = new ArrayList<>();
       for (Expr expr : exprs) {
         if (!(ExpressionSimplifier.value(at(expr, columns, row)) instanceof Literal literal)) {

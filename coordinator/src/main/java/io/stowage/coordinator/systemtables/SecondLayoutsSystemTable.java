@@ -8,8 +8,8 @@ import io.stowage.catalog.access.SystemTableVisibility;
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.reply.SecondLayoutSummary;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.coordinator.workload.LayoutAccount;
-import io.stowage.coordinator.workload.WorkloadProfile;
+import io.stowage.coordinator.workload.SecondLayoutCostBenefit;
+import io.stowage.coordinator.workload.WorkloadLayoutProfile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.protocol.version.SoftwareRelease;
@@ -21,7 +21,8 @@ import java.util.stream.Stream;
 
 /** {@code system.layouts}. A user sees the second layouts of the tables that the user sees. */
 final class SecondLayoutsSystemTable {
-  record LayoutRow(SecondLayoutSummary summary, LayoutAccount account, boolean showsBounds) {
+  record LayoutRow(
+      SecondLayoutSummary summary, SecondLayoutCostBenefit account, boolean showsBounds) {
     SecondLayout layout() {
       return summary.layout();
     }
@@ -65,7 +66,7 @@ final class SecondLayoutsSystemTable {
       return Stream.empty();
     }
     SystemTableVisibility visibility = pushdown.visibility();
-    WorkloadProfile workload = sources.workload().catchUp();
+    WorkloadLayoutProfile workload = sources.workload().catchUp();
     return catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty())).stream()
         .filter(summary -> visibility.includes(summary.table()))
         .map(

@@ -4,7 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Filter;
 import io.stowage.model.plan.Limit;
 import io.stowage.model.plan.LogicalPlan;
@@ -29,7 +29,7 @@ final class SystemTableRowCollector {
   private final Scan scan;
   private final Limit limit;
   private final boolean inOrder;
-  private final LargeReadLimiter.Reader reader;
+  private final SystemTableReadLimiter.Reader reader;
   private List<List<Value>> rows = new ArrayList<>();
   private long bytes;
 
@@ -38,7 +38,7 @@ final class SystemTableRowCollector {
 
   /** {@code inOrder} says that rows come in the order of the limit. */
   SystemTableRowCollector(
-      SystemTablePushdown pushdown, boolean inOrder, LargeReadLimiter.Reader reader) {
+      SystemTablePushdown pushdown, boolean inOrder, SystemTableReadLimiter.Reader reader) {
     this.reader = reader;
     this.scan = pushdown.scan();
     this.limit = pushdown.limit();
@@ -52,7 +52,7 @@ final class SystemTableRowCollector {
   }
 
   private boolean mayPass(List<Value> row) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     Expr verdict =
         ExpressionSimplifier.condition(
             ConstantQueryEvaluator.at(scan.filter(), scan.columns(), row));

@@ -26,7 +26,7 @@ final class LargeScanSplitter {
       StageLeaf leaf, List<TaskAssignment> assignments, DataLocations locations) {
     long rows = leaf.items().stream().mapToLong(StageLeaf.StoredItem::rows).sum();
     long rowsPerTask = Math.max(FEWEST_ROWS, rows / locations.topology().placement().slices());
-    return OperatorInputs.isReplicated(leaf.node())
+    return NaiveExchangePointFinder.isReplicated(leaf.node())
         ? assignments
         : assignments.stream()
             .flatMap(assignment -> split(leaf, assignment, rowsPerTask, locations))

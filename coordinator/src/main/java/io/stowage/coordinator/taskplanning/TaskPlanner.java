@@ -6,7 +6,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.model.property.Distribution;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.WorkerId;
 import java.util.ArrayList;
@@ -97,21 +97,21 @@ public final class TaskPlanner {
 
   /** The tasks for a node above which no operator cares which rows share a task. */
   private List<TaskAssignment> independent(PhysicalPlan node) {
-    if (OperatorInputs.joinsReplicatedInput(node)) {
+    if (NaiveExchangePointFinder.joinsReplicatedInput(node)) {
       Map<Integer, AssignedInput> copies =
           replicatedInputs(
               node.inputs().stream()
-                  .filter(OperatorInputs::isReplicated)
+                  .filter(NaiveExchangePointFinder::isReplicated)
                   .findFirst()
                   .orElseThrow());
       PhysicalPlan probe =
           node.inputs().stream()
-              .filter(input -> !OperatorInputs.isReplicated(input))
+              .filter(input -> !NaiveExchangePointFinder.isReplicated(input))
               .findFirst()
               .orElseThrow();
       return independent(probe).stream().map(assignment -> assignment.with(copies)).toList();
     }
-    if (ByteMetering.hasNaiveTwin(node.operator())
+    if (NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator())
         && !(node.distribution() instanceof Distribution.Scattered)) {
       return colocated(node);
     }
@@ -151,7 +151,7 @@ public final class TaskPlanner {
       return List.of(
           newAssignment(Optional.empty(), 0, assignedInputs, taskPlacement.ofSingle(stage)));
     }
-    Scheme cuts = TaskBoundaries.of(partitioned.scheme(), spread);
+    Scheme cuts = TaskBoundaryChooser.of(partitioned.scheme(), spread);
     List<List<List<StageLeaf.StoredItem>>> items =
         spread.stream().map(leaf -> leaf.byPartition(cuts)).toList();
     boolean receives = spread.stream().anyMatch(StageLeaf::receives);
@@ -200,7 +200,7 @@ public final class TaskPlanner {
     }
     List<TaskAssignment> assignments = new ArrayList<>();
     if (distribution instanceof Distribution.Partitioned partitioned) {
-      Scheme cuts = TaskBoundaries.of(partitioned.scheme(), List.of(leaf));
+      Scheme cuts = TaskBoundaryChooser.of(partitioned.scheme(), List.of(leaf));
       List<List<StageLeaf.StoredItem>> items = leaf.byPartition(cuts);
       for (int partition = 0; partition < cuts.partitions(); partition++) {
         for (AssignedInput assignedInput : byHolder(leaf, items.get(partition))) {
@@ -262,11 +262,11 @@ public final class TaskPlanner {
             .flatMap(input -> inputToFetch(input, assignment).stream())
             .findFirst();
     if (lower.isPresent()
-        || !ByteMetering.hasNaiveTwin(node.operator())
-        || OperatorInputs.joinsReplicatedInput(node)) {
+        || !NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator())
+        || NaiveExchangePointFinder.joinsReplicatedInput(node)) {
       return lower;
     }
-    return OperatorInputs.of(node)
+    return NaiveExchangePointFinder.of(node)
         .filter(
             input ->
                 AssignedInput.eligibleWorkers(inputsOf(input, assignment), locations).isPresent())
@@ -280,7 +280,7 @@ public final class TaskPlanner {
 
   private TaskPlanningResult unreplicated(TaskAssignment assignment) {
     return leafNodes(stage)
-        .filter(OperatorInputs::isReplicated)
+        .filter(NaiveExchangePointFinder::isReplicated)
         .map(node -> assignment.inputs().get(leaf(node).number()))
         .flatMap(
             assignedInput ->
@@ -331,14 +331,14 @@ public final class TaskPlanner {
 
   private Map<Integer, AssignedInput> replicatedInputs(PhysicalPlan node) {
     return leafNodes(node)
-        .filter(OperatorInputs::isReplicated)
+        .filter(NaiveExchangePointFinder::isReplicated)
         .map(this::leaf)
         .collect(Collectors.toMap(StageLeaf::number, StageLeaf::whole));
   }
 
   private List<StageLeaf> spreadLeaves(PhysicalPlan node) {
     return leafNodes(node)
-        .filter(leaf -> !OperatorInputs.isReplicated(leaf))
+        .filter(leaf -> !NaiveExchangePointFinder.isReplicated(leaf))
         .map(this::leaf)
         .toList();
   }

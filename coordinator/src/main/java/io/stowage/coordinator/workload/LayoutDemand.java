@@ -7,4 +7,5 @@ import io.stowage.optimizer.advice.LayoutProposal;
  *
  * @param layoutVersion the version of the table that they read
  */
-public record LayoutDemand(LayoutProposal layout, long layoutVersion, Recurrence exchanges) {}
+public record LayoutDemand(
+    LayoutProposal layout, long layoutVersion, RecurrenceStatistics exchanges) {}

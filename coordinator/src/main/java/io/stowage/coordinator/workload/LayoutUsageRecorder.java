@@ -2,7 +2,7 @@ package io.stowage.coordinator.workload;
 
 import io.stowage.catalog.job.LayoutUsage;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
-import io.stowage.coordinator.taskplanning.OperatorInputs;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.HashAggregate;
@@ -11,14 +11,14 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.StreamAggregate;
 import io.stowage.model.plan.TableScan;
 import io.stowage.model.plan.UnionAll;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
 import io.stowage.model.table.TablePart;
 import io.stowage.model.type.DataSize;
-import io.stowage.optimizer.advice.LayoutCandidate;
-import io.stowage.optimizer.advice.LayoutCandidates;
 import io.stowage.optimizer.advice.LayoutProposal;
+import io.stowage.optimizer.advice.SecondLayoutCandidate;
+import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
@@ -63,7 +63,7 @@ public final class LayoutUsageRecorder {
   }
 
   private List<LayoutUsage.ScanExchange> exchanges() {
-    return LayoutCandidates.of(executed.plan(), tables).stream()
+    return SecondLayoutCandidateFinder.of(executed.plan(), tables).stream()
         .map(this::exchange)
         .filter(exchange -> exchange.bytes() > 0 && exchange.fields().size() <= MOST_FIELDS)
         .sorted(Comparator.comparingLong(LayoutUsage.ScanExchange::bytes).reversed())
@@ -71,13 +71,13 @@ public final class LayoutUsageRecorder {
         .toList();
   }
 
-  private LayoutUsage.ScanExchange exchange(LayoutCandidate candidate) {
+  private LayoutUsage.ScanExchange exchange(SecondLayoutCandidate candidate) {
     LayoutProposal layout = candidate.proposal();
     Table table = tables.get(layout.table());
     return new LayoutUsage.ScanExchange(
         table.name(),
         table.layoutVersion(),
-        WorkloadProfile.hashOfNames(table.fields()),
+        WorkloadLayoutProfile.hashOfNames(table.fields()),
         layout.fields(),
         layout.keys(),
         layout.order(),
@@ -129,8 +129,8 @@ public final class LayoutUsageRecorder {
   }
 
   private static boolean needsKeysTogether(PhysicalPlan node) {
-    return ByteMetering.hasNaiveTwin(node.operator())
-        && node.inputs().stream().noneMatch(OperatorInputs::isReplicated);
+    return NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator())
+        && node.inputs().stream().noneMatch(NaiveExchangePointFinder::isReplicated);
   }
 
   /** Without the layout, each task would have aggregated partially and sent one row for a group. */
@@ -145,7 +145,7 @@ public final class LayoutUsageRecorder {
   /** A lagging layout is read in a union with a scan of the newer files. */
   private long remainderBeside(PhysicalPlan node) {
     List<PhysicalPlan> above = readers.getOrDefault(node, List.of());
-    if (above.isEmpty() || ByteMetering.hasNaiveTwin(above.getFirst().operator())) {
+    if (above.isEmpty() || NaiveShuffleMeteringPoints.hasNaiveTwin(above.getFirst().operator())) {
       return 0;
     }
     PhysicalPlan reader = above.getFirst();

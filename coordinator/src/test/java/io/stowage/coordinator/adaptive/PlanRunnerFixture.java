@@ -120,8 +120,8 @@ final class PlanRunnerFixture implements AutoCloseable {
                   DispatchClock.REAL,
                   0));
       return switch (executed.output()) {
-        case PlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
-        case PlanOutput.Files(TableChange.TableContents contents) -> {
+        case ExecutedPlanOutput.Rows rows -> new FinishedJob(plan, executed, read(rows, execution));
+        case ExecutedPlanOutput.Files(TableChange.TableContents contents) -> {
           publish(
               ((LogicalWrite) query.root().operator()).table(),
               contents,
@@ -199,7 +199,7 @@ final class PlanRunnerFixture implements AutoCloseable {
             files));
   }
 
-  private static List<String> read(PlanOutput.Rows rows, AttemptExecution execution) {
+  private static List<String> read(ExecutedPlanOutput.Rows rows, AttemptExecution execution) {
     List<DataType> types = rows.fields().stream().map(Field::type).toList();
     return rows.taskOutputs().stream()
         .flatMap(output -> execution.read(output, types, ResultRowFormat.VALUES))

@@ -42,7 +42,8 @@ class AdmissionQueueTest {
     for (int i = 0; i < 9; i++) {
       Stream.of("a", "b").forEach(user -> places.put(queue.enter(user), user));
     }
-    queue.resize(1, new JobDemand(Map.of("here", Map.of("a", 9, "b", 9), "there", Map.of("a", 9))));
+    queue.resize(
+        1, new ClusterJobCounts(Map.of("here", Map.of("a", 9, "b", 9), "there", Map.of("a", 9))));
     StringBuilder order = new StringBuilder();
     while (order.length() < 9) {
       AdmissionQueue.Ticket running =
@@ -105,7 +106,7 @@ class AdmissionQueueTest {
     queue.enter("a").close();
     AdmissionQueue.Ticket waiting = queue.enter("a");
     assertThat(waiting.mayRun()).isFalse();
-    queue.resize(2, JobDemand.NONE);
+    queue.resize(2, ClusterJobCounts.NONE);
     assertThat(waiting.mayRun()).isTrue();
   }
 }

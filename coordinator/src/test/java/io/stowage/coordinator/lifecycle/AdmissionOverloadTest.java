@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.job.JobState;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -54,7 +54,7 @@ class AdmissionOverloadTest extends InMemoryClusterTestBase {
       AtomicInteger entries = new AtomicInteger();
       node.interceptor =
           (request, call) -> {
-            entries.addAndGet(request instanceof JobCommand ? 1 : 0);
+            entries.addAndGet(request instanceof JobCatalogCommand ? 1 : 0);
             return call.get();
           };
       List<CompletableFuture<String>> flood =

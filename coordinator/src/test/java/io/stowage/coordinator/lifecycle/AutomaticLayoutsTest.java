@@ -2,10 +2,10 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
-import io.stowage.coordinator.workload.Recurrence;
-import io.stowage.coordinator.workload.WorkloadHistory;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
+import io.stowage.coordinator.workload.RecurrenceStatistics;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -59,7 +59,7 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
     maintain();
     assertThat(client.run(LAYOUTS)).endsWith("|0|9");
 
-    int many = (int) Recurrence.SHORTEST_IDLE_JOBS + 1;
+    int many = (int) RecurrenceStatistics.SHORTEST_IDLE_JOBS + 1;
     client.run("CREATE TABLE small AS SELECT 1 AS k;" + "SELECT 1;".repeat(many));
     maintain();
     assertThat(client.run(LAYOUTS)).as("trivial jobs are no change of workload").isNotEmpty();
@@ -149,11 +149,11 @@ class AutomaticLayoutsTest extends InMemoryClusterTestBase {
   private void maintain() {
     InMemoryTestCluster.TestCoordinator first = cluster.first();
     var planner =
-        new AutomaticLayoutPlanner(
+        new SecondLayoutJobGenerator(
             first,
             first.view,
-            new WorkloadHistory(first),
-            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT);
+            new WorkloadProfileUpdater(first),
+            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
     var _ = new MaintenanceRunner(first, first.view, first.jobs, () -> Duration.ZERO).step(planner);
   }
 }

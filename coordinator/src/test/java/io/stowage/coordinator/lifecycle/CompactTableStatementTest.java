@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.placement.Copyset;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.coordinator.maintenance.CompactionPlanner;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.coordinator.maintenance.CompactionJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceJob;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
@@ -125,7 +125,7 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     insert(client, 4);
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCommand.Commit.class, () -> insert(other, 2));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> insert(other, 2));
     client.run("ALTER TABLE t COMPACT");
     assertThat(client.run("SELECT sum(retries + replans) FROM system.jobs")).isEqualTo("0");
     assertThat(cluster.manifest("t").files().stream().map(file -> file.id().attempt()).distinct())
@@ -145,7 +145,7 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     insert(client, 4);
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCommand.Commit.class, () -> other.run(winner));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(winner));
     client.run("ALTER TABLE t COMPACT MINOR");
     assertThat(client.run("SELECT retries FROM system.jobs WHERE sql_text LIKE '%MINOR'"))
         .isEqualTo("1");
@@ -157,7 +157,7 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     insert(client, 4);
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCommand.Commit.class, () -> other.run("DROP TABLE t"));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("DROP TABLE t"));
     assertThat(client.error("ALTER TABLE t COMPACT")).startsWith("42P01");
     assertThat(client.run("SELECT count(*) FROM system.tables")).isEqualTo("0");
   }
@@ -179,14 +179,14 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     second.interceptor =
         (request, call) -> {
           Object reply = call.get();
-          triedToCommit.compareAndSet(false, request instanceof JobCommand.Commit);
+          triedToCommit.compareAndSet(false, request instanceof JobCatalogCommand.Commit);
           return reply;
         };
     List<CompletableFuture<String>> compaction = new ArrayList<>();
     cluster
         .first()
         .before(
-            JobCommand.Commit.class,
+            JobCatalogCommand.Commit.class,
             () -> {
               compaction.add(second.connect("ann").start("ALTER TABLE t COMPACT"));
               InMemoryTestCluster.eventually(triedToCommit::get);
@@ -205,7 +205,9 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     insert(client, 4);
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCommand.Submit.class, () -> other.run("ALTER TABLE t COMPACT"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Submit.class, () -> other.run("ALTER TABLE t COMPACT"));
     assertThat(client.run("SELECT count(*) FROM (SELECT DISTINCT k FROM t) AS d"))
         .isEqualTo(Integer.toString(lastKey));
     assertThat(client.lastJob("replans, retries")).isEqualTo("0|0");
@@ -223,7 +225,7 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .before(
-            JobCommand.Commit.class,
+            JobCatalogCommand.Commit.class,
             () -> {
               other.run("ALTER TABLE t COMPACT");
               assertThat(dead.get()).isEmpty();
@@ -237,7 +239,9 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
     makeT(BY_HASH);
     insert(client, 4);
     WorkerId victim = new WorkerId("w1");
-    cluster.first().before(JobCommand.Commit.class, () -> cluster.killAndDeclareDead(victim));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> cluster.killAndDeclareDead(victim));
     client.run("ALTER TABLE t COMPACT");
     assertThat(client.run("SELECT min_copies FROM system.tables")).isEqualTo("3");
     assertHasAllRows();
@@ -325,8 +329,8 @@ class CompactTableStatementTest extends InMemoryClusterTestBase {
   }
 
   private List<String> plannedJobs() {
-    Iterator<Duration> times = List.of(Duration.ZERO, CompactionPlanner.DELAY).iterator();
-    CompactionPlanner planner = new CompactionPlanner(cluster.catalog(), times::next);
+    Iterator<Duration> times = List.of(Duration.ZERO, CompactionJobGenerator.DELAY).iterator();
+    CompactionJobGenerator planner = new CompactionJobGenerator(cluster.catalog(), times::next);
     assertThat(planner.plan()).isEmpty();
     return planner.plan().stream().map(MaintenanceJob::sql).toList();
   }

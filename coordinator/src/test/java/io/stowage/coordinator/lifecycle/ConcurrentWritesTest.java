@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,7 +21,7 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     SessionTestClient other = elsewhere();
     cluster
         .first()
-        .before(JobCommand.Submit.class, () -> other.run("ALTER TABLE t SPLIT PARTITION 2"));
+        .before(JobCatalogCommand.Submit.class, () -> other.run("ALTER TABLE t SPLIT PARTITION 2"));
     client.run("CREATE TABLE u AS SELECT a.k FROM t a JOIN t b ON a.k = b.k AND a.v <= b.v");
     assertThat(
             client.run(
@@ -39,7 +39,8 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
         (request, call) -> {
           if (request instanceof CatalogQuery.ReadTables) {
             other.run("CREATE OR REPLACE TABLE t AS SELECT DISTINCT k FROM t");
-          } else if (request instanceof JobCommand.Submit || request instanceof JobCommand.Begin) {
+          } else if (request instanceof JobCatalogCommand.Submit
+              || request instanceof JobCatalogCommand.Begin) {
             other.run("INSERT INTO t VALUES (1)");
           }
           return call.get();
@@ -56,7 +57,9 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     for (String alter :
         List.of("SPLIT PARTITION 0", "SET PARTITIONED BY HASH (k) PARTITIONS 7 SORTED BY (v)")) {
       makeT("PARTITIONED BY HASH (k)");
-      cluster.first().before(JobCommand.Commit.class, () -> other.run("ALTER TABLE t " + alter));
+      cluster
+          .first()
+          .before(JobCatalogCommand.Commit.class, () -> other.run("ALTER TABLE t " + alter));
       client.run("SET job_key = '%s'; %s".formatted(alter, INSERT));
       assertThat(
               client.run(
@@ -73,7 +76,7 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     SessionTestClient other = elsewhere();
     for (String alter : List.of("SPLIT PARTITION 0", "SET PARTITIONED BY HASH (k) PARTITIONS 7")) {
       makeT("PARTITIONED BY HASH (k)");
-      cluster.first().before(JobCommand.Commit.class, () -> other.run(INSERT));
+      cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(INSERT));
       client.run("ALTER TABLE t " + alter);
       assertThat(rowsInPlace("t")).isEqualTo("2000");
       client.run("DROP TABLE t");
@@ -94,7 +97,7 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     List<CompletableFuture<String>> inserts = new ArrayList<>();
     cluster.first().interceptor =
         (request, call) -> {
-          if (request instanceof JobCommand.Commit) {
+          if (request instanceof JobCatalogCommand.Commit) {
             inserts.add(inserter.connect("bob").start(INSERT));
             InMemoryTestCluster.eventually(() -> inserts.getLast().isDone() || deferred.get());
           }
@@ -137,7 +140,7 @@ class ConcurrentWritesTest extends InMemoryClusterTestBase {
     SessionTestClient other = elsewhere();
     cluster
         .first()
-        .before(JobCommand.Commit.class, () -> other.run("CREATE TABLE t AS SELECT 7 AS k"));
+        .before(JobCatalogCommand.Commit.class, () -> other.run("CREATE TABLE t AS SELECT 7 AS k"));
     assertThat(client.error(MAKE_T.formatted(""))).startsWith("42P07");
     assertThat(client.run("TABLE t")).isEqualTo("7");
   }

@@ -8,8 +8,8 @@ import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.coordinator.engine.ForwardingExecution;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.coordinator.membership.ClusterView;
 import io.stowage.coordinator.request.JobSettings;
 import io.stowage.coordinator.request.StatementCancellation;
@@ -72,7 +72,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
           new ClusterView(
               this,
               () ->
-                  new NodeCommand.RegisterCoordinator(
+                  new MembershipCatalogCommand.RegisterCoordinator(
                       name, NodeAddress.loopback(1), name, UUID.randomUUID().toString()),
               _ -> {});
       view.refresh();
@@ -124,10 +124,11 @@ public final class InMemoryTestCluster implements AutoCloseable {
     for (WorkerId id : engine.workers()) {
       RegisteredWorker joining =
           catalog.call(
-              new NodeCommand.RegisterWorker(
+              new MembershipCatalogCommand.RegisterWorker(
                   new WorkerSpec(id, NodeAddress.loopback(1), "m" + id, "", CORES, MEMORY),
                   id.name()));
-      catalog.call(new NodeCommand.ReportInventory(id, joining.incarnation(), List.of()));
+      catalog.call(
+          new MembershipCatalogCommand.ReportInventory(id, joining.incarnation(), List.of()));
     }
     addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
     first().connect(BuiltInUsers.ADMIN).run("CREATE USER ann; CREATE USER bob SUPERUSER");
@@ -180,7 +181,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
   void killAndDeclareDead(WorkerId id) {
     engine.kill(id);
     catalog.call(
-        new NodeCommand.DeclareWorkerDead(
+        new MembershipCatalogCommand.DeclareWorkerDead(
             id, catalog.topology().worker(id).orElseThrow().incarnation()));
   }
 
@@ -189,7 +190,7 @@ public final class InMemoryTestCluster implements AutoCloseable {
   }
 
   private AttemptExecution openAttempt(long attempt) {
-    return new ForwardingExecution(engine.open(attempt)) {
+    return new ForwardingAttemptExecution(engine.open(attempt)) {
       @Override
       public CompletableFuture<Boolean> ping(WorkerId worker) {
         return losingNextPing.remove(worker)

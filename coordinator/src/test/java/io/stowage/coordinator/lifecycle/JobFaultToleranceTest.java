@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.catalog.request.ReplicaReport;
 import io.stowage.coordinator.membership.MembershipService;
 import io.stowage.coordinator.reply.ResultRowStream;
@@ -44,7 +44,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     cluster.first().interceptor =
         (request, call) -> {
           Object answer = call.get();
-          if (request instanceof JobCommand && seen.add(request)) {
+          if (request instanceof JobCatalogCommand && seen.add(request)) {
             throw noAnswer();
           }
           return answer;
@@ -59,7 +59,8 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     for (String key : List.of("", "k")) {
       cluster.first().interceptor =
           (request, call) -> {
-            if (request instanceof JobCommand.Commit || request instanceof JobCommand.Abort) {
+            if (request instanceof JobCatalogCommand.Commit
+                || request instanceof JobCatalogCommand.Abort) {
               throw noAnswer();
             }
             return call.get();
@@ -78,7 +79,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     AtomicBoolean fired = new AtomicBoolean();
     cluster.first().interceptor =
         (request, call) -> {
-          if (request instanceof JobCommand.Commit commit && !fired.getAndSet(true)) {
+          if (request instanceof JobCatalogCommand.Commit commit && !fired.getAndSet(true)) {
             commit.change().files().getFirst().holders().stream()
                 .skip(1)
                 .forEach(cluster::killAndDeclareDead);
@@ -102,12 +103,14 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .before(
-            JobCommand.Submit.class,
+            JobCatalogCommand.Submit.class,
             () -> {
               workers.forEach(cluster.engine()::kill);
               cluster
                   .first()
-                  .before(JobCommand.Begin.class, () -> workers.forEach(cluster.engine()::restart));
+                  .before(
+                      JobCatalogCommand.Begin.class,
+                      () -> workers.forEach(cluster.engine()::restart));
             });
     assertThat(client.run(INSERT)).isEqualTo("INSERT 0 1000");
     assertThat(client.lastJob("retries")).isEqualTo("1");
@@ -181,14 +184,18 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(0);
     try (var owner = new InMemoryTestCluster.PausePoint();
         var firstAdoption = new InMemoryTestCluster.PausePoint()) {
-      cluster.first().before(JobCommand.Commit.class, owner::stay);
+      cluster.first().before(JobCatalogCommand.Commit.class, owner::stay);
       var _ = client.start("SET job_key = 'k'; " + INSERT);
       owner.awaitArrival();
-      cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(cluster.first().view.self()));
-      successor.before(JobCommand.Commit.class, firstAdoption::stay);
+      cluster
+          .catalog()
+          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+      successor.before(JobCatalogCommand.Commit.class, firstAdoption::stay);
       successor.tick();
       firstAdoption.awaitArrival();
-      cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(successor.view.self()));
+      cluster
+          .catalog()
+          .call(new MembershipCatalogCommand.DeclareCoordinatorDead(successor.view.self()));
       successor.tick();
       InMemoryTestCluster.eventually(
           () -> cluster.manifest("t").table().statistics().rows() == 2000);
@@ -217,7 +224,7 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     cluster
         .catalog()
         .call(
-            new ReplicaCommand.DropDamagedReplicas(
+            new ReplicaCatalogCommand.DropDamagedReplicas(
                 List.of(new ReplicaReport(holder, incarnation, incarnation, shown))));
 
     CoordinatorApi.DeletionVerdict verdict =
@@ -235,14 +242,16 @@ class JobFaultToleranceTest extends InMemoryClusterTestBase {
     InMemoryTestCluster.TestCoordinator successor = cluster.addCoordinator(0);
     StatementReply.Rows unread = (StatementReply.Rows) cluster.connect().reply("TABLE t");
     InMemoryTestCluster.PausePoint frozen = new InMemoryTestCluster.PausePoint();
-    cluster.first().before(JobCommand.Commit.class, frozen::stay);
+    cluster.first().before(JobCatalogCommand.Commit.class, frozen::stay);
     client.run("SET job_key = 'k'");
     ParameterValue limit = new ParameterValue.Typed(Literal.bigint(10));
     var first =
         CompletableFuture.supplyAsync(
             () -> client.run(INSERT + " WHERE k <= $1", limit), Thread::startVirtualThread);
     frozen.awaitArrival();
-    cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(cluster.first().view.self()));
+    cluster
+        .catalog()
+        .call(new MembershipCatalogCommand.DeclareCoordinatorDead(cluster.first().view.self()));
     successor.tick();
     SessionTestClient other = successor.connect("ann");
     InMemoryTestCluster.eventually(

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.job.JobSubmission;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.reply.CopyInSink;
 import io.stowage.coordinator.reply.StatementReply;
@@ -69,7 +69,7 @@ class JobIdempotencyKeyTest extends InMemoryClusterTestBase {
     List<Long> sent = new CopyOnWriteArrayList<>();
     cluster.first().interceptor =
         (request, call) -> {
-          if (request instanceof JobCommand.NewJob newJob) {
+          if (request instanceof JobCatalogCommand.NewJob newJob) {
             sent.add(newJob.submission().chars());
           }
           return call.get();

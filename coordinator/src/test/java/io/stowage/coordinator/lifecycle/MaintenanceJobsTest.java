@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.job.JobState;
 import io.stowage.coordinator.admission.AdmissionCapacity;
 import io.stowage.coordinator.maintenance.MaintenanceJob;
-import io.stowage.coordinator.maintenance.MaintenancePlanner;
+import io.stowage.coordinator.maintenance.MaintenanceJobGenerator;
 import io.stowage.coordinator.maintenance.MaintenanceRunner;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -15,7 +15,7 @@ import org.junit.jupiter.api.Test;
 
 /** Background jobs of the user {@code system}, with a planner that asks for what the test says. */
 class MaintenanceJobsTest extends InMemoryClusterTestBase {
-  private static final MaintenancePlanner SPLIT_T =
+  private static final MaintenanceJobGenerator SPLIT_T =
       () -> List.of(MaintenanceJob.alterTable("t", "SPLIT PARTITION 0"));
 
   private Duration now = Duration.ZERO;

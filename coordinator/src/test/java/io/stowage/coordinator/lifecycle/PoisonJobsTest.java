@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.stowage.catalog.job.JobCrashHistory;
 import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.job.JobState;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.WorkerId;
@@ -37,7 +37,7 @@ class PoisonJobsTest {
     client = cluster.connect();
     cluster.first().interceptor =
         (request, call) -> {
-          bidsForIsolation.addAndGet(request instanceof JobCommand.Isolate ? 1 : 0);
+          bidsForIsolation.addAndGet(request instanceof JobCatalogCommand.Isolate ? 1 : 0);
           return call.get();
         };
   }
@@ -124,7 +124,7 @@ class PoisonJobsTest {
           succeed(
               second,
               (request, call) -> {
-                if (request instanceof JobCommand.Isolate bid && bid.job() == innocent) {
+                if (request instanceof JobCatalogCommand.Isolate bid && bid.job() == innocent) {
                   InMemoryTestCluster.eventually(
                       () -> count(JobState.RUNNING) == 1 || refusedBids.get() > 0);
                   refusedBids.incrementAndGet();
@@ -150,7 +150,7 @@ class PoisonJobsTest {
   /** Has a new coordinator take over from one that is declared dead. */
   private InMemoryTestCluster.TestCoordinator succeed(
       InMemoryTestCluster.TestCoordinator dead, InMemoryTestCluster.CatalogInterceptor tap) {
-    cluster.catalog().call(new NodeCommand.DeclareCoordinatorDead(dead.view.self()));
+    cluster.catalog().call(new MembershipCatalogCommand.DeclareCoordinatorDead(dead.view.self()));
     InMemoryTestCluster.TestCoordinator successor =
         cluster.addCoordinator(JobServiceOptions.DEFAULT_MAX_QUEUED);
     successor.interceptor = tap;

@@ -2,7 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -61,7 +61,9 @@ class SecondLayoutReadsTest extends InMemoryClusterTestBase {
     SessionTestClient other = elsewhere();
     cluster
         .first()
-        .before(JobCommand.Submit.class, () -> other.run("INSERT INTO parcels VALUES ('z', 0, 1)"));
+        .before(
+            JobCatalogCommand.Submit.class,
+            () -> other.run("INSERT INTO parcels VALUES ('z', 0, 1)"));
 
     client.run(QUERY);
 

@@ -2,7 +2,7 @@ package io.stowage.coordinator.lifecycle;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -48,10 +48,10 @@ class SecondLayoutStatementsTest extends InMemoryClusterTestBase {
   void rowsInsertedDuringABuildOrARefreshAreLeftBehind() {
     makeT("PARTITIONED BY HASH (k)");
     SessionTestClient other = elsewhere();
-    cluster.first().before(JobCommand.Commit.class, () -> other.run(INSERT));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(INSERT));
     client.run(ADD);
     assertThat(state()).isEqualTo("1000|100");
-    cluster.first().before(JobCommand.Commit.class, () -> other.run(INSERT + "; " + INSERT));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run(INSERT + "; " + INSERT));
     client.run(REFRESH);
     assertThat(state()).isEqualTo("1100|200");
     assertThat(client.run("SELECT sum(retries) FROM system.jobs")).isEqualTo("0");
@@ -64,12 +64,12 @@ class SecondLayoutStatementsTest extends InMemoryClusterTestBase {
     cluster
         .first()
         .before(
-            JobCommand.Commit.class,
+            JobCatalogCommand.Commit.class,
             () -> other.run("CREATE OR REPLACE TABLE t AS SELECT v, k FROM t WHERE k <= 500"));
     client.run(ADD);
     assertThat(state()).isEqualTo("500|0");
     client.run(INSERT);
-    cluster.first().before(JobCommand.Commit.class, () -> other.run("DROP TABLE t"));
+    cluster.first().before(JobCatalogCommand.Commit.class, () -> other.run("DROP TABLE t"));
     assertThat(client.error(REFRESH)).startsWith("42P01");
   }
 

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.access.BuiltInUsers;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
@@ -126,7 +126,9 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
   @Test
   void aRevokeBetweenPlanAndBeginHolds() {
     client.run("GRANT SELECT ON t TO eve");
-    cluster.first().before(JobCommand.Submit.class, () -> admin.run("REVOKE SELECT ON t FROM eve"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Submit.class, () -> admin.run("REVOKE SELECT ON t FROM eve"));
     assertThat(eve.error("SELECT sum(k) FROM t")).startsWith(DENIED);
     assertThat(eve.lastJob("state, inputs")).isEqualTo("failed|");
   }
@@ -134,7 +136,9 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
   @Test
   void aRevokeBeforeCommitHolds() {
     client.run("GRANT INSERT ON t TO eve");
-    cluster.first().before(JobCommand.Commit.class, () -> admin.run("REVOKE INSERT ON t FROM eve"));
+    cluster
+        .first()
+        .before(JobCatalogCommand.Commit.class, () -> admin.run("REVOKE INSERT ON t FROM eve"));
     assertThat(eve.error(INSERT)).startsWith(DENIED);
     assertThat(client.run(COUNT)).isEqualTo("1000");
   }
@@ -147,7 +151,7 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
       cluster
           .first()
           .before(
-              JobCommand.Commit.class,
+              JobCatalogCommand.Commit.class,
               () -> admin.run("DROP TABLE u; CREATE TABLE u AS SELECT 7 AS k"));
       assertThat(eve.error(sql)).startsWith(DENIED);
       assertThat(admin.run("TABLE u")).isEqualTo("7");
@@ -167,7 +171,7 @@ class TablePrivilegesTest extends InMemoryClusterTestBase {
     List<Class<?>> kinds = new CopyOnWriteArrayList<>();
     cluster.first().interceptor =
         (request, call) -> {
-          if (!(request instanceof ReplicaCommand
+          if (!(request instanceof ReplicaCatalogCommand
               || request instanceof CatalogQuery.ReadTopology)) {
             kinds.add(request.getClass());
           }

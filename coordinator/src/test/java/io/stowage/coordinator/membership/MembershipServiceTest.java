@@ -6,7 +6,7 @@ import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
 import io.stowage.catalog.node.CoordinatorId;
 import io.stowage.catalog.node.RegisteredCoordinator;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
@@ -43,7 +43,7 @@ class MembershipServiceTest {
     return new ClusterView(
         catalog,
         () ->
-            new NodeCommand.RegisterCoordinator(
+            new MembershipCatalogCommand.RegisterCoordinator(
                 name, NodeAddress.loopback(port), "m", UUID.randomUUID().toString()),
         _ -> {});
   }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.catalog.client.Catalog;
 import io.stowage.catalog.client.InMemoryCatalog;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
@@ -29,7 +29,9 @@ final class RefoundedCatalogTest {
   private final ClusterView view =
       new ClusterView(
           catalog,
-          () -> new NodeCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "m", "t"),
+          () ->
+              new MembershipCatalogCommand.RegisterCoordinator(
+                  "c", NodeAddress.loopback(1), "m", "t"),
           _ -> {});
   private final MembershipService membershipService =
       new MembershipService(

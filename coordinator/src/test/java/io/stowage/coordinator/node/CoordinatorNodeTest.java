@@ -7,7 +7,7 @@ import io.stowage.catalog.server.CatalogConfig;
 import io.stowage.catalog.server.CatalogServer;
 import io.stowage.coordinator.lifecycle.InMemoryTestCluster;
 import io.stowage.coordinator.lifecycle.SessionTestClient;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.protocol.rpc.ClusterSecrets;
 import io.stowage.protocol.rpc.NodeAddress;
@@ -92,7 +92,7 @@ class CoordinatorNodeTest {
             secrets,
             10,
             Duration.ofHours(1),
-            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT));
+            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT));
   }
 
   private WorkerNode worker(String name, NodeAddress coordinator, NodeAddress seed) {

@@ -3,7 +3,7 @@ package io.stowage.coordinator.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.model.access.UserIdentity;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -34,7 +34,7 @@ final class CoordinatorStartupTest {
                 ClusterSecrets.generate(),
                 1,
                 Duration.ofHours(1),
-                AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT))) {
+                SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT))) {
       assertThatThrownBy(() -> node.session(UserIdentity.ADMIN))
           .isInstanceOfSatisfying(
               StowageException.class,

@@ -14,8 +14,8 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.membership.ClusterMembership;
 import io.stowage.model.expr.Column;
 import io.stowage.model.layout.Layout;
@@ -111,7 +111,7 @@ class ReplicaMaintenanceTest {
             .findFirst()
             .orElseThrow();
     RegisteredWorker before = catalog.topology().worker(absent).orElseThrow();
-    catalog.call(new NodeCommand.DeclareWorkerDead(absent, before.incarnation()));
+    catalog.call(new MembershipCatalogCommand.DeclareWorkerDead(absent, before.incarnation()));
     await("a new incarnation", () -> catalog.topology().serves(absent));
 
     node(w(0)).close();
@@ -155,7 +155,7 @@ class ReplicaMaintenanceTest {
             .files()
             .getFirst();
     DataFile current = write("t", new TablePartitioning.Unpartitioned(1));
-    catalog.call(new NodeCommand.Drain(w(0), true));
+    catalog.call(new MembershipCatalogCommand.Drain(w(0), true));
 
     await("an empty worker", () -> !Files.exists(path(w(0), current)));
     assertThat(holders("t")).containsExactlyInAnyOrder(w(1), w(2), w(3));
@@ -183,7 +183,7 @@ class ReplicaMaintenanceTest {
     var recorded =
         (SubmitReply.Recorded)
             catalog.call(
-                new JobCommand.Submit(
+                new JobCatalogCommand.Submit(
                     submission, Optional.of(new JobReadWriteSet(List.of(), Optional.of(table)))));
     return new Running(
         recorded.job().id(), ((BeginReply.Begun) recorded.beginReply().orElseThrow()).attempt());
@@ -203,7 +203,7 @@ class ReplicaMaintenanceTest {
             report.files());
     assertThat(
             catalog.call(
-                new JobCommand.Commit(
+                new JobCatalogCommand.Commit(
                     job.job(),
                     job.attempt(),
                     new TableChange.Replace(contents),

@@ -6,7 +6,7 @@ import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.BatchSizeLimiter;
 import io.stowage.execution.operator.ColumnPositions;
 import io.stowage.model.expr.Column;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.type.DataType;
 import java.util.Arrays;
@@ -58,7 +58,7 @@ final class AggregateAccumulatorSet {
    * state of a group grows far beyond the largest row allowed.
    */
   void grow(int groups) {
-    WorkLimits limits = WorkLimits.current();
+    RowSizeAndCancellationGuard limits = RowSizeAndCancellationGuard.current();
     if (weightBound(groups) > 2L * limits.rowBytes() * Math.max(groups, 1)) {
       throw limits.exceededBy("a group's row of aggregates");
     }

@@ -35,7 +35,7 @@ public final class GroupIdHashTable {
 
   private final int keyCount;
   private final HashKeyEncoder lanes;
-  private KeyBitPacker packer = new KeyBitPacker(new KeyValueRange[0], new int[0], false);
+  private KeyBitPacker packer = new KeyBitPacker(new KeyMinMaxRange[0], new int[0], false);
   private PackedKeyIndex index = new DirectArrayKeyIndex(0);
 
   /** The bits that each lane has been found to need. */
@@ -113,11 +113,11 @@ public final class GroupIdHashTable {
 
   private void reorganize(long[][] incoming, int rows) {
     long[][] held = size == 0 ? incoming : packer.unpack(stored, 0, size);
-    KeyValueRange[] ranges = new KeyValueRange[incoming.length];
+    KeyMinMaxRange[] ranges = new KeyMinMaxRange[incoming.length];
     bits = Arrays.copyOf(bits, ranges.length);
     for (int lane = 0; lane < ranges.length; lane++) {
       ranges[lane] =
-          KeyValueRange.of(held[lane], size).union(KeyValueRange.of(incoming[lane], rows));
+          KeyMinMaxRange.of(held[lane], size).union(KeyMinMaxRange.of(incoming[lane], rows));
       int outgrown = stored[0].length > 0 && !packer.fits(lane, ranges[lane]) ? 1 : 0;
       bits[lane] = Math.clamp(bits[lane] + outgrown, ranges[lane].bits(), Long.SIZE);
     }

@@ -40,11 +40,11 @@ public final class JoinKeyIndex {
     int rows = keys.rows();
     lanes = HashKeyEncoder.of(types);
     long[][] values = lanes.encode(keys);
-    KeyValueRange[] ranges =
+    KeyMinMaxRange[] ranges =
         Arrays.stream(values)
-            .map(lane -> KeyValueRange.of(lane, rows))
-            .toArray(KeyValueRange[]::new);
-    int[] bits = Arrays.stream(ranges).mapToInt(KeyValueRange::bits).toArray();
+            .map(lane -> KeyMinMaxRange.of(lane, rows))
+            .toArray(KeyMinMaxRange[]::new);
+    int[] bits = Arrays.stream(ranges).mapToInt(KeyMinMaxRange::bits).toArray();
     packer = new KeyBitPacker(ranges, bits, false);
     long[][] words = new long[packer.words()][rows];
     packer.pack(values, rows, words);

@@ -24,7 +24,7 @@ final class KeyBitPacker {
    * @param bits for each lane, at least what its range needs
    * @param roomy whether fields share out the bits that their words have to spare
    */
-  KeyBitPacker(KeyValueRange[] ranges, int[] bits, boolean roomy) {
+  KeyBitPacker(KeyMinMaxRange[] ranges, int[] bits, boolean roomy) {
     int[] wordOf = new int[bits.length];
     int[] used = new int[bits.length + 1];
     int[] sharers = new int[bits.length + 1];
@@ -97,7 +97,7 @@ final class KeyBitPacker {
   }
 
   /** Whether all of a lane's values fit its field. */
-  boolean fits(int lane, KeyValueRange range) {
+  boolean fits(int lane, KeyMinMaxRange range) {
     BitField field = fields[lane];
     long first = range.min() - field.base;
     return field.mask == -1

@@ -4,7 +4,7 @@ import io.stowage.columns.compare.ValueComparators;
 import io.stowage.columns.vector.TextEntryBuffer;
 import io.stowage.columns.vector.TextVector;
 import io.stowage.model.layout.KeyHash;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -139,7 +139,7 @@ final class StringInternTable {
    * present one is still in use.
    */
   long growthBytes() {
-    return bytes.length - offsets[count] > WorkLimits.current().rowBytes()
+    return bytes.length - offsets[count] > RowSizeAndCancellationGuard.current().rowBytes()
         ? 0
         : bytes.length + bytes.length / 2L;
   }

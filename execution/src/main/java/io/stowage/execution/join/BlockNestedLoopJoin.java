@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * rows. One bit per probe row records whether it has matched in any block.
  */
 final class BlockNestedLoopJoin implements BatchOperator {
-  private final JoinSideRoles roles;
+  private final ProbeBuildJoinSpec roles;
   private final JoinBuildLoader build;
   private final SpillFile probe;
   private final JoinOutputProducer producer;
@@ -43,11 +43,11 @@ final class BlockNestedLoopJoin implements BatchOperator {
 
   /** The loader must already have loaded the first block. */
   BlockNestedLoopJoin(
-      TaskContext context, JoinSideRoles roles, JoinBuildLoader build, SpillFile probe) {
+      TaskContext context, ProbeBuildJoinSpec roles, JoinBuildLoader build, SpillFile probe) {
     this.roles = roles;
     this.build = build;
     this.probe = probe;
-    this.producer = new JoinOutputProducer(context, roles, UnpairedJoinRows.NONE);
+    this.producer = new JoinOutputProducer(context, roles, UnpairedRowOutputMode.NONE);
     this.finder = startBlock();
     Stream.generate(BitSet::new).limit(probe.batches()).forEach(matched::add);
   }
@@ -106,11 +106,11 @@ final class BlockNestedLoopJoin implements BatchOperator {
   }
 
   private @Nullable Batch nextOfProbe() {
-    while (roles.unpairedProbeRows() != UnpairedJoinRows.NONE
+    while (roles.unpairedProbeRows() != UnpairedRowOutputMode.NONE
         && nextUnpairedBatch < probe.batches()) {
       BitSet bits = matched.get(nextUnpairedBatch);
       Batch batch = probe.batch(nextUnpairedBatch++);
-      if (roles.unpairedProbeRows() == UnpairedJoinRows.UNMATCHED) {
+      if (roles.unpairedProbeRows() == UnpairedRowOutputMode.UNMATCHED) {
         bits.flip(0, batch.rows());
       }
       if (!bits.isEmpty()) {

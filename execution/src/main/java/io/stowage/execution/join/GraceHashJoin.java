@@ -31,14 +31,14 @@ final class GraceHashJoin implements BatchOperator {
   }
 
   private final TaskContext context;
-  private final JoinSideRoles roles;
+  private final ProbeBuildJoinSpec roles;
   private final MemoryReservation memory;
   private final Deque<SpilledPartition> waiting = new ArrayDeque<>();
   private @Nullable BatchOperator current;
 
   /** Reads and closes both inputs. */
   GraceHashJoin(
-      TaskContext context, JoinSideRoles roles, BatchOperator build, BatchOperator probe) {
+      TaskContext context, ProbeBuildJoinSpec roles, BatchOperator build, BatchOperator probe) {
     this.context = context;
     this.roles = roles;
     this.memory = context.reserve();
@@ -99,8 +99,8 @@ final class GraceHashJoin implements BatchOperator {
     boolean hasBuild = part.build().rows() > 0;
     boolean hasProbe = part.probe().rows() > 0;
     return (hasBuild && hasProbe)
-        || (hasBuild && roles.unpairedBuildRows() == UnpairedJoinRows.UNMATCHED)
-        || (hasProbe && roles.unpairedProbeRows() == UnpairedJoinRows.UNMATCHED);
+        || (hasBuild && roles.unpairedBuildRows() == UnpairedRowOutputMode.UNMATCHED)
+        || (hasProbe && roles.unpairedProbeRows() == UnpairedRowOutputMode.UNMATCHED);
   }
 
   private void closeCurrent() {

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HashJoinOperator implements BatchOperator {
   private final TaskContext context;
-  private final JoinSideRoles roles;
+  private final ProbeBuildJoinSpec roles;
   private final BatchOperator probe;
   private final boolean keepOrder;
   private final Supplier<BatchOperator> start;
@@ -46,7 +46,8 @@ public final class HashJoinOperator implements BatchOperator {
     this.context = context;
     this.probe =
         new JoinInputProjection(plan.join(), plan.build().other(), plan.build().other().of(inputs));
-    this.roles = new JoinSideRoles(plan.join(), plan.build(), probe.columns(), build.columns());
+    this.roles =
+        new ProbeBuildJoinSpec(plan.join(), plan.build(), probe.columns(), build.columns());
     this.keepOrder = keepOrder;
     this.start = () -> loader.load() ? inMemory(loader.table()) : onDisk(loader);
     Collections.addAll(resources, loader, probe);
@@ -62,7 +63,7 @@ public final class HashJoinOperator implements BatchOperator {
     this.context = context;
     this.probe = new JoinInputProjection(plan.join(), plan.build().other(), probe);
     this.roles =
-        new JoinSideRoles(plan.join(), plan.build(), this.probe.columns(), build.columns());
+        new ProbeBuildJoinSpec(plan.join(), plan.build(), this.probe.columns(), build.columns());
     this.keepOrder = keepOrder;
     this.start =
         () -> build.table().map(this::inMemory).orElseGet(() -> onDisk(build.readSpilled()));

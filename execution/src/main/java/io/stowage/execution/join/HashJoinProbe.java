@@ -20,13 +20,14 @@ final class HashJoinProbe extends SingleInputOperator {
   private boolean probing;
 
   HashJoinProbe(
-      TaskContext context, JoinSideRoles roles, JoinHashTable table, BatchOperator probe) {
+      TaskContext context, ProbeBuildJoinSpec roles, JoinHashTable table, BatchOperator probe) {
     super(probe);
     columns = roles.join().output();
     producer = new JoinOutputProducer(context, roles, roles.unpairedProbeRows());
     producer.setBuild(table.rows(), 0, table.rows().rows());
     finder = table.finder();
-    probing = table.rows().rows() > 0 || roles.unpairedProbeRows() == UnpairedJoinRows.UNMATCHED;
+    probing =
+        table.rows().rows() > 0 || roles.unpairedProbeRows() == UnpairedRowOutputMode.UNMATCHED;
   }
 
   @Override

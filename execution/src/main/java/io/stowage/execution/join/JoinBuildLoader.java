@@ -96,7 +96,7 @@ final class JoinBuildLoader implements BatchOperator {
         return batch;
       }
       int[] matchable = new int[batch.rows()];
-      int count = UnpairedJoinRows.UNMATCHED.choose(unmatchable, 0, batch.rows(), matchable);
+      int count = UnpairedRowOutputMode.UNMATCHED.choose(unmatchable, 0, batch.rows(), matchable);
       if (count > 0) {
         return batch.select(matchable, count);
       }

@@ -17,11 +17,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class JoinOutputProducer {
   private final TaskContext context;
-  private final JoinSideRoles roles;
+  private final ProbeBuildJoinSpec roles;
   private final @Nullable CompiledFilter residual;
   private final int[] output;
-  private final UnpairedJoinRows unpairedProbeRows;
-  private final UnpairedJoinRows unpairedBuildRows;
+  private final UnpairedRowOutputMode unpairedProbeRows;
+  private final UnpairedRowOutputMode unpairedBuildRows;
   private final JoinMatchCandidates candidates = new JoinMatchCandidates();
   private final JoinRowPairs pairs = new JoinRowPairs();
   private final int[] scratch = new int[Batch.TARGET_ROWS + 1];
@@ -41,7 +41,8 @@ final class JoinOutputProducer {
    * @param unpairedProbeRows which probe rows to return unpaired: normally as {@code roles} says,
    *     but none if the probe rows are still to be matched against further build rows
    */
-  JoinOutputProducer(TaskContext context, JoinSideRoles roles, UnpairedJoinRows unpairedProbeRows) {
+  JoinOutputProducer(
+      TaskContext context, ProbeBuildJoinSpec roles, UnpairedRowOutputMode unpairedProbeRows) {
     this.context = context;
     this.roles = roles;
     Expr condition = roles.join().residual();
@@ -57,7 +58,7 @@ final class JoinOutputProducer {
   /** Candidates will be among the rows from {@code from} up to {@code to}. */
   void setBuild(Batch rows, int from, int to) {
     build = rows;
-    buildMatched = new boolean[unpairedBuildRows == UnpairedJoinRows.NONE ? 0 : to];
+    buildMatched = new boolean[unpairedBuildRows == UnpairedRowOutputMode.NONE ? 0 : to];
     buildRow = from;
     buildEnd = to;
   }
@@ -107,7 +108,7 @@ final class JoinOutputProducer {
    * no more.
    */
   @Nullable Batch nextOfBuild() {
-    while (unpairedBuildRows != UnpairedJoinRows.NONE && buildRow < buildEnd) {
+    while (unpairedBuildRows != UnpairedRowOutputMode.NONE && buildRow < buildEnd) {
       int from = buildRow;
       buildRow = Math.min(buildEnd, from + Batch.TARGET_ROWS);
       int count = unpairedBuildRows.choose(buildMatched, from, buildRow, scratch);
@@ -135,10 +136,10 @@ final class JoinOutputProducer {
     if (residual != null && pairs.size > 0) {
       pairs.keep(scratch, residual.select(pairs.rows(probe, build, false), scratch));
     }
-    if (unpairedBuildRows != UnpairedJoinRows.NONE) {
+    if (unpairedBuildRows != UnpairedRowOutputMode.NONE) {
       mark(buildMatched, pairs.build, pairs.size);
     }
-    if (roles.unpairedProbeRows() != UnpairedJoinRows.NONE) {
+    if (roles.unpairedProbeRows() != UnpairedRowOutputMode.NONE) {
       mark(probeMatched, pairs.probe, pairs.size);
       if (!roles.returnsPairs() && pairs.row < probeEnd && probeMatched[pairs.row]) {
         pairs.skipRow();
@@ -149,7 +150,7 @@ final class JoinOutputProducer {
   /** Where every candidate matches and no pair is returned, pairs need not be listed. */
   private void matchByCandidates(int to) {
     int[] first = candidates.first;
-    if (unpairedBuildRows == UnpairedJoinRows.NONE) {
+    if (unpairedBuildRows == UnpairedRowOutputMode.NONE) {
       for (int row = pairs.row; row < to; row++) {
         probeMatched[row] = first[row] >= 0;
       }

@@ -23,7 +23,7 @@ final class MergeJoinKeyRuns {
     keys = JoinInputProjection.keys(rows, keyCount);
     changes = EqualKeyRuns.changes(keys);
     starts = new int[rows.rows() + 1];
-    count = UnpairedJoinRows.MATCHED.choose(changes, 0, changes.length, starts);
+    count = UnpairedRowOutputMode.MATCHED.choose(changes, 0, changes.length, starts);
     starts[count] = rows.rows();
   }
 

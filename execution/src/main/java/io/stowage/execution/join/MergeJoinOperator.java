@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class MergeJoinOperator implements BatchOperator {
   private final TaskContext context;
-  private final JoinSideRoles roles;
+  private final ProbeBuildJoinSpec roles;
   private final int sortedKeys;
   private final BatchOperator probeInput;
   private final MergeJoinBuildReader buildReader;
@@ -49,7 +49,8 @@ public final class MergeJoinOperator implements BatchOperator {
     this.context = context;
     this.sortedKeys = plan.directions().size();
     this.probeInput = build.other().of(inputs);
-    this.roles = new JoinSideRoles(join, build, probeInput.columns(), build.of(inputs).columns());
+    this.roles =
+        new ProbeBuildJoinSpec(join, build, probeInput.columns(), build.of(inputs).columns());
     this.buildReader =
         new MergeJoinBuildReader(
             context, build.of(inputs), sortedKeys, hashesKeyGroups() ? roles.keyCount() : 0);
@@ -71,7 +72,9 @@ public final class MergeJoinOperator implements BatchOperator {
       }
       hotKey = null;
       if (buildEnded) {
-        return roles.unpairedProbeRows() == UnpairedJoinRows.UNMATCHED ? nextBeyondBuild() : null;
+        return roles.unpairedProbeRows() == UnpairedRowOutputMode.UNMATCHED
+            ? nextBeyondBuild()
+            : null;
       }
       MergeJoinKeyRuns runs = pendingProbe();
       if (runs != null && keyGroups != null && match.buildRun < keyGroups.to()) {
@@ -85,7 +88,8 @@ public final class MergeJoinOperator implements BatchOperator {
         continue;
       }
       rows = producer.nextOfBuild();
-      if (rows != null || (runs == null && roles.unpairedBuildRows() == UnpairedJoinRows.NONE)) {
+      if (rows != null
+          || (runs == null && roles.unpairedBuildRows() == UnpairedRowOutputMode.NONE)) {
         return rows;
       }
       nextKeyGroups();
@@ -144,7 +148,7 @@ public final class MergeJoinOperator implements BatchOperator {
                 plan,
                 inputs.get(0),
                 inputs.get(1),
-                roles.unpairedBuildRows() == UnpairedJoinRows.NONE);
+                roles.unpairedBuildRows() == UnpairedRowOutputMode.NONE);
       }
     }
   }

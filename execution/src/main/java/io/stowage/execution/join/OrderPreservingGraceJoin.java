@@ -30,7 +30,7 @@ final class OrderPreservingGraceJoin extends SingleInputOperator {
 
   /** Reads and closes both inputs. */
   OrderPreservingGraceJoin(
-      TaskContext context, JoinSideRoles roles, BatchOperator build, BatchOperator probe) {
+      TaskContext context, ProbeBuildJoinSpec roles, BatchOperator build, BatchOperator probe) {
     super(
         SortOperator.of(
             context,
@@ -40,11 +40,11 @@ final class OrderPreservingGraceJoin extends SingleInputOperator {
     output = IntStream.range(0, columns.size()).toArray();
   }
 
-  private static JoinSideRoles numbered(JoinSideRoles roles) {
+  private static ProbeBuildJoinSpec numbered(ProbeBuildJoinSpec roles) {
     Join join = roles.join();
     Join numbered =
         new Join(join.kind(), join.keys(), join.residual(), withPosition(join.output()));
-    return new JoinSideRoles(
+    return new ProbeBuildJoinSpec(
         numbered, roles.build(), withPosition(roles.probeColumns()), roles.buildColumns());
   }
 

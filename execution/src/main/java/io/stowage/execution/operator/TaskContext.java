@@ -2,8 +2,8 @@ package io.stowage.execution.operator;
 
 import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.memory.MemoryReservation;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.limit.TempSpaceTracker;
-import io.stowage.model.limit.WorkLimits;
 import io.stowage.model.stage.TaskCounters;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -22,7 +22,7 @@ public final class TaskContext implements CloseableResource {
   private final Path spillFolder;
   private final TempSpaceTracker.UserAllowance tempAccount;
   private final CancellationToken cancellation;
-  private final IdleCores idleCores;
+  private final IdleCoreLender idleCores;
   private final List<MemoryReservation> reservations = new ArrayList<>();
   private final Set<CloseableResource> resources =
       Collections.newSetFromMap(new IdentityHashMap<>());
@@ -35,7 +35,7 @@ public final class TaskContext implements CloseableResource {
       Path spillFolder,
       TempSpaceTracker.UserAllowance tempAccount,
       CancellationToken cancellation,
-      IdleCores idleCores) {
+      IdleCoreLender idleCores) {
     this.tempAccount = tempAccount;
     this.pool = pool;
     this.spillFolder = spillFolder;
@@ -50,7 +50,7 @@ public final class TaskContext implements CloseableResource {
         spillFolder,
         TempSpaceTracker.UserAllowance.UNLIMITED,
         new CancellationToken(),
-        IdleCores.NONE);
+        IdleCoreLender.NONE);
   }
 
   /** A new, empty reservation. It is remembered until the task ends: reuse it across groups. */
@@ -64,7 +64,7 @@ public final class TaskContext implements CloseableResource {
     return pool;
   }
 
-  public IdleCores idleCores() {
+  public IdleCoreLender idleCores() {
     return idleCores;
   }
 
@@ -93,7 +93,7 @@ public final class TaskContext implements CloseableResource {
    */
   public void checkCancelled() {
     cancellation.check();
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
   }
 
   public void countScanned(long rows) {

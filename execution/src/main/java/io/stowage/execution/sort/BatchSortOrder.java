@@ -5,7 +5,7 @@ import io.stowage.columns.compare.RowOrder;
 import io.stowage.columns.compare.SortKeyPrefixes;
 import io.stowage.columns.vector.Batch;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import java.util.List;
@@ -31,7 +31,7 @@ final class BatchSortOrder {
     return new RadixRowSorter(batch.project(positions), order.directions());
   }
 
-  SortedRowIterator sort(Batch batch, IdleCores cores) {
+  SortedRowIterator sort(Batch batch, IdleCoreLender cores) {
     RadixRowSorter sorter = sorter(batch);
     sorter.sortAll(cores);
     return new SortedRowIterator(batch, sorter.rows());

@@ -5,7 +5,7 @@ import io.stowage.execution.memory.MemoryReservation;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CloseableResource;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.spill.SpillFile;
 import io.stowage.model.expr.Column;
@@ -31,7 +31,7 @@ final class ExternalSorter implements CloseableResource {
   private final MemoryReservation memory;
   private final List<SpillFile> runs = new ArrayList<>();
   private SortBuffer buffer;
-  private @Nullable GatherAhead sorted;
+  private @Nullable PrefetchingSortedRowReader sorted;
   private @Nullable BatchOperator merged;
   private long bytesPerRow = 1;
 
@@ -59,7 +59,7 @@ final class ExternalSorter implements CloseableResource {
   /** Ends the input, after which the rows can be read. */
   void finish() {
     if (runs.isEmpty()) {
-      sorted = new GatherAhead(sortBuffer(), context.idleCores());
+      sorted = new PrefetchingSortedRowReader(sortBuffer(), context.idleCores());
       return;
     }
     spill();
@@ -106,7 +106,7 @@ final class ExternalSorter implements CloseableResource {
         rows >= RadixRowSorter.FEWEST_ROWS_TO_SHARE
             && memory.tryResize(Math.max(memory.bytes(), 2 * rowBytes));
     SortedRowIterator sortedRows =
-        buffer.sort(ordering, shared ? context.idleCores() : IdleCores.NONE);
+        buffer.sort(ordering, shared ? context.idleCores() : IdleCoreLender.NONE);
     memory.resize(rowBytes + (long) Integer.BYTES * rows);
     return sortedRows;
   }

@@ -1,9 +1,9 @@
 package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.execution.operator.ForkedWork;
-import io.stowage.execution.operator.IdleCores;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.IdleCoreSubtask;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.SortDirection;
 import java.util.Arrays;
 import java.util.List;
@@ -67,7 +67,7 @@ final class RadixRowSorter {
    * Sorts all rows. If they are many and cores are idle, it groups them by ranges of their leading
    * digits, and those cores share the sorting of the ranges.
    */
-  void sortAll(IdleCores cores) {
+  void sortAll(IdleCoreLender cores) {
     if (rows.length < FEWEST_ROWS_TO_SHARE || keys.length == 0 || cores.count() == 0) {
       sort(0, rows.length);
       return;
@@ -76,7 +76,7 @@ final class RadixRowSorter {
     depth = keys[0].firstDepth();
     pack(0, rows.length, Long.SIZE - 1);
     int[] starts = SampledRangeSplitter.split(words, rows, cores);
-    ForkedWork.forEachPart(
+    IdleCoreSubtask.forEachPart(
         cores,
         starts.length - 1,
         range -> new RadixRowSorter(this).sort(starts[range], starts[range + 1]));
@@ -126,7 +126,7 @@ final class RadixRowSorter {
     int used = 0;
     while (key < keys.length && used < room) {
       if (to - from > ROWS_BETWEEN_CANCEL_CHECKS) {
-        WorkLimits.checkCancelled();
+        RowSizeAndCancellationGuard.checkCancelled();
       }
       boolean more = keys[key].load(depth, rows, from, to, scratch);
       used += packDigit(from, to, room - used);

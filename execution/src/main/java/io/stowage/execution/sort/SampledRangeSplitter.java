@@ -1,7 +1,7 @@
 package io.stowage.execution.sort;
 
-import io.stowage.execution.operator.ForkedWork;
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.IdleCoreSubtask;
 import java.util.SplittableRandom;
 
 /**
@@ -37,11 +37,11 @@ final class SampledRangeSplitter {
    * @param rows receives the rows' numbers, range after range
    * @return where each range starts in {@code rows}, and then where the last one ends
    */
-  static int[] split(long[] words, int[] rows, IdleCores cores) {
+  static int[] split(long[] words, int[] rows, IdleCoreLender cores) {
     SampledRangeSplitter splitter = new SampledRangeSplitter(words);
-    ForkedWork.forEachPart(cores, CHUNKS, splitter::classify);
+    IdleCoreSubtask.forEachPart(cores, CHUNKS, splitter::classify);
     int[] starts = splitter.assignPlaces();
-    ForkedWork.forEachPart(cores, CHUNKS, chunk -> splitter.scatter(chunk, rows));
+    IdleCoreSubtask.forEachPart(cores, CHUNKS, chunk -> splitter.scatter(chunk, rows));
     return starts;
   }
 

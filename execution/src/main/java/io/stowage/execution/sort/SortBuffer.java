@@ -2,8 +2,8 @@ package io.stowage.execution.sort;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
-import io.stowage.execution.operator.ForkedWork;
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.IdleCoreSubtask;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -50,12 +50,12 @@ final class SortBuffer {
   }
 
   /** Sorts the rows, and leaves the buffer empty. On several cores it may hold all rows twice. */
-  SortedRowIterator sort(BatchSortOrder ordering, IdleCores cores) {
+  SortedRowIterator sort(BatchSortOrder ordering, IdleCoreLender cores) {
     if (rows == 0) {
       return SortedRowIterator.NONE;
     }
     Vector[] whole = new Vector[columns.size()];
-    ForkedWork.forEachPart(
+    IdleCoreSubtask.forEachPart(
         cores,
         whole.length,
         c -> {

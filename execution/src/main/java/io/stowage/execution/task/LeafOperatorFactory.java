@@ -19,7 +19,7 @@ import io.stowage.model.stage.TaskInput;
 import io.stowage.model.stage.TaskOutput;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
-import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.PreparedScan;
 import io.stowage.storage.read.PushdownPredicate;
 import java.util.ArrayList;
@@ -34,10 +34,10 @@ import java.util.stream.IntStream;
 final class LeafOperatorFactory {
   private final Stage stage;
   private final Task task;
-  private final DataFileReader reader;
+  private final DataFileScanFactory reader;
   private final TaskOutputReader inputs;
 
-  LeafOperatorFactory(Stage stage, Task task, DataFileReader reader, TaskOutputReader inputs) {
+  LeafOperatorFactory(Stage stage, Task task, DataFileScanFactory reader, TaskOutputReader inputs) {
     this.stage = stage;
     this.task = task;
     this.reader = reader;
@@ -113,8 +113,8 @@ final class LeafOperatorFactory {
 
   private BatchOperator inside(
       Distribution.Partitioned spread, RoutingInterval whole, BatchOperator rows) {
-    TaskIntervalFilter cut =
-        new TaskIntervalFilter(
+    TaskKeyRangeFilter cut =
+        new TaskKeyRangeFilter(
             spread, whole, stage.cuts().orElseThrow(), task.partition(), rows.columns());
     return new FilterOperator(cut::apply, rows);
   }

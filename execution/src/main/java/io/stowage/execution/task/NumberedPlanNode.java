@@ -3,7 +3,7 @@ package io.stowage.execution.task;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.plan.PhysicalPlan;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,12 +29,12 @@ record NumberedPlanNode(
     List<NumberedPlanNode> inputs = new ArrayList<>();
     int next = number + 1;
     for (PhysicalPlan input : plan.inputs()) {
-      inputs.add(of(input, next, ByteMetering.weighsInputs(plan.operator())));
+      inputs.add(of(input, next, NaiveShuffleMeteringPoints.weighsInputs(plan.operator())));
       next = inputs.getLast().end();
     }
     List<Column> columns =
         plan.operator().columns(inputs.stream().map(NumberedPlanNode::columns).toList());
-    boolean weighed = weighedByReader || ByteMetering.weighsOutput(plan.operator());
+    boolean weighed = weighedByReader || NaiveShuffleMeteringPoints.weighsOutput(plan.operator());
     return new NumberedPlanNode(number, next, plan, columns, weighed, inputs);
   }
 

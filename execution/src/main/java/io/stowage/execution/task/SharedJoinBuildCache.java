@@ -32,13 +32,13 @@ final class SharedJoinBuildCache implements CloseableResource {
   record LoadedBuild(
       SharedJoinBuildSide side, List<RuntimeJoinFilter> filters, List<DataSize> measures) {}
 
-  private final TaskResources resources;
+  private final SharedWorkerResources resources;
   private final Map<Integer, ReentrantLock> locks = new ConcurrentHashMap<>();
   private final Map<Integer, LoadedBuild> builds = new ConcurrentHashMap<>();
   private final List<TaskContext> contexts = new ArrayList<>();
   private TaskCounters unreported = TaskCounters.ZERO;
 
-  SharedJoinBuildCache(TaskResources resources) {
+  SharedJoinBuildCache(SharedWorkerResources resources) {
     this.resources = resources;
   }
 

@@ -23,11 +23,11 @@ import java.util.function.Consumer;
  */
 public final class StageTaskRunner implements CloseableResource {
   private final Stage stage;
-  private final TaskResources resources;
+  private final SharedWorkerResources resources;
   private final NumberedPlanNode root;
   private final SharedJoinBuildCache builds;
 
-  public StageTaskRunner(Stage stage, TaskResources resources) {
+  public StageTaskRunner(Stage stage, SharedWorkerResources resources) {
     this.stage = stage;
     this.resources = resources;
     this.root = NumberedPlanNode.root(stage.plan());
@@ -79,7 +79,7 @@ public final class StageTaskRunner implements CloseableResource {
     PartitionKeySampler sample =
         new PartitionKeySampler(
             stage.sampling().orElse(new Stage.Sampling(List.of(), 0)), rows.columns());
-    WriteBehind.drain(
+    AsyncTaskOutputWriter.drain(
         rows,
         resources.idleCores(),
         batch -> {
@@ -102,7 +102,7 @@ public final class StageTaskRunner implements CloseableResource {
                 stage.attempt(),
                 task.id(),
                 stage.clusterVersion())) {
-      WriteBehind.drain(
+      AsyncTaskOutputWriter.drain(
           rows,
           resources.idleCores(),
           batch -> {

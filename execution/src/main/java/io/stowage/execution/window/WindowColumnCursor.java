@@ -3,7 +3,7 @@ package io.stowage.execution.window;
 import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.LongVector;
 import io.stowage.columns.vector.Vector;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import java.util.ArrayList;
 import java.util.List;
@@ -69,7 +69,7 @@ final class WindowColumnCursor {
   }
 
   private void turnTo(long row) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     WindowRowBuffer.Page page = Objects.requireNonNull(pages.at(row));
     vector = column.apply(pages.load(page));
     start = page.start();

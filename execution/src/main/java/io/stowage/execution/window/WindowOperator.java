@@ -17,7 +17,7 @@ import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.SortKey;
 import io.stowage.model.expr.WindowCall;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
@@ -131,7 +131,7 @@ public final class WindowOperator extends SingleInputOperator {
   }
 
   private Batch results(int from, int to) {
-    WorkLimits limits = WorkLimits.current();
+    RowSizeAndCancellationGuard limits = RowSizeAndCancellationGuard.current();
     List<Vector> results = new ArrayList<>();
     long text = 0;
     for (WindowFunction.Values each : values) {
@@ -152,7 +152,7 @@ public final class WindowOperator extends SingleInputOperator {
     long bytes = functions.stream().mapToLong(WindowFunction::bytes).sum();
     if (!memory.tryResize(bytes)
         && !texts.isEmpty()
-        && bytes > MOST_ROWS_IN_STATES * (long) WorkLimits.current().rowBytes()) {
+        && bytes > MOST_ROWS_IN_STATES * (long) RowSizeAndCancellationGuard.current().rowBytes()) {
       throw new StowageException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "MIN or MAX over a sliding frame needs more text at once than fits a worker's memory; use a shorter frame or shorter values");

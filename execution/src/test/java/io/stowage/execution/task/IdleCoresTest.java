@@ -9,7 +9,7 @@ import io.stowage.execution.memory.MemoryPool;
 import io.stowage.execution.operator.BatchOperator;
 import io.stowage.execution.operator.CancellationToken;
 import io.stowage.execution.operator.ColumnPositions;
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.execution.operator.TaskContext;
 import io.stowage.execution.rowwise.FilterOperator;
 import io.stowage.execution.sample.TestOperatorStreams;
@@ -44,8 +44,8 @@ class IdleCoresTest {
   private final Random random = new Random(1);
 
   /** Seems idle three times in four, and drops one offer in four. */
-  private final IdleCores unreliable =
-      new IdleCores() {
+  private final IdleCoreLender unreliable =
+      new IdleCoreLender() {
         @Override
         public int count() {
           return offers.get() == 0 ? 3 : random.nextInt(4);
@@ -85,7 +85,7 @@ class IdleCoresTest {
       offers.set(0);
       assertThat(
               sortedNumbers(plan, columns, rows, unreliable)
-                  .equals(sortedNumbers(plan, columns, rows, IdleCores.NONE)))
+                  .equals(sortedNumbers(plan, columns, rows, IdleCoreLender.NONE)))
           .as("seed %d", seed)
           .isTrue();
       assertThat(offers).hasPositiveValue();
@@ -95,7 +95,7 @@ class IdleCoresTest {
   @Test
   void outputKeepsItsOrder() {
     List<Long> seen = new ArrayList<>();
-    WriteBehind.drain(
+    AsyncTaskOutputWriter.drain(
         TestOperatorStreams.series(List.of(NUMBER), 5 * ROWS, row -> row),
         unreliable,
         batch -> seen.add(((LongVector) batch.column(0)).values()[0]));
@@ -111,7 +111,7 @@ class IdleCoresTest {
     StowageException full = new StowageException(SqlState.DISK_FULL, "the disk is full");
     assertThatThrownBy(
             () ->
-                WriteBehind.drain(
+                AsyncTaskOutputWriter.drain(
                     TestOperatorStreams.series(List.of(NUMBER), ROWS, row -> row),
                     unreliable,
                     _ -> {
@@ -138,7 +138,7 @@ class IdleCoresTest {
             TestOperatorStreams.series(List.of(NUMBER), ROWS, row -> row));
     assertThatThrownBy(
             () ->
-                WriteBehind.drain(
+                AsyncTaskOutputWriter.drain(
                     failing,
                     unreliable,
                     _ -> {
@@ -153,7 +153,8 @@ class IdleCoresTest {
     assertThat(running).hasValue(0);
   }
 
-  private List<Long> sortedNumbers(Sort plan, List<Column> columns, Batch rows, IdleCores cores) {
+  private List<Long> sortedNumbers(
+      Sort plan, List<Column> columns, Batch rows, IdleCoreLender cores) {
     List<Long> numbers = new ArrayList<>();
     try (TaskContext context =
         new TaskContext(

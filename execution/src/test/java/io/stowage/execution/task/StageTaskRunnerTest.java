@@ -65,7 +65,7 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -87,17 +87,17 @@ class StageTaskRunnerTest {
   private static final TaskInput SENDERS = TaskInput.Senders.OF_STAGE;
 
   @TempDir Path folder;
-  private TaskResources resources;
+  private SharedWorkerResources resources;
 
   private record Run(TaskReport report, List<Long> values) {}
 
   @BeforeEach
   void start() {
     resources =
-        new TaskResources(
+        new SharedWorkerResources(
             new MemoryPool(1 << 20),
             folder.resolve("spill"),
-            FileStore.in(folder.resolve("store")),
+            LocalDataFileStore.in(folder.resolve("store")),
             1);
   }
 

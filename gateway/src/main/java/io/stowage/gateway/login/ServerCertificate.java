@@ -5,7 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.ongres.scram.common.util.TlsServerEndpoint;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.stowage.protocol.security.CertifiedKey;
+import io.stowage.protocol.security.KeyAndCertificate;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -23,7 +23,7 @@ import java.util.Optional;
  *     none
  */
 record ServerCertificate(SslContext context, Optional<byte[]> channelBinding) {
-  static ServerCertificate of(CertifiedKey key) throws IOException {
+  static ServerCertificate of(KeyAndCertificate key) throws IOException {
     return of(SslContextBuilder.forServer(key.key(), key.certificate()), key.certificate());
   }
 

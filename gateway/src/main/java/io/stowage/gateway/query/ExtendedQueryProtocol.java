@@ -20,21 +20,21 @@ final class ExtendedQueryProtocol {
 
   private final AuthenticatedClient client;
   private final BackendMessageWriter out;
-  private final NamedSessionObjects<PreparedSqlStatement> statements;
-  private final NamedSessionObjects<StatementPortal> portals;
+  private final StatementOrPortalRegistry<PreparedSqlStatement> statements;
+  private final StatementOrPortalRegistry<StatementPortal> portals;
 
   ExtendedQueryProtocol(AuthenticatedClient client) {
     this.client = client;
     this.out = client.out();
     statements =
-        new NamedSessionObjects<>(
+        new StatementOrPortalRegistry<>(
             "prepared statement",
             SqlState.INVALID_SQL_STATEMENT_NAME,
             SqlState.DUPLICATE_PREPARED_STATEMENT,
             client.memory(),
             _ -> {});
     portals =
-        new NamedSessionObjects<>(
+        new StatementOrPortalRegistry<>(
             "portal",
             SqlState.INVALID_CURSOR_NAME,
             SqlState.DUPLICATE_CURSOR,
@@ -93,7 +93,7 @@ final class ExtendedQueryProtocol {
   }
 
   void close(FrontendMessage message) throws IOException {
-    NamedSessionObjects<?> names = isAboutPortal(message) ? portals : statements;
+    StatementOrPortalRegistry<?> names = isAboutPortal(message) ? portals : statements;
     names.remove(message.string());
     out.signal(BackendMessageWriter.EmptyMessage.CLOSE_COMPLETE);
   }

@@ -24,7 +24,7 @@ final class StatementPortal implements AutoCloseable {
   static final long ALL_ROWS = Long.MAX_VALUE;
 
   private final AuthenticatedClient client;
-  private final NamedSessionObjects<PreparedSqlStatement> statements;
+  private final StatementOrPortalRegistry<PreparedSqlStatement> statements;
   private final PreparedSqlStatement prepared;
   private final List<ParameterValue> parameters;
   private final ValueFormatCodes formats;
@@ -36,7 +36,7 @@ final class StatementPortal implements AutoCloseable {
   /** {@code statements} are all that the client has prepared, which a DEALLOCATE closes. */
   StatementPortal(
       AuthenticatedClient client,
-      NamedSessionObjects<PreparedSqlStatement> statements,
+      StatementOrPortalRegistry<PreparedSqlStatement> statements,
       PreparedSqlStatement prepared,
       List<ParameterValue> parameters,
       ValueFormatCodes formats) {

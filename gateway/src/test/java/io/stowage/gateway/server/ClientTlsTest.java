@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.stowage.gateway.login.ClientTlsPolicy;
 import io.stowage.protocol.rpc.ClusterConnectionUrl;
-import io.stowage.protocol.security.CertifiedKey;
 import io.stowage.protocol.security.ClusterCertificateAuthority;
+import io.stowage.protocol.security.KeyAndCertificate;
 import io.stowage.protocol.security.TlsKeyring;
 import java.io.IOException;
 import java.io.StringReader;
@@ -180,7 +180,7 @@ final class ClientTlsTest {
     return "sslmode=verify-full&sslrootcert=" + roots;
   }
 
-  private static void writePem(Path file, CertifiedKey key, long time) throws IOException {
+  private static void writePem(Path file, KeyAndCertificate key, long time) throws IOException {
     String label = "PRIVATE KEY";
     Files.writeString(
         file,

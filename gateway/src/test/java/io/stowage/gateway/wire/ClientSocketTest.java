@@ -5,8 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
-import io.stowage.protocol.security.CertifiedKey;
 import io.stowage.protocol.security.ClusterCertificateAuthority;
+import io.stowage.protocol.security.KeyAndCertificate;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -36,7 +36,8 @@ final class ClientSocketTest {
       plain = new Socket(loopback, port.socket().getLocalPort());
       server = new ClientSocket(port.accept().socket());
     }
-    CertifiedKey key = ClusterCertificateAuthority.generate().issueForServer(List.of("127.0.0.1"));
+    KeyAndCertificate key =
+        ClusterCertificateAuthority.generate().issueForServer(List.of("127.0.0.1"));
     Future<?> handshake =
         inBackground(
             () -> {

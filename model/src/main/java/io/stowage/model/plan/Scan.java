@@ -4,6 +4,7 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
+import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TablePart;
 import java.util.List;
 import java.util.Optional;
@@ -37,8 +38,8 @@ public record Scan(
   }
 
   /**
-   * This scan, as a whole scan of the table that {@link io.stowage.model.table.TableManifest#part}
-   * makes of its part. Workers are sent this form, so they need not know about second layouts.
+   * This scan, as a whole scan of the table that {@link TableManifest#part} makes of its part.
+   * Workers are sent this form, so they need not know about second layouts.
    */
   public Scan asStored(Table scanned) {
     if (!(part instanceof TablePart.InLayout(String name))) {

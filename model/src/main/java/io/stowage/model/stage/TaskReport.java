@@ -9,7 +9,8 @@ import java.util.List;
  * The measurements and results of a finished task.
  *
  * @param nodes the output size of each node of the stage, as far as it was read. Rows are always
- *     counted. Bytes are counted wherever {@link ByteMetering} says, and are zero elsewhere.
+ *     counted. Bytes are counted wherever {@link NaiveShuffleMeteringPoints} says, and are zero
+ *     elsewhere.
  * @param fingerprint a checksum of the materialized output that ignores the order of rows. It shows
  *     whether a second run of the task gave the same rows.
  * @param sample the sampled keys that the stage asked for

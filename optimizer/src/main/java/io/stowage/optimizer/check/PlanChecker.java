@@ -22,13 +22,13 @@ import java.util.Set;
 public final class PlanChecker {
   private final JobPlan plan;
   private final Map<String, Table> scanned = new LinkedHashMap<>();
-  private final SecondLayoutCoverageChecks secondLayouts;
+  private final SecondLayoutCoverageVerifier secondLayouts;
 
   private PlanChecker(JobPlan plan, TableLookup tables) {
     this.plan = plan;
     plan.materialized().values().forEach(materialized -> findTables(materialized, tables));
     findTables(plan.root(), tables);
-    secondLayouts = new SecondLayoutCoverageChecks(plan, scanned);
+    secondLayouts = new SecondLayoutCoverageVerifier(plan, scanned);
   }
 
   /**
@@ -38,7 +38,7 @@ public final class PlanChecker {
    */
   public static List<TableVersionAssumption> check(JobPlan plan, TableLookup tables) {
     try {
-      OperatorPositionChecks.check(plan);
+      OperatorPositionVerifier.check(plan);
       return new PlanChecker(plan, tables).assumptions();
     } catch (PlanRejection rejection) {
       throw rejection.forUser(plan);
@@ -51,7 +51,7 @@ public final class PlanChecker {
    */
   public static void checkPinned(JobPlan plan, TableLookup tables) {
     try {
-      OperatorPositionChecks.check(plan);
+      OperatorPositionVerifier.check(plan);
       PlanChecker checker = new PlanChecker(plan, tables);
       checker.verify(checker.scanned.keySet());
     } catch (PlanRejection rejection) {

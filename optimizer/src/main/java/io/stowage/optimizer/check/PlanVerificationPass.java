@@ -40,25 +40,25 @@ import java.util.Set;
  */
 final class PlanVerificationPass {
   /** The levels of detail for successive passes, from the fastest to the most exact. */
-  private static final List<MaterializedOutputChecks.SummaryLimits> DETAILS =
+  private static final List<MaterializedSubplanVerifier.SummaryLimits> DETAILS =
       List.of(
-          new MaterializedOutputChecks.SummaryLimits(256, 0),
-          new MaterializedOutputChecks.SummaryLimits(256, 16),
-          new MaterializedOutputChecks.SummaryLimits(8192, 0));
+          new MaterializedSubplanVerifier.SummaryLimits(256, 0),
+          new MaterializedSubplanVerifier.SummaryLimits(256, 16),
+          new MaterializedSubplanVerifier.SummaryLimits(8192, 0));
 
-  private final LeafOperatorChecks leaves;
-  private final MaterializedOutputChecks materialized;
-  private final SecondLayoutCoverageChecks secondLayouts;
+  private final LeafOperatorVerifier leaves;
+  private final MaterializedSubplanVerifier materialized;
+  private final SecondLayoutCoverageVerifier secondLayouts;
 
   private PlanVerificationPass(
       JobPlan plan,
       Map<String, Table> tables,
       Set<String> trusted,
-      SecondLayoutCoverageChecks secondLayouts,
-      MaterializedOutputChecks.SummaryLimits limits) {
+      SecondLayoutCoverageVerifier secondLayouts,
+      MaterializedSubplanVerifier.SummaryLimits limits) {
     this.secondLayouts = secondLayouts;
-    this.leaves = new LeafOperatorChecks(new FactVariableRegistry(), tables, trusted);
-    this.materialized = new MaterializedOutputChecks(plan, limits);
+    this.leaves = new LeafOperatorVerifier(new FactVariableRegistry(), tables, trusted);
+    this.materialized = new MaterializedSubplanVerifier(plan, limits);
   }
 
   /**
@@ -70,8 +70,8 @@ final class PlanVerificationPass {
       JobPlan plan,
       Map<String, Table> tables,
       Set<String> trusted,
-      SecondLayoutCoverageChecks secondLayouts) {
-    for (MaterializedOutputChecks.SummaryLimits limits : DETAILS) {
+      SecondLayoutCoverageVerifier secondLayouts) {
+    for (MaterializedSubplanVerifier.SummaryLimits limits : DETAILS) {
       try {
         new PlanVerificationPass(plan, tables, trusted, secondLayouts, limits).walk(plan);
         return;
@@ -88,14 +88,14 @@ final class PlanVerificationPass {
     rows(plan.root());
   }
 
-  private VerifiedOutput rows(PhysicalPlan node) {
-    List<VerifiedOutput> inputs = new ArrayList<>();
+  private VerifiedOperatorProperties rows(PhysicalPlan node) {
+    List<VerifiedOperatorProperties> inputs = new ArrayList<>();
     node.inputs().forEach(input -> inputs.add(rows(input)));
     try {
       if (inputs.size() == 1) {
-        SortAndLimitChecks.requireSameCut(node.operator(), node.input(), inputs.getFirst());
+        SortAndLimitVerifier.requireSameCut(node.operator(), node.input(), inputs.getFirst());
       }
-      VerifiedOutput output =
+      VerifiedOperatorProperties output =
           derive(node.operator(), inputs, node.delivered()).claiming(node.delivered());
       return secondLayouts.keepsFactsOfFirstInput(node)
           ? output.knowing(inputs.getFirst().facts())
@@ -108,38 +108,42 @@ final class PlanVerificationPass {
   /**
    * Derives what an operator really delivers. If it can run in several ways, its claim selects one.
    */
-  private VerifiedOutput derive(
-      PhysicalOperator operator, List<VerifiedOutput> inputs, DeliveredProperties claim) {
+  private VerifiedOperatorProperties derive(
+      PhysicalOperator operator,
+      List<VerifiedOperatorProperties> inputs,
+      DeliveredProperties claim) {
     return switch (operator) {
       case TableScan scan -> leaves.scan(scan, claim.distribution());
       case Values values -> leaves.values(values);
       case GenerateSeries series -> leaves.series(series);
       case MaterializedScan scan -> materialized.read(scan, claim);
-      case Filter filter -> FilterAndProjectChecks.filter(filter, only(inputs));
-      case Project project -> FilterAndProjectChecks.project(project, only(inputs));
-      case Expand expand -> FilterAndProjectChecks.expand(expand, only(inputs));
+      case Filter filter -> FilterAndProjectVerifier.filter(filter, only(inputs));
+      case Project project -> FilterAndProjectVerifier.project(project, only(inputs));
+      case Expand expand -> FilterAndProjectVerifier.expand(expand, only(inputs));
       case HashJoin join ->
-          new JoinChecks(join.join(), inputs).hashed(join.build(), claim.distribution());
-      case MergeJoin join -> new JoinChecks(join.join(), inputs).merged(join, claim.distribution());
+          new JoinPlanVerifier(join.join(), inputs).hashed(join.build(), claim.distribution());
+      case MergeJoin join ->
+          new JoinPlanVerifier(join.join(), inputs).merged(join, claim.distribution());
       case HashAggregate(Aggregate aggregate) ->
-          AggregateAndWindowChecks.hashed(aggregate, only(inputs));
-      case StreamAggregate aggregate -> AggregateAndWindowChecks.streamed(aggregate, only(inputs));
-      case PartialAggregate partial -> AggregateAndWindowChecks.partial(partial, only(inputs));
-      case Window window -> AggregateAndWindowChecks.window(window, only(inputs));
-      case TopNPerGroup top -> SortAndLimitChecks.topPerGroup(top, only(inputs), claim);
-      case Limit limit -> SortAndLimitChecks.limit(limit, only(inputs));
-      case TopN top -> SortAndLimitChecks.top(top, only(inputs));
-      case PartialLimit _ -> SortAndLimitChecks.firstRows(only(inputs));
-      case Sort sort -> SortAndLimitChecks.sort(sort, only(inputs));
-      case UnionAll union -> ExchangeAndUnionChecks.union(union, inputs, claim);
+          AggregateAndWindowVerifier.hashed(aggregate, only(inputs));
+      case StreamAggregate aggregate ->
+          AggregateAndWindowVerifier.streamed(aggregate, only(inputs));
+      case PartialAggregate partial -> AggregateAndWindowVerifier.partial(partial, only(inputs));
+      case Window window -> AggregateAndWindowVerifier.window(window, only(inputs));
+      case TopNPerGroup top -> SortAndLimitVerifier.topPerGroup(top, only(inputs), claim);
+      case Limit limit -> SortAndLimitVerifier.limit(limit, only(inputs));
+      case TopN top -> SortAndLimitVerifier.top(top, only(inputs));
+      case PartialLimit _ -> SortAndLimitVerifier.firstRows(only(inputs));
+      case Sort sort -> SortAndLimitVerifier.sort(sort, only(inputs));
+      case UnionAll union -> ExchangeAndUnionVerifier.union(union, inputs, claim);
       case Exchange(ExchangeKind movement) ->
-          ExchangeAndUnionChecks.exchange(movement, only(inputs), claim.order());
-      case ResultSink result -> SinkOperatorChecks.result(result, only(inputs));
-      case TableWrite write -> SinkOperatorChecks.write(write, only(inputs));
+          ExchangeAndUnionVerifier.exchange(movement, only(inputs), claim.order());
+      case ResultSink result -> SinkOperatorVerifier.result(result, only(inputs));
+      case TableWrite write -> SinkOperatorVerifier.write(write, only(inputs));
     };
   }
 
-  private static VerifiedOutput only(List<VerifiedOutput> inputs) {
+  private static VerifiedOperatorProperties only(List<VerifiedOperatorProperties> inputs) {
     PlanRejection.require(inputs.size() == 1, "it takes one input");
     return inputs.getFirst();
   }

@@ -12,12 +12,12 @@ import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.TopN;
 import io.stowage.model.plan.UnionAll;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableLookup;
-import io.stowage.optimizer.advice.LayoutCandidate;
-import io.stowage.optimizer.advice.LayoutCandidates;
 import io.stowage.optimizer.advice.LayoutProposal;
+import io.stowage.optimizer.advice.SecondLayoutCandidate;
+import io.stowage.optimizer.advice.SecondLayoutCandidateFinder;
 import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
@@ -43,7 +43,7 @@ public final class PlanExplanation {
     this.printer = PlanPrinter.of(plan);
     this.origins = new PropertyOriginTracer(plan, tables, printer);
     plan.nodes().forEach(this::explainInputs);
-    LayoutCandidates.of(plan, tables).forEach(candidate -> suggest(candidate, tables));
+    SecondLayoutCandidateFinder.of(plan, tables).forEach(candidate -> suggest(candidate, tables));
   }
 
   /**
@@ -81,7 +81,7 @@ public final class PlanExplanation {
         });
   }
 
-  private void suggest(LayoutCandidate candidate, TableLookup tables) {
+  private void suggest(SecondLayoutCandidate candidate, TableLookup tables) {
     LayoutProposal proposal = candidate.proposal();
     String effect =
         candidate.share() < 1
@@ -107,7 +107,7 @@ public final class PlanExplanation {
       InputRequirementText.of(consumer.operator(), i == 0 ? JoinSide.LEFT : JoinSide.RIGHT, printer)
           .ifPresent(
               need -> {
-                if (ByteMetering.hasNaiveTwin(consumer.operator())) {
+                if (NaiveShuffleMeteringPoints.hasNaiveTwin(consumer.operator())) {
                   explainDistribution(consumer, input, need.distribution());
                 }
                 need.order().ifPresent(order -> explainOrder(consumer, input, order));

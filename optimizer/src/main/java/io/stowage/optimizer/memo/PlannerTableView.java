@@ -14,7 +14,7 @@ import io.stowage.optimizer.estimate.CardinalityEstimator;
 import io.stowage.optimizer.estimate.OutputEstimate;
 import io.stowage.optimizer.property.OfferedPartitioning;
 import io.stowage.optimizer.property.OfferedProperties;
-import io.stowage.optimizer.prune.ScanSkipping;
+import io.stowage.optimizer.prune.ScanPruningEstimator;
 import java.util.List;
 
 /**
@@ -51,7 +51,8 @@ public record PlannerTableView(
   /** The cost of reading what a scan cannot skip. */
   public double readCostOf(Scan scan) {
     OutputEstimate stored = storedRowsOf(scan);
-    return OperatorCosts.scan(stored) * ScanSkipping.shareRead(scan, layoutOf(scan), stored);
+    return OperatorCosts.scan(stored)
+        * ScanPruningEstimator.shareRead(scan, layoutOf(scan), stored);
   }
 
   public int filesOf(Scan scan) {

@@ -23,7 +23,7 @@ final class GlobalOrderRule {
   private GlobalOrderRule() {}
 
   static List<OptimizationGoal> goals(
-      MemoGroup input, List<SortKey> wanted, CostModel costs, RulePolicy policy) {
+      MemoGroup input, List<SortKey> wanted, CostModel costs, ImplementationRulePolicy policy) {
     List<SortKey> order = input.matcher().canonicalOrder(wanted);
     List<OptimizationGoal> goals = new ArrayList<>();
     if (policy.reuse()) {
@@ -64,7 +64,7 @@ final class GlobalOrderRule {
   }
 
   private static RequiredDistribution sampled(
-      List<SortKey> order, int partitions, RulePolicy policy) {
+      List<SortKey> order, int partitions, ImplementationRulePolicy policy) {
     if (order.isEmpty() || partitions == 1) {
       return RequiredDistribution.SINGLE;
     }

@@ -27,22 +27,22 @@ import java.util.stream.Stream;
 public final class ImplementationRules implements AlternativeGenerator {
   private final SortAndExchangeEnforcers enforcers;
   private final ScanRules scans;
-  private final SecondLayoutRule secondLayouts;
-  private final JoinRule joins;
-  private final AggregateRule aggregates;
-  private final WindowRule windows;
-  private final LimitRule limits;
-  private final ResultAndWriteRules sinks;
+  private final SecondLayoutScanRule secondLayouts;
+  private final JoinImplementationRule joins;
+  private final AggregateImplementationRule aggregates;
+  private final WindowImplementationRule windows;
+  private final LimitImplementationRule limits;
+  private final SinkImplementationRules sinks;
 
-  public ImplementationRules(Memo memo, RulePolicy policy) {
+  public ImplementationRules(Memo memo, ImplementationRulePolicy policy) {
     enforcers = new SortAndExchangeEnforcers(memo, policy);
     scans = new ScanRules(memo);
-    secondLayouts = new SecondLayoutRule(memo.secondLayoutReads());
-    joins = new JoinRule(memo.costs(), secondLayouts, policy);
-    aggregates = new AggregateRule(memo, enforcers, policy);
-    windows = new WindowRule(memo.costs(), enforcers, policy);
-    limits = new LimitRule(memo.costs(), enforcers);
-    sinks = new ResultAndWriteRules(memo.costs(), policy);
+    secondLayouts = new SecondLayoutScanRule(memo.secondLayoutReads());
+    joins = new JoinImplementationRule(memo.costs(), secondLayouts, policy);
+    aggregates = new AggregateImplementationRule(memo, enforcers, policy);
+    windows = new WindowImplementationRule(memo.costs(), enforcers, policy);
+    limits = new LimitImplementationRule(memo.costs(), enforcers);
+    sinks = new SinkImplementationRules(memo.costs(), policy);
   }
 
   @Override
@@ -63,10 +63,13 @@ public final class ImplementationRules implements AlternativeGenerator {
       case MaterializedScan scan -> scans.materialized(goal, scan);
       case Values values -> ScanRules.values(goal, values);
       case GenerateSeries series -> ScanRules.series(goal, series);
-      case Filter filter -> FilterAndProjectRules.passing(goal, filter, expression.input());
-      case Project project -> FilterAndProjectRules.passing(goal, project, expression.input());
-      case Expand expand -> FilterAndProjectRules.expand(goal, expand, expression.input());
-      case UnionAll union -> UnionRule.inPlace(goal, union, expression.inputs());
+      case Filter filter ->
+          FilterAndProjectImplementationRules.passing(goal, filter, expression.input());
+      case Project project ->
+          FilterAndProjectImplementationRules.passing(goal, project, expression.input());
+      case Expand expand ->
+          FilterAndProjectImplementationRules.expand(goal, expand, expression.input());
+      case UnionAll union -> UnionImplementationRule.inPlace(goal, union, expression.inputs());
       case Join join -> joins.alternatives(goal, join, expression.inputs());
       case Aggregate aggregate -> aggregates.alternatives(goal, aggregate, expression.input());
       case Window window -> windows.alternatives(goal, window, expression.input());

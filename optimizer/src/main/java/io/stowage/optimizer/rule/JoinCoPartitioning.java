@@ -63,7 +63,7 @@ record JoinCoPartitioning(
       Join join,
       List<MemoGroup> inputs,
       CostModel costs,
-      RulePolicy policy) {
+      ImplementationRulePolicy policy) {
     return switch (goal.distribution()) {
       case RequiredDistribution.Single _ -> List.of(IN_ONE_TASK);
       case RequiredDistribution.Replicated everywhere ->
@@ -113,7 +113,7 @@ record JoinCoPartitioning(
    * differ only in their bounds, and a new exchange on all join keys.
    */
   private static Set<KeyPairing> pairings(
-      Join join, List<MemoGroup> inputs, CostModel costs, RulePolicy policy) {
+      Join join, List<MemoGroup> inputs, CostModel costs, ImplementationRulePolicy policy) {
     Set<KeyPairing> pairings = new LinkedHashSet<>();
     if (join.keys().isEmpty()) {
       return pairings;

@@ -100,7 +100,7 @@ final class RequirementPushdown {
    *     exchange
    */
   static List<PlanAlternative> withConcreteDistributions(
-      OptimizationGoal goal, List<OfferedPartitioning> routings, RulePolicy policy) {
+      OptimizationGoal goal, List<OfferedPartitioning> routings, ImplementationRulePolicy policy) {
     List<RequiredDistribution> distributions = new ArrayList<>();
     if (routings.isEmpty() || (policy.reuse() && goal.group().offers().single())) {
       distributions.add(RequiredDistribution.SINGLE);

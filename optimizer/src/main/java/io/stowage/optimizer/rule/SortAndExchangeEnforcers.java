@@ -7,7 +7,7 @@ import io.stowage.model.plan.ExchangeKind;
 import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.Sort;
 import io.stowage.model.plan.UnionAll;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.optimizer.cost.CostModel;
 import io.stowage.optimizer.cost.OperatorCosts;
 import io.stowage.optimizer.estimate.OutputEstimate;
@@ -30,9 +30,9 @@ import java.util.stream.IntStream;
 final class SortAndExchangeEnforcers {
   private final Memo memo;
   private final CostModel costs;
-  private final RulePolicy policy;
+  private final ImplementationRulePolicy policy;
 
-  SortAndExchangeEnforcers(Memo memo, RulePolicy policy) {
+  SortAndExchangeEnforcers(Memo memo, ImplementationRulePolicy policy) {
     this.memo = memo;
     this.costs = memo.costs();
     this.policy = policy;
@@ -71,7 +71,8 @@ final class SortAndExchangeEnforcers {
       alternatives.add(OptimizationGoal.inPlace(group, goal.required()));
       if (group.operator() instanceof UnionAll union) {
         alternatives.addAll(
-            UnionRule.movingSomeInputs(goal, union, group.expressions(1).getFirst().inputs()));
+            UnionImplementationRule.movingSomeInputs(
+                goal, union, group.expressions(1).getFirst().inputs()));
       }
     }
     if (canMove(group, goal.required())) {
@@ -107,7 +108,7 @@ final class SortAndExchangeEnforcers {
     return policy.reuse()
         && !(input.operator() instanceof MaterializedScan scan
             && memo.materialized(scan) instanceof MaterializedSubplan.Planned materialized
-            && ByteMetering.shrinks(materialized.plan().operator()));
+            && NaiveShuffleMeteringPoints.shrinks(materialized.plan().operator()));
   }
 
   /** An exchange of rows in no order, and then a sort if one is required. */

@@ -1,6 +1,6 @@
 package io.stowage.optimizer.search;
 
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 
 /**
  * Limits how long the search goes on improving a plan. It counts alternatives instead of reading a
@@ -37,7 +37,7 @@ public final class SearchBudget {
   }
 
   void spend() {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     spent++;
   }
 

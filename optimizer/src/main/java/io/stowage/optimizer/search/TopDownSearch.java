@@ -2,7 +2,7 @@ package io.stowage.optimizer.search;
 
 import io.stowage.optimizer.memo.MemoExpression;
 import io.stowage.optimizer.memo.MemoGroup;
-import io.stowage.optimizer.search.LogicalAlternatives.Transformed;
+import io.stowage.optimizer.search.EquivalentGroupLookup.Transformed;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -33,7 +33,7 @@ public final class TopDownSearch {
   private static final double LEAST_SAVING_OTHERWISE = 0.5;
 
   private final AlternativeGenerator rules;
-  private final LogicalAlternatives logicalAlternatives;
+  private final EquivalentGroupLookup logicalAlternatives;
   private final SearchBudget budget;
   private final long spentAtStart;
 
@@ -49,7 +49,7 @@ public final class TopDownSearch {
   private boolean passedOverTransformations;
 
   private TopDownSearch(
-      AlternativeGenerator rules, LogicalAlternatives logicalAlternatives, SearchBudget budget) {
+      AlternativeGenerator rules, EquivalentGroupLookup logicalAlternatives, SearchBudget budget) {
     this.rules = rules;
     this.logicalAlternatives = logicalAlternatives;
     this.budget = budget;
@@ -61,7 +61,7 @@ public final class TopDownSearch {
   public static Optional<CostedPlan> best(
       OptimizationGoal goal,
       AlternativeGenerator rules,
-      LogicalAlternatives logicalAlternatives,
+      EquivalentGroupLookup logicalAlternatives,
       SearchBudget budget) {
     return new TopDownSearch(rules, logicalAlternatives, budget).allPasses(goal);
   }

@@ -56,7 +56,7 @@ record ColumnPruner(Predicate<LogicalPlan> isPruned) {
           case LogicalOperator other -> other;
         };
     Set<Column> needed = new HashSet<>(kept);
-    needed.addAll(LogicalPlans.columnsReadBy(operator));
+    needed.addAll(LogicalPlanEditor.columnsReadBy(operator));
     boolean mayMove = !(operator instanceof Project || operator instanceof Filter);
     List<LogicalPlan> inputs =
         plan.inputs().stream()

@@ -71,7 +71,7 @@ public record PlanPath(LogicalPlan top, List<PathStep> steps, LogicalPlan node) 
   /** The columns that the operators above the node read, whether from it or from other inputs. */
   public List<Column> columnsRead() {
     return steps.stream()
-        .flatMap(step -> LogicalPlans.columnsReadBy(step.operator()).stream())
+        .flatMap(step -> LogicalPlanEditor.columnsReadBy(step.operator()).stream())
         .distinct()
         .toList();
   }

@@ -1,12 +1,12 @@
 package io.stowage.optimizer.transform;
 
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.optimizer.memo.Memo;
 import io.stowage.optimizer.memo.MemoGroup;
-import io.stowage.optimizer.search.LogicalAlternatives;
+import io.stowage.optimizer.search.EquivalentGroupLookup;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,7 +27,7 @@ import java.util.Set;
  * Aggregate(Join(Aggregate(a), b))}. That makes three new groups, and reuses those of a and b. A
  * later rule may then propose to filter b in the new join, just as it does in the original one.
  */
-public final class TransformationExplorer implements LogicalAlternatives {
+public final class TransformationExplorer implements EquivalentGroupLookup {
   /**
    * No more rules are applied once a job's alternatives have this many operators in all. Groups are
    * visited in the order in which they were made, so combinations of rules are given up first.
@@ -94,7 +94,7 @@ public final class TransformationExplorer implements LogicalAlternatives {
 
   private void applyRules(PendingGroup next) {
     for (int i = next.firstRule(); i < rules.size() && operators < MOST_OPERATORS; i++) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       TransformationRule rule = rules.get(i);
       for (LogicalPlan proposal : rule.apply(memo.planOf(next.group()), context)) {
         LogicalPlan pruned =

@@ -48,7 +48,7 @@ final class CertificateIssuer {
   private CertificateIssuer() {}
 
   /** Its name is random: anyone who connects is shown it, and no two authorities may share one. */
-  static CertifiedKey root() {
+  static KeyAndCertificate root() {
     X500Principal name = new X500Principal("CN=Stowage authority %x".formatted(RANDOM.nextLong()));
     KeyPair keys = newKeys();
     return sign(
@@ -62,12 +62,12 @@ final class CertificateIssuer {
                 .addExtension(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
   }
 
-  static CertifiedKey forNodes(CertifiedKey root) {
+  static KeyAndCertificate forNodes(KeyAndCertificate root) {
     KeyPurposeId[] bothEnds = {KeyPurposeId.id_kp_serverAuth, KeyPurposeId.id_kp_clientAuth};
     return issue(root, "Stowage node", new ExtendedKeyUsage(bothEnds), _ -> {});
   }
 
-  static CertifiedKey forServer(CertifiedKey root, Collection<String> hosts) {
+  static KeyAndCertificate forServer(KeyAndCertificate root, Collection<String> hosts) {
     GeneralNames names =
         new GeneralNames(hosts.stream().map(CertificateIssuer::nameOf).toArray(GeneralName[]::new));
     return issue(
@@ -82,8 +82,8 @@ final class CertificateIssuer {
         IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host);
   }
 
-  private static CertifiedKey issue(
-      CertifiedKey root, String subject, ExtendedKeyUsage usage, Extensions more) {
+  private static KeyAndCertificate issue(
+      KeyAndCertificate root, String subject, ExtendedKeyUsage usage, Extensions more) {
     return sign(
         new X500Principal("CN=" + subject),
         newKeys(),
@@ -101,7 +101,7 @@ final class CertificateIssuer {
                             .createAuthorityKeyIdentifier(root.certificate().getPublicKey()))));
   }
 
-  private static CertifiedKey sign(
+  private static KeyAndCertificate sign(
       X500Principal subject,
       KeyPair keys,
       X500Principal issuer,
@@ -126,7 +126,7 @@ final class CertificateIssuer {
               .build(new JcaContentSignerBuilder("SHA256withECDSA").build(issuerKey))
               .getEncoded();
       Base64.Encoder base64 = Base64.getEncoder();
-      return new CertifiedKey(
+      return new KeyAndCertificate(
           base64.encodeToString(signed), base64.encodeToString(keys.getPrivate().getEncoded()));
     } catch (IOException | GeneralSecurityException | OperatorCreationException e) {
       throw new IllegalStateException("cannot make a certificate for " + subject, e);

@@ -7,14 +7,14 @@ import java.util.List;
  * A cluster's certificate authority, with the certificate that it has issued to the nodes. All
  * nodes share that one, since they all hold the same secrets file.
  */
-public record ClusterCertificateAuthority(CertifiedKey root, CertifiedKey node) {
+public record ClusterCertificateAuthority(KeyAndCertificate root, KeyAndCertificate node) {
   public static ClusterCertificateAuthority generate() {
-    CertifiedKey root = CertificateIssuer.root();
+    KeyAndCertificate root = CertificateIssuer.root();
     return new ClusterCertificateAuthority(root, CertificateIssuer.forNodes(root));
   }
 
   /** A new certificate for a server that clients know by these host names or IP addresses. */
-  public CertifiedKey issueForServer(Collection<String> hosts) {
+  public KeyAndCertificate issueForServer(Collection<String> hosts) {
     return CertificateIssuer.forServer(root, hosts);
   }
 
@@ -33,6 +33,7 @@ public record ClusterCertificateAuthority(CertifiedKey root, CertifiedKey node) 
       throw new IllegalArgumentException("an authority in it is damaged");
     }
     return new ClusterCertificateAuthority(
-        new CertifiedKey(parts.get(0), parts.get(1)), new CertifiedKey(parts.get(2), parts.get(3)));
+        new KeyAndCertificate(parts.get(0), parts.get(1)),
+        new KeyAndCertificate(parts.get(2), parts.get(3)));
   }
 }

@@ -32,7 +32,7 @@ final class NodeTls {
         keyring.trusted().stream()
             .map(authority -> authority.root().certificate())
             .toArray(X509Certificate[]::new);
-    CertifiedKey own = keyring.current().node();
+    KeyAndCertificate own = keyring.current().node();
     // A node's certificate names the cluster and no host. The service that a call names tells
     // whether it has reached the right node.
     calling =

@@ -27,8 +27,8 @@ import java.util.List;
  * Each column and scheme is written once, in the message's glossary, and referred to by number.
  */
 final class ExpressionEncoder {
-  private final ValueDictionary<Column> columns = new ValueDictionary<>();
-  private final ValueDictionary<Scheme> schemes = new ValueDictionary<>();
+  private final MessageInternTable<Column> columns = new MessageInternTable<>();
+  private final MessageInternTable<Scheme> schemes = new MessageInternTable<>();
 
   /** Returns the columns and schemes that have been encoded so far. */
   PlanProto.Glossary glossary() {

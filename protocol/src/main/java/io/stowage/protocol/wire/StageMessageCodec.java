@@ -29,7 +29,7 @@ public final class StageMessageCodec {
 
   public static StageProto.Stage encode(Stage stage, WorkerDirectory directory) {
     ExpressionEncoder terms = new ExpressionEncoder();
-    ValueDictionary<WorkerId> workers = new ValueDictionary<>();
+    MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message =
         StageProto.Stage.newBuilder()
             .setAttempt(stage.attempt())
@@ -82,7 +82,7 @@ public final class StageMessageCodec {
    * for every worker.
    */
   public static StageProto.Tasks encode(List<Task> tasks, WorkerDirectory directory) {
-    ValueDictionary<WorkerId> workers = new ValueDictionary<>();
+    MessageInternTable<WorkerId> workers = new MessageInternTable<>();
     var message = StageProto.Tasks.newBuilder();
     for (Task task : tasks) {
       message.addTasks(
@@ -136,7 +136,7 @@ public final class StageMessageCodec {
   }
 
   private static StageProto.TaskOutputs encode(
-      List<TaskOutput> outputs, ValueDictionary<WorkerId> workers) {
+      List<TaskOutput> outputs, MessageInternTable<WorkerId> workers) {
     var message = StageProto.TaskOutputs.newBuilder();
     for (TaskOutput output : outputs) {
       message.addOutputs(
@@ -160,7 +160,8 @@ public final class StageMessageCodec {
                 ValueMessageCodec.decode(output.getMeasure())));
   }
 
-  private static StageProto.TaskInput encode(TaskInput source, ValueDictionary<WorkerId> workers) {
+  private static StageProto.TaskInput encode(
+      TaskInput source, MessageInternTable<WorkerId> workers) {
     var message = StageProto.TaskInput.newBuilder();
     switch (source) {
       case TaskInput.Files(List<DataFile> files, TaskInput.Portion portion) -> {
@@ -215,7 +216,7 @@ public final class StageMessageCodec {
   }
 
   private static StageProto.WriteDestination encode(
-      WriteDestination to, ValueDictionary<WorkerId> workers) {
+      WriteDestination to, MessageInternTable<WorkerId> workers) {
     return StageProto.WriteDestination.newBuilder()
         .setInterval(LayoutMessageCodec.encode(to.interval()))
         .setPartition(to.partition())

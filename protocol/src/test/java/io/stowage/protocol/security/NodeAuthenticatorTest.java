@@ -112,7 +112,7 @@ class NodeAuthenticatorTest {
     TlsKeyring ours = TlsKeyring.generate(tls);
     ClusterCertificateAuthority rootWithoutKeys =
         new ClusterCertificateAuthority(
-            new CertifiedKey(ours.current().root().encodedCertificate(), ""),
+            new KeyAndCertificate(ours.current().root().encodedCertificate(), ""),
             ClusterCertificateAuthority.generate().node());
     Node node = new Node(ours);
     Node stranger =
@@ -195,7 +195,7 @@ class NodeAuthenticatorTest {
   @Test
   void certificatesAreValidWhateverAClockSays() throws GeneralSecurityException {
     ClusterCertificateAuthority authority = ClusterCertificateAuthority.generate();
-    for (CertifiedKey key :
+    for (KeyAndCertificate key :
         List.of(authority.root(), authority.node(), authority.issueForServer(List.of("host")))) {
       for (long days : new long[] {-3650, -1, 1, 36_500}) {
         key.certificate().checkValidity(Date.from(Instant.now().plus(Duration.ofDays(days))));

@@ -16,7 +16,7 @@ import io.stowage.sql.subquery.SubqueryPlaceholders;
 import io.stowage.sql.syntax.GroupByClause;
 import io.stowage.sql.typing.AggregateFunctionResolver;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -189,7 +189,7 @@ final class AggregationAnalyzer {
   /** An argument is not computed for the rows that a FILTER leaves out. */
   private Expr guarded(Expr value, Optional<Expr> filter) {
     boolean mayFail = filter.isPresent() && subqueries.risk(value) != RuntimeErrorRisk.NONE;
-    return mayFail ? ConditionalFunctions.when(filter.get(), value) : value;
+    return mayFail ? ConditionalFunctionResolver.when(filter.get(), value) : value;
   }
 
   private GroupByPlanner grouping() {

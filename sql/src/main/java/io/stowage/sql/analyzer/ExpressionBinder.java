@@ -3,7 +3,7 @@ package io.stowage.sql.analyzer;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.table.Field;
 import io.stowage.sql.lexer.ParsedTypeName;
 import io.stowage.sql.lexer.SqlToken;
@@ -22,7 +22,7 @@ import java.util.Optional;
  */
 record ExpressionBinder(StatementBindingContext context, NameScope scope) {
   BoundExpression bind(ExpressionSyntax expression) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     return expression.token().locateErrors(() -> bindNode(expression));
   }
 

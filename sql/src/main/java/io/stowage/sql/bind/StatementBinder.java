@@ -125,7 +125,7 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
   /** The plan as it is before normalization. */
   LogicalQuery plan(SqlStatement.Planned statement, List<BoundExpression> parameters) {
     BindingEnvironment environment = new BindingEnvironment(tables, parameters, now, user);
-    PlanRootBuilder roots = new PlanRootBuilder(cluster);
+    SinkOperatorBuilder roots = new SinkOperatorBuilder(cluster);
     return switch (statement) {
       case SqlStatement.Select select ->
           analyze(select.query(), environment, List.of(), roots::result);

@@ -31,7 +31,7 @@ final class DistinctAggregatePlanner {
   /** For each distinct argument, the column in which the first level finds it. */
   private final Map<Column, Column> values = new LinkedHashMap<>();
 
-  private final TwoLevelAggregation levels;
+  private final TwoLevelAggregateSplitter levels;
 
   DistinctAggregatePlanner(
       LogicalPlanBuilder input,
@@ -40,7 +40,7 @@ final class DistinctAggregatePlanner {
       List<AggregateCall> distinct) {
     this.input = input;
     this.ids = input.ids();
-    this.levels = new TwoLevelAggregation(ids);
+    this.levels = new TwoLevelAggregateSplitter(ids);
     this.keys = keys;
     this.plain = plain;
     this.distinct = distinct;
@@ -48,7 +48,7 @@ final class DistinctAggregatePlanner {
 
   LogicalPlanBuilder finish() {
     distinct.forEach(call -> call.argument().ifPresent(value -> values.put(value, value)));
-    if (values.size() == 1 && plain.stream().allMatch(TwoLevelAggregation::combinesExactly)) {
+    if (values.size() == 1 && plain.stream().allMatch(TwoLevelAggregateSplitter::combinesExactly)) {
       plain.forEach(levels::split);
     } else {
       expand();

@@ -15,7 +15,7 @@ import io.stowage.model.plan.Values;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import io.stowage.sql.typing.AggregateFunctionResolver.Accumulator;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.LiteralTyping;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -94,7 +94,7 @@ public final class GroupByPlanner {
       if (isDistinct && !function.ignoresDuplicates()) {
         Optional<Expr> passing =
             argument.map(
-                value -> filter.map(f -> ConditionalFunctions.when(f, value)).orElse(value));
+                value -> filter.map(f -> ConditionalFunctionResolver.when(f, value)).orElse(value));
         distinct.add(
             new AggregateCall(output, function, passing.map(input::column), Optional.empty()));
       } else {
@@ -128,7 +128,7 @@ public final class GroupByPlanner {
     if (!derivesFromFinest()) {
       return aggregate();
     }
-    TwoLevelAggregation levels = new TwoLevelAggregation(input.ids());
+    TwoLevelAggregateSplitter levels = new TwoLevelAggregateSplitter(input.ids());
     plain.forEach(levels::split);
     input.add(Aggregate.of(keys.stream().distinct().toList(), levels.first));
     plain.clear();
@@ -145,7 +145,7 @@ public final class GroupByPlanner {
         && !keys.isEmpty()
         && sets.contains(allOf(keys.size()))
         && distinct.isEmpty()
-        && plain.stream().allMatch(TwoLevelAggregation::combinesExactly);
+        && plain.stream().allMatch(TwoLevelAggregateSplitter::combinesExactly);
   }
 
   private LogicalPlanBuilder aggregate() {

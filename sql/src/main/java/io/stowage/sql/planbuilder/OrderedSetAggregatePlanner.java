@@ -13,7 +13,7 @@ import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.SortDirection;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.IntervalArithmetic;
 import io.stowage.sql.typing.LiteralTyping;
 import io.stowage.sql.typing.ScalarFunctionResolver;
@@ -73,7 +73,7 @@ public final class OrderedSetAggregatePlanner {
         value ->
             new OrderedSetAggregatePlanner(
                 grouping,
-                filter.map(f -> ConditionalFunctions.when(f, value)).orElse(value),
+                filter.map(f -> ConditionalFunctionResolver.when(f, value)).orElse(value),
                 descending);
     BoundExpression sorted = arguments.get(position);
     return switch (name) {

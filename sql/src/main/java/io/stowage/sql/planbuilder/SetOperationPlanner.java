@@ -16,7 +16,7 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Window;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.typing.BoundExpression;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import io.stowage.sql.typing.TypeCoercion;
 import java.util.ArrayList;
 import java.util.List;
@@ -53,8 +53,8 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     Expr onRight = grouping.accumulator().max(isRight);
     List<Expr> conditions =
         wanted
-            ? List.of(onRight, ConditionalFunctions.not(grouping.accumulator().min(isRight)))
-            : List.of(ConditionalFunctions.not(onRight));
+            ? List.of(onRight, ConditionalFunctionResolver.not(grouping.accumulator().min(isRight)))
+            : List.of(ConditionalFunctionResolver.not(onRight));
     grouping.finish();
     return conditions;
   }
@@ -77,7 +77,7 @@ public record SetOperationPlanner(ColumnIdAllocator ids) {
     plan.add(new Window(keys, List.of(SortKey.ascending(isRight)), calls, Optional.empty()));
     ScalarFunction test = wanted ? ScalarFunction.LESS_OR_EQUAL : ScalarFunction.GREATER;
     return List.of(
-        ConditionalFunctions.not(isRight), FunctionCall.predicate(test, number, partners));
+        ConditionalFunctionResolver.not(isRight), FunctionCall.predicate(test, number, partners));
   }
 
   private static RelationPlan tagged(RelationPlan side, Literal tag) {

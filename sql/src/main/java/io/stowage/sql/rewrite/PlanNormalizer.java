@@ -9,7 +9,7 @@ import io.stowage.sql.rewrite.column.PropagateConstants;
 import io.stowage.sql.rewrite.column.RemoveColumnAliases;
 import io.stowage.sql.rewrite.draft.DraftPlan;
 import io.stowage.sql.rewrite.draft.DraftPlanBuilder;
-import io.stowage.sql.rewrite.draft.UnusedColumnIds;
+import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.filter.InferTransitivePredicates;
 import io.stowage.sql.rewrite.filter.PropagateEmptyInputs;
 import io.stowage.sql.rewrite.filter.PushDownFilters;
@@ -34,14 +34,14 @@ public final class PlanNormalizer {
   private PlanNormalizer() {}
 
   public static LogicalQuery normalize(LogicalQuery query) {
-    List<UnaryOperator<DraftPlan>> rules = rules(new UnusedColumnIds(query));
+    List<UnaryOperator<DraftPlan>> rules = rules(new FreshColumnIdAllocator(query));
     LogicalQuery normal =
         new SharedSubplanPushdown(query, draft -> applyAll(rules, draft)).rewrite();
     // A reader may have gone with an empty input. Each further round has fewer shared subplans.
     return new DraftPlanBuilder(normal).inlines() ? normalize(normal) : normal;
   }
 
-  private static List<UnaryOperator<DraftPlan>> rules(UnusedColumnIds fresh) {
+  private static List<UnaryOperator<DraftPlan>> rules(FreshColumnIdAllocator fresh) {
     return List.of(
         PropagateConstants::apply,
         everywhere(SimplifyExpressions::apply),

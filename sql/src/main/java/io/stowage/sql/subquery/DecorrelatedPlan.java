@@ -10,7 +10,7 @@ import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -222,7 +222,7 @@ final class DecorrelatedPlan {
         && call.arguments().size() == 2
         && call.argument(0).equals(call.argument(1))) {
       if (call.function() == ScalarFunction.EQUAL) {
-        return Stream.of(ConditionalFunctions.isNotNull(call.argument(0)));
+        return Stream.of(ConditionalFunctionResolver.isNotNull(call.argument(0)));
       } else if (call.function() == ScalarFunction.NOT_DISTINCT) {
         return Stream.empty();
       }

@@ -9,7 +9,7 @@ import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.GroupByPlanner;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.typing.AggregateFunctionResolver;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -57,7 +57,7 @@ final class ExistsSubqueryPlanner {
     LogicalPlanBuilder right = new LogicalPlanBuilder(ids, single.plan());
     Column marker = right.column(Literal.TRUE, "matched");
     outer.join(JoinKind.LEFT, new SubqueryCandidateRows(right.build(), single.conditions()));
-    return ConditionalFunctions.isNotNull(marker);
+    return ConditionalFunctionResolver.isNotNull(marker);
   }
 
   private void join(SubqueryCandidateRows candidates, boolean wanted) {
@@ -116,7 +116,7 @@ final class ExistsSubqueryPlanner {
     return switch (comparison.function()) {
       case LESS, LESS_OR_EQUAL -> least.get();
       case GREATER, GREATER_OR_EQUAL -> greatest.get();
-      default -> ConditionalFunctions.or(List.of(least.get(), greatest.get()));
+      default -> ConditionalFunctionResolver.or(List.of(least.get(), greatest.get()));
     };
   }
 

@@ -9,7 +9,7 @@ import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -52,7 +52,7 @@ record InSubqueryPlanner(ExistsSubqueryPlanner existence, Supplier<Tested> subqu
       return matched;
     }
     Expr anyUnknown =
-        ConditionalFunctions.or(unknownCandidates().stream().map(existence::test).toList());
+        ConditionalFunctionResolver.or(unknownCandidates().stream().map(existence::test).toList());
     return FunctionCall.of(
         ScalarFunction.CASE,
         DataType.BOOLEAN,
@@ -68,7 +68,7 @@ record InSubqueryPlanner(ExistsSubqueryPlanner existence, Supplier<Tested> subqu
     Tested tested = subquery.get();
     List<CorrelatedComparison> comparisons = comparisons(tested);
     int size = tested.tests().size();
-    Expr unknown = ConditionalFunctions.isNull(Expr.and(tested.tests()));
+    Expr unknown = ConditionalFunctionResolver.isNull(Expr.and(tested.tests()));
     if (comparisons.size() != size || size > MAX_EXPANDED_VALUES) {
       return List.of(tested.candidates().and(List.of(unknown)));
     }
@@ -78,13 +78,13 @@ record InSubqueryPlanner(ExistsSubqueryPlanner existence, Supplier<Tested> subqu
       Expr eitherIsNull =
           FunctionCall.predicate(
               ScalarFunction.GREATER_OR_EQUAL,
-              ConditionalFunctions.isNull(only.inner()),
-              ConditionalFunctions.isNotNull(only.outer()));
+              ConditionalFunctionResolver.isNull(only.inner()),
+              ConditionalFunctionResolver.isNotNull(only.outer()));
       return List.of(tested.candidates().and(List.of(eitherIsNull)));
     }
     Expr innerHasNull =
-        ConditionalFunctions.or(
-            comparisons.stream().map(c -> ConditionalFunctions.isNull(c.inner())).toList());
+        ConditionalFunctionResolver.or(
+            comparisons.stream().map(c -> ConditionalFunctionResolver.isNull(c.inner())).toList());
     return List.of(
         tested.candidates().and(List.of(innerHasNull, unknown)), blankedLikeOuter(subquery.get()));
   }

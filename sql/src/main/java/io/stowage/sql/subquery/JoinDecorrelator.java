@@ -17,7 +17,7 @@ import io.stowage.sql.planbuilder.ColumnIdAllocator;
 import io.stowage.sql.planbuilder.LogicalPlanBuilder;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +70,7 @@ final class JoinDecorrelator {
    *
    * @param guard empty, unless the plan has exactly one row
    */
-  void joinLateral(DecorrelatedPlan rows, LogicalPlan right, EvaluationGuard guard) {
+  void joinLateral(DecorrelatedPlan rows, LogicalPlan right, ShortCircuitGuard guard) {
     OuterQueryRows outer = rows.outer().nested(rows.plan(), guard);
     if (!decorrelator.dependsOn(right, outer)) {
       rows.plan().join(JoinKind.INNER, decorrelator.decorrelate(right), List.of());
@@ -118,7 +118,7 @@ final class JoinDecorrelator {
         output = ids.like(output);
         counts.add(
             new Assignment(
-                call.output(), ConditionalFunctions.coalesce(output, Literal.bigint(0))));
+                call.output(), ConditionalFunctionResolver.coalesce(output, Literal.bigint(0))));
       }
       grouped.add(new AggregateCall(output, call.function(), call.argument(), call.filter()));
     }
@@ -136,7 +136,7 @@ final class JoinDecorrelator {
       LogicalPlan left, LogicalPlan right, Expr condition, OuterQueryRows outer) {
     DecorrelatedPlan rows = decorrelator.unnest(left, outer);
     if (isLateral(left, right)) {
-      joinLateral(rows, localized(rows, right), EvaluationGuard.NONE);
+      joinLateral(rows, localized(rows, right), ShortCircuitGuard.NONE);
     } else {
       rows.crossJoin(decorrelator.unnest(right, outer));
     }
@@ -155,7 +155,7 @@ final class JoinDecorrelator {
         decorrelator.rewriter(rows).evaluateHarmless(condition, Set.copyOf(right.columns()));
     LogicalPlan matches =
         localized(rows, new LogicalPlanBuilder(ids, right).filter(rest.conjuncts()).build());
-    OuterQueryRows outer = rows.outer().nested(rows.plan(), EvaluationGuard.NONE);
+    OuterQueryRows outer = rows.outer().nested(rows.plan(), ShortCircuitGuard.NONE);
     outer.join(kind, decorrelator.unnest(matches, outer).candidates());
     return rows;
   }
@@ -192,7 +192,7 @@ final class JoinDecorrelator {
       keys.add(
           new Assignment(
               ids.like(outerColumns.get(i)),
-              ConditionalFunctions.coalesce(leftKeys.get(i), rightKeys.get(i))));
+              ConditionalFunctionResolver.coalesce(leftKeys.get(i), rightKeys.get(i))));
     }
     List<Expr> conditions = new ArrayList<>(OuterQueryRows.sameValues(leftKeys, rightKeys));
     conditions.addAll(calls.rename(join.residual(), toLeft).conjuncts());

@@ -30,7 +30,7 @@ final class OuterQueryRows {
   private final SharedSubplanRegistry shared;
   private final LogicalPlanBuilder plan;
   private final Set<Column> columns;
-  private final EvaluationGuard guard;
+  private final ShortCircuitGuard guard;
   private final boolean conditional;
 
   /**
@@ -51,7 +51,7 @@ final class OuterQueryRows {
   private OuterQueryRows(
       SharedSubplanRegistry shared,
       LogicalPlanBuilder plan,
-      EvaluationGuard guard,
+      ShortCircuitGuard guard,
       boolean conditional) {
     this.shared = shared;
     this.plan = plan;
@@ -65,12 +65,12 @@ final class OuterQueryRows {
     return new OuterQueryRows(
         shared,
         new LogicalPlanBuilder(ids, LogicalPlanBuilder.oneRow()),
-        EvaluationGuard.NONE,
+        ShortCircuitGuard.NONE,
         false);
   }
 
   /** For a subquery of a plan which itself is evaluated for these rows. */
-  OuterQueryRows nested(LogicalPlanBuilder rows, EvaluationGuard within) {
+  OuterQueryRows nested(LogicalPlanBuilder rows, ShortCircuitGuard within) {
     return new OuterQueryRows(shared, rows, within, conditional || !within.isEmpty());
   }
 

@@ -147,7 +147,7 @@ public final class SubqueryDecorrelator {
 
   private DecorrelatedPlan project(Project project, DecorrelatedPlan rows) {
     List<Assignment> computed =
-        rewriter(rows).assignments(project.assignments(), EvaluationGuard.NONE);
+        rewriter(rows).assignments(project.assignments(), ShortCircuitGuard.NONE);
     Stream<Assignment> needed = rows.conditionColumns().stream().map(Assignment::keep);
     rows.plan().add(new Project(Stream.concat(computed.stream(), needed).distinct().toList()));
     return rows;

@@ -10,7 +10,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import io.stowage.sql.subquery.ParameterizedSubquery.Answer;
 import io.stowage.sql.subquery.SubqueryPlaceholders.SubqueryCall;
-import io.stowage.sql.typing.ConditionalFunctions;
+import io.stowage.sql.typing.ConditionalFunctionResolver;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +20,7 @@ import java.util.Set;
 /**
  * Removes the subqueries from one operator's expressions, by joining them to the operator's input.
  * A join processes all rows, while CASE, COALESCE, AND and OR skip an operand for some. So a
- * subquery that can raise an error is given its {@link EvaluationGuard}, and is computed only for
+ * subquery that can raise an error is given its {@link ShortCircuitGuard}, and is computed only for
  * the rows that pass it.
  */
 final class SubqueryToJoinRewriter {
@@ -32,7 +32,7 @@ final class SubqueryToJoinRewriter {
   private final Map<Column, Evaluated> evaluated = new HashMap<>();
 
   /** The value of a subquery, which is right for the rows that pass a guard. */
-  private record Evaluated(Expr value, EvaluationGuard guard) {}
+  private record Evaluated(Expr value, ShortCircuitGuard guard) {}
 
   SubqueryToJoinRewriter(
       SubqueryDecorrelator decorrelator,
@@ -62,14 +62,14 @@ final class SubqueryToJoinRewriter {
     }
     SubqueryCall call = test instanceof Column column ? calls.find(column).orElse(null) : null;
     if (call != null && call.subquery().answer instanceof Answer.Any(List<Expr> tests)) {
-      membership(call, tests, EvaluationGuard.NONE, !wanted).keep(wanted);
+      membership(call, tests, ShortCircuitGuard.NONE, !wanted).keep(wanted);
     } else {
-      rows.filter(List.of(evaluate(local, EvaluationGuard.NONE)));
+      rows.filter(List.of(evaluate(local, ShortCircuitGuard.NONE)));
     }
   }
 
   /** The same assignments, reading neither subqueries nor outer columns. */
-  List<Assignment> assignments(List<Assignment> assignments, EvaluationGuard guard) {
+  List<Assignment> assignments(List<Assignment> assignments, ShortCircuitGuard guard) {
     List<Expr> values = localized(assignments.stream().map(Assignment::value).toList());
     List<Assignment> plain = new ArrayList<>();
     for (Assignment assignment : assignments) {
@@ -94,7 +94,7 @@ final class SubqueryToJoinRewriter {
                   && calls
                       .reads(column)
                       .noneMatch(c -> otherSide.contains(c) || rows.outer().has(c));
-          return harmless ? evaluate(column, EvaluationGuard.NONE) : column;
+          return harmless ? evaluate(column, ShortCircuitGuard.NONE) : column;
         });
   }
 
@@ -106,7 +106,7 @@ final class SubqueryToJoinRewriter {
     return standIns.isEmpty() ? exprs : exprs.stream().map(e -> calls.rename(e, standIns)).toList();
   }
 
-  private Expr evaluate(Expr expr, EvaluationGuard guard) {
+  private Expr evaluate(Expr expr, ShortCircuitGuard guard) {
     if (!calls.hasSubquery(expr)) {
       return expr;
     }
@@ -114,7 +114,7 @@ final class SubqueryToJoinRewriter {
       return valueOf((Column) expr, guard);
     }
     List<Expr> operands = new ArrayList<>();
-    EvaluationGuard remaining = guard;
+    ShortCircuitGuard remaining = guard;
     for (Expr written : call.arguments()) {
       boolean isResult = call.function() == ScalarFunction.CASE && operands.size() % 2 == 1;
       Expr operand =
@@ -122,8 +122,8 @@ final class SubqueryToJoinRewriter {
       remaining =
           switch (call.function()) {
             case CASE -> isResult ? remaining.whereNotTrue(operands.getLast()) : remaining;
-            case COALESCE -> remaining.whereTrue(ConditionalFunctions.isNull(operand));
-            case AND -> remaining.whereNotTrue(ConditionalFunctions.not(operand));
+            case COALESCE -> remaining.whereTrue(ConditionalFunctionResolver.isNull(operand));
+            case AND -> remaining.whereNotTrue(ConditionalFunctionResolver.not(operand));
             case OR -> remaining.whereNotTrue(operand);
             default -> remaining;
           };
@@ -132,13 +132,13 @@ final class SubqueryToJoinRewriter {
     return new FunctionCall(call.function(), operands, call.type());
   }
 
-  private Expr valueOf(Column placeholder, EvaluationGuard around) {
+  private Expr valueOf(Column placeholder, ShortCircuitGuard around) {
     Evaluated known = evaluated.get(placeholder);
     if (known != null && around.narrows(known.guard())) {
       return known.value();
     }
     SubqueryCall call = calls.find(placeholder).orElseThrow();
-    EvaluationGuard guard = needsGuard(call) ? around : EvaluationGuard.NONE;
+    ShortCircuitGuard guard = needsGuard(call) ? around : ShortCircuitGuard.NONE;
     Expr value =
         switch (call.subquery().answer) {
           case Answer.Scalar(Expr field) -> scalar(call, field, guard);
@@ -153,7 +153,7 @@ final class SubqueryToJoinRewriter {
     return calls.riskBeforeAnswer(call) != RuntimeErrorRisk.NONE;
   }
 
-  private Expr scalar(SubqueryCall call, Expr field, EvaluationGuard guard) {
+  private Expr scalar(SubqueryCall call, Expr field, ShortCircuitGuard guard) {
     LogicalPlanCopier.Copy instance = instantiate(call, guard);
     if (RowCountBound.of(instance.plan()) == RowCountBound.EXACTLY_ONE) {
       joins.joinLateral(rows, instance.plan(), guard);
@@ -169,7 +169,7 @@ final class SubqueryToJoinRewriter {
    * which the comparison can be NULL, so it is made a shared subplan.
    */
   private InSubqueryPlanner membership(
-      SubqueryCall call, List<Expr> tests, EvaluationGuard guard, boolean tellsNull) {
+      SubqueryCall call, List<Expr> tests, ShortCircuitGuard guard, boolean tellsNull) {
     LogicalPlanCopier.Copy instance = instantiate(call, guard);
     OuterQueryRows outer = rows.outer().nested(rows.plan(), guard);
     SubqueryCandidateRows candidates = decorrelator.unnest(instance.plan(), outer).candidates();
@@ -192,7 +192,7 @@ final class SubqueryToJoinRewriter {
   }
 
   /** A copy of the subquery's plan that reads its arguments from columns of these rows. */
-  private LogicalPlanCopier.Copy instantiate(SubqueryCall call, EvaluationGuard guard) {
+  private LogicalPlanCopier.Copy instantiate(SubqueryCall call, ShortCircuitGuard guard) {
     Map<Column, Column> arguments = new HashMap<>();
     for (int i = 0; i < call.arguments().size(); i++) {
       Expr value = guard.protect(evaluate(call.arguments().get(i), guard));

@@ -108,7 +108,7 @@ public final class AggregateFunctionResolver {
     Expr sum = into.sum(number);
     Expr count = into.count(Optional.of(number));
     if (number.type().kind() == Kind.DOUBLE) {
-      return ArithmeticOperators.numbers(ScalarFunction.DIVIDE, sum, count);
+      return ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, sum, count);
     }
     DataType counted = DecimalTypeRules.typeOf(count);
     return FunctionCall.of(

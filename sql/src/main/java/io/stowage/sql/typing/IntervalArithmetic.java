@@ -70,7 +70,7 @@ public final class IntervalArithmetic {
   public static Expr length(BoundExpression term) {
     Interval interval = require(term);
     Expr months =
-        ArithmeticOperators.numbers(
+        ArithmeticOperatorResolver.numbers(
             ScalarFunction.MULTIPLY, interval.months(), Literal.bigint(30 * DAY));
     return interval.hasMonths() ? sum(months, interval.micros()) : interval.micros();
   }
@@ -129,10 +129,12 @@ public final class IntervalArithmetic {
         .map(
             part ->
                 TypeCoercion.to(
-                    ArithmeticOperators.numbers(function, part, factor), DataType.BIGINT));
+                    ArithmeticOperatorResolver.numbers(function, part, factor), DataType.BIGINT));
   }
 
   private static Expr sum(Expr a, Expr b) {
-    return a.equals(Interval.ZERO) ? b : ArithmeticOperators.numbers(ScalarFunction.ADD, a, b);
+    return a.equals(Interval.ZERO)
+        ? b
+        : ArithmeticOperatorResolver.numbers(ScalarFunction.ADD, a, b);
   }
 }

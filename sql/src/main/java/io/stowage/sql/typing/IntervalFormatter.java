@@ -28,8 +28,8 @@ final class IntervalFormatter {
             count(call("%", months, whole(12)), "mon", NOTHING),
             count(days, "day", afterMinus),
             call("case", showsTime, clock(time, call("and", afterMinus, isZero(days))), NOTHING));
-    return ConditionalFunctions.when(
-        ConditionalFunctions.isNotNull(interval.micros()), parts.value());
+    return ConditionalFunctionResolver.when(
+        ConditionalFunctionResolver.isNotNull(interval.micros()), parts.value());
   }
 
   /** NULL for none. A positive part gets a plus sign if it follows a negative one. */

@@ -39,14 +39,15 @@ final class MathFunctionSignatures {
   private static Expr log(FunctionArguments a) {
     return a.size() == 1
         ? FunctionCall.of(ScalarFunction.LOG10, DOUBLE, a.real(0))
-        : ArithmeticOperators.numbers(
+        : ArithmeticOperatorResolver.numbers(
             ScalarFunction.DIVIDE,
             FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(1)),
             FunctionCall.of(ScalarFunction.LN, DOUBLE, a.real(0)));
   }
 
   private static Expr perDegree(ScalarFunction function, FunctionArguments a) {
-    return ArithmeticOperators.numbers(function, a.real(0), LiteralTyping.real(Math.PI / 180));
+    return ArithmeticOperatorResolver.numbers(
+        function, a.real(0), LiteralTyping.real(Math.PI / 180));
   }
 
   /** PostgreSQL has no such functions of integers and takes DOUBLEs, so floor(7) / 2 is 3.5. */

@@ -33,13 +33,13 @@ public final class ScalarFunctionResolver {
   private static final FunctionRegistry TABLE = new FunctionRegistry();
 
   static {
-    ConditionalFunctions.define(TABLE);
-    ComparisonOperators.define(TABLE);
-    ArithmeticOperators.define(TABLE);
+    ConditionalFunctionResolver.define(TABLE);
+    ComparisonOperatorResolver.define(TABLE);
+    ArithmeticOperatorResolver.define(TABLE);
     MathFunctionSignatures.define(TABLE);
     TextFunctionSignatures.define(TABLE);
-    DateTimeFieldFunctions.define(TABLE);
-    DateTimeConstructorFunctions.define(TABLE);
+    DateTimeFieldFunctionSignatures.define(TABLE);
+    DateTimeConstructorSignatures.define(TABLE);
   }
 
   private ScalarFunctionResolver() {}

@@ -112,10 +112,10 @@ final class TextFunctionSignatures {
         "~",
         1,
         2,
-        a -> a.size() == 1 ? ArithmeticOperators.complement(a.integer(0)) : matches(a, ""));
+        a -> a.size() == 1 ? ArithmeticOperatorResolver.complement(a.integer(0)) : matches(a, ""));
     table.expr("~*", 2, 2, a -> matches(a, "i"));
-    table.expr("!~", 2, 2, a -> ConditionalFunctions.not(matches(a, "")));
-    table.expr("!~*", 2, 2, a -> ConditionalFunctions.not(matches(a, "i")));
+    table.expr("!~", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "")));
+    table.expr("!~*", 2, 2, a -> ConditionalFunctionResolver.not(matches(a, "i")));
     table.expr("regexp_substr", 2, 2, a -> firstMatch(a, 0));
     table.expr(
         "regexp_replace",
@@ -155,7 +155,8 @@ final class TextFunctionSignatures {
   }
 
   private static Expr concat(Stream<Expr> parts) {
-    List<Expr> present = parts.map(part -> ConditionalFunctions.coalesce(part, EMPTY)).toList();
+    List<Expr> present =
+        parts.map(part -> ConditionalFunctionResolver.coalesce(part, EMPTY)).toList();
     return present.size() == 1
         ? present.getFirst()
         : new FunctionCall(ScalarFunction.CONCAT, present, TEXT);
@@ -174,7 +175,7 @@ final class TextFunctionSignatures {
         ScalarFunction.SUBSTRING,
         TEXT,
         all,
-        ArithmeticOperators.numbers(ScalarFunction.ADD, length, LiteralTyping.integer(1)));
+        ArithmeticOperatorResolver.numbers(ScalarFunction.ADD, length, LiteralTyping.integer(1)));
   }
 
   private static Expr substring(FunctionArguments a) {

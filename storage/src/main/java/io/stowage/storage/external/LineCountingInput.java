@@ -1,6 +1,6 @@
 package io.stowage.storage.external;
 
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DelimiterFinder;
 import io.stowage.storage.encoding.ByteSink;
 import java.io.IOException;
@@ -14,7 +14,7 @@ final class LineCountingInput {
    * No row is much longer, so input without line breaks cannot exhaust memory. Quotes and escapes
    * may double a row's text.
    */
-  private final long mostRowBytes = 2L * WorkLimits.current().rowBytes();
+  private final long mostRowBytes = 2L * RowSizeAndCancellationGuard.current().rowBytes();
 
   private final InputStream input;
   private final byte[] buffer = new byte[1 << 16];
@@ -85,7 +85,7 @@ final class LineCountingInput {
 
   private boolean refill() throws IOException {
     if (offset() - rowOffset > mostRowBytes) {
-      throw WorkLimits.current().exceededBy("the row");
+      throw RowSizeAndCancellationGuard.current().exceededBy("the row");
     }
     bufferOffset = offset();
     position = 0;

@@ -25,7 +25,7 @@ import java.util.zip.CRC32;
  * </pre>
  */
 public record DataFileIndex(
-    FileLayoutStamp stamp, List<ColumnStorageType> columns, List<RowGroupDescriptor> groups) {
+    VerifiedFileLayout stamp, List<ColumnStorageType> columns, List<RowGroupDescriptor> groups) {
   /** "PAR1", which starts and ends a file. */
   public static final int MAGIC = 0x31524150;
 
@@ -85,7 +85,7 @@ public record DataFileIndex(
           SqlState.FEATURE_NOT_SUPPORTED,
           "file %s has format version %d; upgrade this worker to read it".formatted(file, version));
     }
-    FileLayoutStamp stamp = FileLayoutStamp.read(in);
+    VerifiedFileLayout stamp = VerifiedFileLayout.read(in);
     List<ColumnStorageType> columns = new ArrayList<>();
     for (DataType type : stamp.types()) {
       columns.add(new ColumnStorageType(type, version != FIRST_VERSION && in.takeByte() == 1));

@@ -104,7 +104,7 @@ public final class ParquetMetadataWriter {
     rows += groupRows;
   }
 
-  public byte[] footer(FileLayoutStamp stamp) {
+  public byte[] footer(VerifiedFileLayout stamp) {
     FileMetaData footer =
         new FileMetaData(FORMAT_VERSION, ParquetSchemaConverter.of(fields, columns), rows, groups)
             .setCreated_by("stowage version 1.0.0")

@@ -2,7 +2,7 @@ package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
 import io.stowage.model.expr.Column;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
 import io.stowage.storage.format.ColumnStorageType;
@@ -69,7 +69,7 @@ public final class DataFileScanner implements AutoCloseable {
   /** The next rows, at least one, with the scan's columns; or null at the end. */
   public @Nullable Batch next() {
     while (true) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       Batch batch;
       if (current != null && current.nextPage()) {
         scannedRows += current.pageRows();

@@ -7,8 +7,8 @@ import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
 import io.stowage.storage.format.DataFileIndex;
-import io.stowage.storage.format.FileLayoutStamp;
 import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.VerifiedFileLayout;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class PreparedScan {
   private final Scan scan;
-  private final FileLayoutStamp stamp;
+  private final VerifiedFileLayout stamp;
   private final Map<Column, Integer> positions = new HashMap<>();
   private final List<PushdownPredicate> predicates;
   private final DecodeBuffers buffers = new DecodeBuffers();
@@ -34,7 +34,7 @@ public final class PreparedScan {
   /** Rows that pass the scan's filter must then pass each of {@code further}, in turn. */
   public PreparedScan(Stage.FieldsAndLayout shape, Scan scan, List<PushdownPredicate> further) {
     this.scan = scan;
-    this.stamp = FileLayoutStamp.of(shape);
+    this.stamp = VerifiedFileLayout.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
     this.predicates =
         Stream.concat(
@@ -74,7 +74,7 @@ public final class PreparedScan {
    * on.
    */
   void check(DataFile file, DataFileIndex index) {
-    FileLayoutStamp expected = stamp.forFile(file.id(), file.interval());
+    VerifiedFileLayout expected = stamp.forFile(file.id(), file.interval());
     if (!index.stamp().satisfies(expected) || index.rows() != file.rows()) {
       throw new StowageException(
           SqlState.INTERNAL_ERROR,

@@ -10,11 +10,11 @@ import io.stowage.storage.format.ChecksummedRange;
 import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
-import io.stowage.storage.format.FileLayoutStamp;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.ParquetMetadataWriter;
 import io.stowage.storage.format.RowGroupDescriptor;
 import io.stowage.storage.format.RowGroupDirectory;
+import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnValueObserver;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -30,7 +30,7 @@ public final class ParquetWriter {
   /** The approximate heap size of the footer's and the index's entries for one column chunk. */
   private static final int CHUNK_METADATA_BYTES = 512;
 
-  private final FileLayoutStamp stamp;
+  private final VerifiedFileLayout stamp;
   private final List<ColumnStorageType> columns;
   private final List<? extends ColumnValueObserver> observers;
   private final EncodeBuffers buffers;
@@ -44,7 +44,7 @@ public final class ParquetWriter {
 
   ParquetWriter(
       List<Field> fields,
-      FileLayoutStamp stamp,
+      VerifiedFileLayout stamp,
       List<ColumnStorageType> columns,
       List<? extends ColumnValueObserver> observers,
       EncodeBuffers buffers,
@@ -64,8 +64,8 @@ public final class ParquetWriter {
    * @param file takes the file's bytes in order, and may not keep a buffer
    */
   public static ParquetWriter plain(List<Field> fields, Consumer<ByteBuffer> file) {
-    FileLayoutStamp stamp =
-        FileLayoutStamp.of(
+    VerifiedFileLayout stamp =
+        VerifiedFileLayout.of(
             new Stage.FieldsAndLayout(
                 fields, new Layout(new TablePartitioning.Unpartitioned(1), List.of())));
     return new ParquetWriter(

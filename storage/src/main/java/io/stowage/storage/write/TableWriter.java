@@ -4,14 +4,14 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.FileId;
 import io.stowage.storage.format.ColumnStorageType;
-import io.stowage.storage.format.FileLayoutStamp;
+import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -34,12 +34,12 @@ public final class TableWriter implements AutoCloseable {
   /** A table may have more partitions than this, but one job cannot fill many more. */
   private static final int MOST_FILLED_PARTITIONS = 50_000;
 
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final Stage.FieldsAndLayout shape;
   private final List<WriteDestination> destinations;
   private final long attempt;
   private final int task;
-  private final FileLayoutStamp stamp;
+  private final VerifiedFileLayout stamp;
   private final OutputRowDistributor distributor;
   private final List<ColumnStatisticsCollector> collectors;
   private final EncodeBuffers buffers = new EncodeBuffers();
@@ -62,7 +62,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Creates a writer whose files every release can read. */
   public TableWriter(
-      FileStore store,
+      LocalDataFileStore store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
@@ -72,7 +72,7 @@ public final class TableWriter implements AutoCloseable {
 
   /** Creates a writer that uses the most compact format that the cluster's version allows. */
   public TableWriter(
-      FileStore store,
+      LocalDataFileStore store,
       Stage.FieldsAndLayout shape,
       List<WriteDestination> destinations,
       long attempt,
@@ -87,7 +87,7 @@ public final class TableWriter implements AutoCloseable {
             : destinations.stream().flatMap(each -> each.parts(partitioning).stream()).toList();
     this.attempt = attempt;
     this.task = task;
-    this.stamp = FileLayoutStamp.of(shape);
+    this.stamp = VerifiedFileLayout.of(shape);
     this.distributor = OutputRowDistributor.of(partitioning, this.destinations);
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
     boolean mayNarrow = clusterVersion >= ColumnStorageType.NARROW_SINCE_CLUSTER_VERSION;
@@ -173,7 +173,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private void append(Batch rows, int destination) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     SortedRunWriter run = open.computeIfAbsent(destination, this::startRun);
     retainedBytes -= run.retainedBytes();
     run.write(rows);
@@ -231,7 +231,7 @@ public final class TableWriter implements AutoCloseable {
   }
 
   private void finishRun(int destination) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     SortedRunWriter run = Objects.requireNonNull(open.get(destination));
     retainedBytes -= run.retainedBytes();
     WrittenFile written = run.finish();

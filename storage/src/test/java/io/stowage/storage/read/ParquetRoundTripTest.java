@@ -43,7 +43,7 @@ class ParquetRoundTripTest {
     Batch all = RandomRowGenerator.batch(new Random(1), types, 400_000);
     try (FileStoreFixture store = new FileStoreFixture()) {
       DataFile file = store.write(types, List.of(all));
-      DataFileReader reader = new DataFileReader(store.store());
+      DataFileScanFactory reader = new DataFileScanFactory(store.store());
       List<List<Value>> rows = new ArrayList<>();
       for (int index = 0; index < 3; index++) {
         try (DataFileScanner scan =

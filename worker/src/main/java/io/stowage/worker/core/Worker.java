@@ -1,7 +1,7 @@
 package io.stowage.worker.core;
 
 import io.stowage.execution.memory.MemoryPool;
-import io.stowage.execution.task.TaskResources;
+import io.stowage.execution.task.SharedWorkerResources;
 import io.stowage.execution.task.TaskResult;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
@@ -30,7 +30,7 @@ import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.link.WorkerLoad;
 import io.stowage.protocol.rpc.FailureUnwrapper;
 import io.stowage.storage.store.DamagedFileException;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.output.TaskOutputMemoryBudget;
 import io.stowage.worker.output.TaskOutputStore;
 import io.stowage.worker.replica.OutputFileReplicator;
@@ -71,7 +71,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   private final InstantSource clock;
   private final int cores;
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final TaskSlotPool partitioningThreads;
 
   /** Reading a large file on a virtual thread would hold up pings and heartbeats on one core. */
@@ -79,7 +79,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
 
   private final ReplicaSender sender;
   private final ReplicaReceiver replicaReceiver;
-  private final WorkerServices services;
+  private final StageExecutionServices services;
   private final WorkerAttemptRegistry attempts;
   private final PendingFutures calls = new PendingFutures();
   private final AtomicInteger unfinishedTasks = new AtomicInteger();
@@ -98,7 +98,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
     TaskOutputMemoryBudget space = new TaskOutputMemoryBudget(memory, scratch);
     this.clock = clock;
     cores = spec.cores();
-    store = FileStore.in(spec.folder().resolve("files"));
+    store = LocalDataFileStore.in(spec.folder().resolve("files"));
     partitioningThreads = new TaskSlotPool(self + "-arrange", spec.cores());
     verifier = new TaskSlotPool(self + "-verify", 1);
     TransferScheduler transfers = new TransferScheduler(space.messageBytes(), System::nanoTime);
@@ -118,10 +118,10 @@ public final class Worker implements WorkerApi, AutoCloseable {
                     store,
                     clock.instant()));
     services =
-        new WorkerServices(
+        new StageExecutionServices(
             self,
             worker -> worker.equals(self) ? this : peers.link(worker),
-            new TaskResources(memory, scratch, store, spec.cores())
+            new SharedWorkerResources(memory, scratch, store, spec.cores())
                 .withIdleCores(slots.idleCores()),
             space,
             new TempSpaceTracker(DiskCapacity.bytesOf(spec.folder())),
@@ -138,7 +138,7 @@ public final class Worker implements WorkerApi, AutoCloseable {
             TimeUnit.SECONDS);
   }
 
-  public FileStore store() {
+  public LocalDataFileStore store() {
     return store;
   }
 

@@ -7,7 +7,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.PendingFutures;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.worker.exchange.PartialDownloadCache;
 import io.stowage.worker.output.TaskOutputStore;
 import java.time.Instant;
@@ -22,14 +22,14 @@ import java.util.concurrent.CompletableFuture;
 final class WorkerAttemptState implements CloseableResource {
   private final long number;
   private final TaskOutputStore outputs;
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final PartialDownloadCache interrupted = new PartialDownloadCache();
   private final PendingFutures runs = new PendingFutures();
   private final List<FileId> loaded = new ArrayList<>();
   private volatile Instant lastRenewed;
   private final CancellationToken cancellation = new CancellationToken();
 
-  WorkerAttemptState(long number, TaskOutputStore outputs, FileStore store, Instant now) {
+  WorkerAttemptState(long number, TaskOutputStore outputs, LocalDataFileStore store, Instant now) {
     this.number = number;
     this.outputs = outputs;
     this.store = store;

@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * afterwards.
  */
 final class WorkerStageExecution {
-  private final WorkerServices services;
+  private final StageExecutionServices services;
   private final WorkerAttemptState attempt;
   private final Stage stage;
   private final List<Task> tasks;
@@ -49,7 +49,7 @@ final class WorkerStageExecution {
   }
 
   WorkerStageExecution(
-      WorkerServices services, WorkerAttemptState attempt, Stage stage, List<Task> tasks) {
+      StageExecutionServices services, WorkerAttemptState attempt, Stage stage, List<Task> tasks) {
     this.services = services;
     this.attempt = attempt;
     this.stage = stage;

@@ -1,6 +1,6 @@
 package io.stowage.worker.exchange;
 
-import io.stowage.execution.task.TaskIntervalFilter;
+import io.stowage.execution.task.TaskKeyRangeFilter;
 import io.stowage.model.expr.ColumnOrLiteral;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
@@ -89,7 +89,7 @@ record StageExchange(Stage stage, int node, PhysicalPlan plan, ExchangeKind move
    * The request for one output of an aligning exchange. If the output reaches beyond the task's
    * interval, its holder filters it. Rows whose keys an outer join padded with NULLs may route
    * outside their output's interval, and go to the task in which that interval starts, as in {@link
-   * TaskIntervalFilter}.
+   * TaskKeyRangeFilter}.
    */
   ShufflePartitionRequest aligned(Task task, TaskOutput piece) {
     if (plan.input().distribution() instanceof Distribution.Partitioned held

@@ -2,7 +2,7 @@ package io.stowage.worker.membership;
 
 import io.stowage.model.table.FileId;
 import io.stowage.storage.store.FileInventoryEntry;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import java.nio.file.Files;
 import java.util.List;
 
@@ -17,7 +17,7 @@ public interface WorkerFileInventory {
 
   void delete(FileId file);
 
-  static WorkerFileInventory of(FileStore store) {
+  static WorkerFileInventory of(LocalDataFileStore store) {
     return new WorkerFileInventory() {
       @Override
       public List<FileId> list() {

@@ -6,7 +6,7 @@ import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
 import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
 import io.stowage.protocol.link.PeriodicTask;
 import io.stowage.protocol.link.WorkerLoad;
-import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.CoordinatorDiscovery;
 import io.stowage.protocol.remote.CoordinatorRpcClient;
 import io.stowage.protocol.remote.PeerAddressCache;
@@ -15,7 +15,7 @@ import io.stowage.protocol.rpc.RpcTransport;
 import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.worker.membership.CoordinatorDirectory;
 import io.stowage.worker.membership.WorkerFileInventory;
-import io.stowage.worker.membership.WorkerMembership;
+import io.stowage.worker.membership.WorkerMembershipStateMachine;
 import java.time.Duration;
 import java.util.Map;
 import java.util.UUID;
@@ -34,12 +34,13 @@ public final class WorkerMembershipService implements AutoCloseable {
   private final WorkerFileInventory inventory;
   private final PeerAddressCache peers;
   private final Supplier<WorkerLoad> load;
-  private final CatalogOriginFile joined;
+  private final JoinedCatalogIdentityFile joined;
   private final Map<NodeAddress, CoordinatorApi> links = new ConcurrentHashMap<>();
   private final CoordinatorDirectory coordinators;
   private final Thread.Builder threads;
   private final ExecutorService heartbeatThreads;
-  private final CompletableFuture<WorkerMembership> membership = new CompletableFuture<>();
+  private final CompletableFuture<WorkerMembershipStateMachine> membership =
+      new CompletableFuture<>();
   private final PeriodicTask membershipRoutine =
       new PeriodicTask("membership", () -> membership.join().step());
   private final PeriodicTask heartbeatRoutine = new PeriodicTask("heartbeat", this::sendHeartbeats);
@@ -51,7 +52,7 @@ public final class WorkerMembershipService implements AutoCloseable {
   public WorkerMembershipService(
       WorkerConfig config,
       RpcTransport transport,
-      CatalogOriginFile joined,
+      JoinedCatalogIdentityFile joined,
       WorkerFileInventory inventory,
       Supplier<WorkerLoad> load,
       PeerAddressCache peers,
@@ -74,14 +75,15 @@ public final class WorkerMembershipService implements AutoCloseable {
   /** Joins in the background, as the worker at this address. */
   public void start(NodeAddress address) {
     membership.complete(
-        new WorkerMembership(inventory, joined, coordinators, () -> registration(address)));
+        new WorkerMembershipStateMachine(
+            inventory, joined, coordinators, () -> registration(address)));
     membershipRoutine.start(threads);
     heartbeatRoutine.start(threads);
   }
 
   /** Done when it has reported its inventory, and has not been declared dead since. */
   public CompletableFuture<Void> admitted() {
-    return membership.thenCompose(WorkerMembership::admitted);
+    return membership.thenCompose(WorkerMembershipStateMachine::admitted);
   }
 
   private WorkerRegistration registration(NodeAddress address) {

@@ -1,7 +1,7 @@
 package io.stowage.worker.node;
 
 import io.stowage.model.table.WorkerId;
-import io.stowage.protocol.origin.CatalogOriginFile;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
 import io.stowage.protocol.remote.PeerAddressCache;
 import io.stowage.protocol.remote.WorkerRpcClientPool;
 import io.stowage.protocol.remote.WorkerRpcService;
@@ -40,7 +40,8 @@ public final class WorkerNode implements AutoCloseable {
     WorkerId id = new WorkerId(config.name());
     PeerAddressCache book = new PeerAddressCache();
     this.transport = transport;
-    CatalogOriginFile joined = CatalogOriginFile.in(config.data(), config.secrets().clusterId());
+    JoinedCatalogIdentityFile joined =
+        JoinedCatalogIdentityFile.in(config.data(), config.secrets().clusterId());
 
     peers = new WorkerRpcClientPool(transport, book);
     worker =

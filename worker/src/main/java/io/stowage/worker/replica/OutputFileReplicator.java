@@ -4,7 +4,7 @@ import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.link.FutureCombinators;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.WrittenFile;
 import java.time.Instant;
 import java.time.InstantSource;
@@ -30,7 +30,7 @@ public final class OutputFileReplicator {
   private static final long SLOW_BYTES_PER_MILLI = 4000;
 
   private final WorkerId self;
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final ReplicaSender sender;
   private final InstantSource clock;
   private final Map<Writer, CompletableFuture<Ended>> background = new ConcurrentHashMap<>();
@@ -56,7 +56,7 @@ public final class OutputFileReplicator {
   private record Ended(List<DataFile> files, Instant at) {}
 
   public OutputFileReplicator(
-      WorkerId self, FileStore store, ReplicaSender sender, InstantSource clock) {
+      WorkerId self, LocalDataFileStore store, ReplicaSender sender, InstantSource clock) {
     this.self = self;
     this.store = store;
     this.sender = sender;

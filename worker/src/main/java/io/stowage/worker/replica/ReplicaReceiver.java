@@ -4,7 +4,7 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.FileId;
 import io.stowage.protocol.link.FileTransferChunk;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.ReplicaFileWriter;
 import io.stowage.worker.transfer.LinkCompression;
 import java.nio.ByteBuffer;
@@ -22,13 +22,13 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class ReplicaReceiver implements AutoCloseable {
   private static final int MAX_OPEN_FILES = 1024;
 
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final InstantSource clock;
   private final Map<Long, Unfinished> unfinished = new ConcurrentHashMap<>();
 
   private record Unfinished(FileId file, long offset, ReplicaFileWriter copy, Instant since) {}
 
-  public ReplicaReceiver(FileStore store, InstantSource clock) {
+  public ReplicaReceiver(LocalDataFileStore store, InstantSource clock) {
     this.store = store;
     this.clock = clock;
   }

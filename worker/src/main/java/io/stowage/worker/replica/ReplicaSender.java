@@ -10,7 +10,7 @@ import io.stowage.protocol.link.TaskFaultException;
 import io.stowage.protocol.link.TransferPriority;
 import io.stowage.protocol.link.WorkerApiProvider;
 import io.stowage.protocol.rpc.FailureUnwrapper;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.store.ReplicaFileReader;
 import io.stowage.worker.transfer.LinkCompression;
 import io.stowage.worker.transfer.TransferScheduler;
@@ -35,7 +35,7 @@ public final class ReplicaSender implements AutoCloseable {
   /** A limit for each peer, so that one that hangs holds up no other's copies. */
   private static final int TRANSFERS_PER_PEER = 8;
 
-  private final FileStore store;
+  private final LocalDataFileStore store;
   private final WorkerApiProvider workers;
   private final TransferScheduler transfers;
   private final BooleanSupplier compress;
@@ -49,7 +49,7 @@ public final class ReplicaSender implements AutoCloseable {
 
   /** Chunks are compressed while {@code compress} says so. */
   public ReplicaSender(
-      FileStore store,
+      LocalDataFileStore store,
       WorkerApiProvider workers,
       TransferScheduler transfers,
       BooleanSupplier compress) {

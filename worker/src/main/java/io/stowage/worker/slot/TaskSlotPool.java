@@ -1,6 +1,6 @@
 package io.stowage.worker.slot;
 
-import io.stowage.execution.operator.IdleCores;
+import io.stowage.execution.operator.IdleCoreLender;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.protocol.engine.ExecutionEngine;
@@ -62,8 +62,8 @@ public final class TaskSlotPool implements AutoCloseable {
   }
 
   /** The threads that have nothing to do. Work that is offered to them goes after all tasks. */
-  public IdleCores idleCores() {
-    return new IdleCores() {
+  public IdleCoreLender idleCores() {
+    return new IdleCoreLender() {
       @Override
       public int count() {
         return hasQueue() ? 0 : jobs.getMaximumPoolSize() - jobs.getActiveCount();

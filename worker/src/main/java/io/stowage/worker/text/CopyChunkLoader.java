@@ -5,7 +5,7 @@ import io.stowage.columns.vector.BatchSplitter;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.TablePartitioning;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.TaskCounters;
 import io.stowage.model.stage.TaskReport;
@@ -16,11 +16,11 @@ import io.stowage.model.type.DataSize;
 import io.stowage.model.type.DataType;
 import io.stowage.protocol.engine.CopyInputChunk;
 import io.stowage.protocol.engine.ResultRowFormat;
-import io.stowage.storage.external.ClientBlockReader;
+import io.stowage.storage.external.BinaryCopyInputReader;
 import io.stowage.storage.external.DelimitedTextReader;
 import io.stowage.storage.external.ExternalRowReader;
 import io.stowage.storage.external.TextFileDialect;
-import io.stowage.storage.store.FileStore;
+import io.stowage.storage.store.LocalDataFileStore;
 import io.stowage.storage.write.TableWriteResult;
 import io.stowage.storage.write.TableWriter;
 import io.stowage.storage.write.WrittenFile;
@@ -39,14 +39,14 @@ public final class CopyChunkLoader {
 
   /** The report's files are unsynced, and have no holders. */
   public static TaskReport run(
-      FileStore store, long attempt, int task, List<Field> fields, CopyInputChunk chunk) {
+      LocalDataFileStore store, long attempt, int task, List<Field> fields, CopyInputChunk chunk) {
     List<DataType> types = fields.stream().map(Field::type).toList();
     Stage.FieldsAndLayout shape = new Stage.FieldsAndLayout(fields, LAYOUT);
     try (ExternalRowReader rows = rowsOf(chunk, fields);
         TableWriter writer = new TableWriter(store, shape, List.of(ONLY), attempt, task)) {
       DataSize measure = DataSize.ZERO;
       for (Batch batch = rows.next(); batch != null; batch = rows.next()) {
-        WorkLimits.checkCancelled();
+        RowSizeAndCancellationGuard.checkCancelled();
         measure = measure.plus(batch.measure(types));
         BatchSplitter.of(batch).forEachRemaining(writer::write);
       }
@@ -60,7 +60,7 @@ public final class CopyChunkLoader {
   private static ExternalRowReader rowsOf(CopyInputChunk chunk, List<Field> fields) {
     byte[] bytes = chunk.bytes().shared();
     return switch (chunk.form()) {
-      case ResultRowFormat.Blocks _ -> new ClientBlockReader(bytes, fields);
+      case ResultRowFormat.Blocks _ -> new BinaryCopyInputReader(bytes, fields);
       case ResultRowFormat.Lines lines ->
           DelimitedTextReader.of("COPY", new ByteArrayInputStream(bytes), dialectOf(lines), fields)
               .startingAt(chunk.firstLine());

@@ -1,7 +1,7 @@
 package io.stowage.acceptance.fuzz.check;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.coordinator.taskplanning.OperatorInputs;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.execution.task.OperatorOutputObserver;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.ColumnOrLiteral;
@@ -18,7 +18,7 @@ import io.stowage.model.plan.MergeJoin;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.property.Distribution;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.type.Value;
@@ -152,7 +152,7 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
      */
     void compareWith(OperatorRowChecker other) {
       if (plan.distribution() instanceof Distribution.Single
-          && ByteMetering.hasNaiveTwin(plan.operator())
+          && NaiveShuffleMeteringPoints.hasNaiveTwin(plan.operator())
           && !joinsEachRowAlone()) {
         reportViolation("returned rows in tasks %d and %d".formatted(task.id(), other.task.id()));
       }
@@ -174,7 +174,7 @@ public final class DeliveredPropertyVerifier implements OperatorObserverFactory 
       return Stream.of(JoinSide.values())
           .anyMatch(
               side ->
-                  OperatorInputs.isReplicated(side.of(plan.inputs()))
+                  NaiveExchangePointFinder.isReplicated(side.of(plan.inputs()))
                       && !join.kind().tracksMatchesOf(side));
     }
 

@@ -1,7 +1,7 @@
 package io.stowage.acceptance.fuzz.check;
 
 import io.stowage.acceptance.fuzz.testbed.FuzzJobOutcome;
-import io.stowage.coordinator.taskplanning.OperatorInputs;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.plan.Exchange;
@@ -11,7 +11,7 @@ import io.stowage.model.plan.MaterializedScan;
 import io.stowage.model.plan.PartialLimit;
 import io.stowage.model.plan.PhysicalPlan;
 import io.stowage.model.plan.TableScan;
-import io.stowage.model.stage.ByteMetering;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
 import io.stowage.optimizer.HotKeySplit;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,9 +76,9 @@ public final class PlanAdaptationDetector {
         .nodes()
         .filter(
             node ->
-                ByteMetering.hasNaiveTwin(node.operator())
-                    && node.inputs().stream().noneMatch(OperatorInputs::isReplicated))
-        .flatMap(OperatorInputs::of)
+                NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator())
+                    && node.inputs().stream().noneMatch(NaiveExchangePointFinder::isReplicated))
+        .flatMap(NaiveExchangePointFinder::of)
         .filter(input -> !(input.operator() instanceof Exchange))
         .map(input -> position(planned, input))
         .toList();
@@ -88,7 +88,7 @@ public final class PlanAdaptationDetector {
     Predicate<PhysicalPlan> isBroadcast =
         node -> node.operator() instanceof Exchange(ExchangeKind.Broadcast _);
     Predicate<PhysicalPlan> isReplica =
-        node -> node.operator() instanceof TableScan && OperatorInputs.isReplicated(node);
+        node -> node.operator() instanceof TableScan && NaiveExchangePointFinder.isReplicated(node);
     boolean split = executed.nodes().anyMatch(HotKeySplit::isHalf);
     return switch (adaptation) {
       case BROADCAST_REFUSED -> split ? Stream.empty() : onlyIn(planned, executed, isBroadcast);
@@ -162,7 +162,7 @@ public final class PlanAdaptationDetector {
           0);
     }
     Set<Object> leaves = new HashSet<>();
-    long exchangingOperators = ByteMetering.hasNaiveTwin(node.operator()) ? 1 : 0;
+    long exchangingOperators = NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()) ? 1 : 0;
     for (PhysicalPlan input : node.inputs()) {
       LogicalPlanPosition below = position(plan, input);
       leaves.addAll(below.leaves());

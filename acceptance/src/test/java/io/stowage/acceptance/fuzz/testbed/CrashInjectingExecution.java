@@ -1,6 +1,6 @@
 package io.stowage.acceptance.fuzz.testbed;
 
-import io.stowage.coordinator.engine.ForwardingExecution;
+import io.stowage.coordinator.engine.ForwardingAttemptExecution;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.Task;
 import io.stowage.model.stage.TaskReport;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  * Wraps the connection from a job runner to its workers, to record what the tasks report and to
  * inject a crash.
  */
-final class CrashInjectingExecution extends ForwardingExecution {
+final class CrashInjectingExecution extends ForwardingAttemptExecution {
   private final FuzzClusterTestbed testbed;
   private final Optional<InjectedWorkerCrash> crash;
   private final Queue<FuzzJobOutcome.CompletedTask> work = new ConcurrentLinkedQueue<>();

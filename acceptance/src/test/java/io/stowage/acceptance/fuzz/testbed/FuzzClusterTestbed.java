@@ -21,7 +21,7 @@ import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.WorkerId;
 import io.stowage.model.type.Value;
 import io.stowage.protocol.rpc.NodeAddress;
-import io.stowage.storage.read.DataFileReader;
+import io.stowage.storage.read.DataFileScanFactory;
 import io.stowage.storage.read.DataFileScanner;
 import io.stowage.storage.read.PreparedScan;
 import io.stowage.worker.local.InProcessEngine;
@@ -149,7 +149,8 @@ public final class FuzzClusterTestbed implements AutoCloseable {
             new Stage.FieldsAndLayout(fields, table.layout()),
             new Scan(table.name(), columns, positions, Literal.TRUE));
     List<List<Value>> rows = new ArrayList<>();
-    try (DataFileScanner scan = new DataFileReader(engine.link(holder).store()).open(spec, file)) {
+    try (DataFileScanner scan =
+        new DataFileScanFactory(engine.link(holder).store()).open(spec, file)) {
       for (Batch batch = scan.next(); batch != null; batch = scan.next()) {
         rows.addAll(batch.toRows(fields.stream().map(Field::type).toList()));
       }

@@ -6,7 +6,7 @@ import io.stowage.catalog.job.JobMetrics;
 import io.stowage.catalog.node.RegisteredWorker;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.coordinator.lifecycle.JobService;
 import io.stowage.coordinator.lifecycle.JobServiceOptions;
 import io.stowage.coordinator.membership.ClusterView;
@@ -32,13 +32,17 @@ public final class InProcessCoordinator implements AutoCloseable {
   public InProcessCoordinator(InProcessEngine engine, List<WorkerSpec> workers, Path folder) {
     for (WorkerSpec spec : workers) {
       RegisteredWorker joining =
-          catalog.call(new NodeCommand.RegisterWorker(spec, spec.id().name()));
-      catalog.call(new NodeCommand.ReportInventory(spec.id(), joining.incarnation(), List.of()));
+          catalog.call(new MembershipCatalogCommand.RegisterWorker(spec, spec.id().name()));
+      catalog.call(
+          new MembershipCatalogCommand.ReportInventory(
+              spec.id(), joining.incarnation(), List.of()));
     }
     ClusterView view =
         new ClusterView(
             catalog,
-            () -> new NodeCommand.RegisterCoordinator("c", NodeAddress.loopback(1), "c", "c"),
+            () ->
+                new MembershipCatalogCommand.RegisterCoordinator(
+                    "c", NodeAddress.loopback(1), "c", "c"),
             _ -> {});
     view.refresh();
     JobServiceOptions options =

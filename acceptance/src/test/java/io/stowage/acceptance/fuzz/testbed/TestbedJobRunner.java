@@ -3,7 +3,7 @@ package io.stowage.acceptance.fuzz.testbed;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.coordinator.adaptive.AdaptivePlanRunner;
 import io.stowage.coordinator.adaptive.ExecutedPlan;
-import io.stowage.coordinator.adaptive.PlanOutput;
+import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.coordinator.dispatch.AttemptDataTracker;
 import io.stowage.coordinator.reply.RowPageCodec;
 import io.stowage.coordinator.taskplanning.WorkersUnavailableException;
@@ -122,7 +122,7 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
 
   private static List<List<Value>> rows(ExecutedPlan executed, AttemptExecution execution) {
     if (!(executed.output()
-        instanceof PlanOutput.Rows(List<Field> fields, List<TaskOutput> pieces))) {
+        instanceof ExecutedPlanOutput.Rows(List<Field> fields, List<TaskOutput> pieces))) {
       return List.of();
     }
     List<DataType> types = fields.stream().map(Field::type).toList();
@@ -134,7 +134,8 @@ public record TestbedJobRunner(FuzzClusterTestbed testbed) {
 
   static Optional<TableChange.TableContents> written(
       ExecutedPlan executed, AttemptExecution execution) {
-    if (!(executed.output() instanceof PlanOutput.Files(TableChange.TableContents contents))) {
+    if (!(executed.output()
+        instanceof ExecutedPlanOutput.Files(TableChange.TableContents contents))) {
       return Optional.empty();
     }
     Map<FileId, DataFile> copied = new HashMap<>();

@@ -2,7 +2,7 @@ package io.stowage.acceptance.simulation.catalog;
 
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +37,7 @@ public final class DelayedCommitInjector {
   }
 
   void deliverOrDelay(CatalogRequest<?> request, Runnable delivery) {
-    if (request instanceof JobCommand.Commit commit
+    if (request instanceof JobCatalogCommand.Commit commit
         && !waiting.isEmpty()
         && !simulation.faultsHaveEnded()) {
       DelayedCommit caught = new DelayedCommit(commit.job(), delivery);

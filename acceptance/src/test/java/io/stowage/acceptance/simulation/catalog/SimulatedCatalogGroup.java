@@ -8,7 +8,7 @@ import io.stowage.catalog.job.JobRecord;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
 import io.stowage.catalog.request.CatalogRequest;
-import io.stowage.catalog.request.JobCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
 import io.stowage.catalog.state.CatalogImage;
 import io.stowage.catalog.state.CatalogState;
 import io.stowage.catalog.time.CatalogTime;
@@ -141,7 +141,7 @@ public final class SimulatedCatalogGroup {
     if (request instanceof CatalogCommand<R> command) {
       observer.applied(command, Objects.requireNonNull(reply));
     }
-    if (request instanceof JobCommand.TakeOver && reply instanceof List<?> jobs) {
+    if (request instanceof JobCatalogCommand.TakeOver && reply instanceof List<?> jobs) {
       jobs.forEach(job -> delayedCommits.takenOver(((JobRecord) job).id()));
     }
     return CatalogRequestCodec.encodeReply(request, reply);

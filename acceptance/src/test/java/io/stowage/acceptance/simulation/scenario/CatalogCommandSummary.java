@@ -6,8 +6,8 @@ import io.stowage.catalog.reply.BeginReply;
 import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import java.util.List;
 import java.util.Optional;
 
@@ -21,18 +21,21 @@ final class CatalogCommandSummary {
 
   private static String brief(Object value) {
     return switch (value) {
-      case JobCommand.Submit submit -> "Submit " + submit.submission().key().orElse("");
-      case JobCommand.Begin begin ->
+      case JobCatalogCommand.Submit submit -> "Submit " + submit.submission().key().orElse("");
+      case JobCatalogCommand.Begin begin ->
           "Begin job %d turn %d by %s".formatted(begin.job(), begin.turn(), begin.owner());
-      case JobCommand.Commit commit ->
+      case JobCatalogCommand.Commit commit ->
           "Commit job %d %s"
               .formatted(
                   commit.job(),
                   commit.change().files().stream()
                       .map(file -> file.id() + "" + file.holders())
                       .toList());
-      case JobCommand.Abort abort -> "Abort " + abort.failure();
-      case JobCommand.Finish _, JobCommand.Refuse _, JobCommand.NewJobBatch _, CommitReply _ ->
+      case JobCatalogCommand.Abort abort -> "Abort " + abort.failure();
+      case JobCatalogCommand.Finish _,
+          JobCatalogCommand.Refuse _,
+          JobCatalogCommand.NewJobBatch _,
+          CommitReply _ ->
           value.getClass().getSimpleName();
       case SubmitReply.Recorded recorded ->
           brief(recorded.job())
@@ -42,7 +45,7 @@ final class CatalogCommandSummary {
       case BeginReply.Begun begun -> "attempt " + begun.attempt();
       case BeginReply.Superseded superseded -> "superseded " + brief(superseded.job());
       case JobRecord job -> "job %d %s by %s".formatted(job.id(), job.state(), job.owner());
-      case NodeCommand.RegisterWorker _ -> "RegisterWorker";
+      case MembershipCatalogCommand.RegisterWorker _ -> "RegisterWorker";
       case RegisteredWorker worker ->
           "%s#%d %s".formatted(worker.id(), worker.incarnation(), worker.state());
       case List<?> list -> list.stream().map(CatalogCommandSummary::brief).toList().toString();

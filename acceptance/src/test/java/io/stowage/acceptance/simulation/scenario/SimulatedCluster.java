@@ -7,7 +7,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.client.RemoteCatalog;
 import io.stowage.catalog.request.CatalogCommand;
-import io.stowage.coordinator.maintenance.AutomaticLayoutPlanner;
+import io.stowage.coordinator.maintenance.SecondLayoutJobGenerator;
 import io.stowage.coordinator.node.CoordinatorConfig;
 import io.stowage.coordinator.node.CoordinatorNode;
 import io.stowage.model.table.WorkerId;
@@ -90,7 +90,7 @@ final class SimulatedCluster {
             SECRETS,
             MAX_QUEUED,
             Duration.ofHours(1),
-            AutomaticLayoutPlanner.DEFAULT_BUDGET_PERCENT);
+            SecondLayoutJobGenerator.DEFAULT_BUDGET_PERCENT);
     coordinatorProcesses.put(name, target);
     target.node().start(() -> target.coordinator().complete(CoordinatorNode.start(config)));
   }

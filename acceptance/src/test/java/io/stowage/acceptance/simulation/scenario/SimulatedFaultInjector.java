@@ -4,7 +4,7 @@ import io.stowage.acceptance.simulation.machine.SimulatedDisk;
 import io.stowage.acceptance.simulation.machine.SimulatedProcess;
 import io.stowage.acceptance.simulation.machine.SimulationEventLoop;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.NodeCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
 import io.stowage.model.table.WorkerId;
 import java.time.Duration;
 import java.util.HashMap;
@@ -197,7 +197,9 @@ final class SimulatedFaultInjector {
         .orElseThrow()
         .worker(anyHostThatMayLoseData().id())
         .ifPresent(
-            known -> cluster.command(new NodeCommand.Drain(known.id(), simulation.chance(0.7))));
+            known ->
+                cluster.command(
+                    new MembershipCatalogCommand.Drain(known.id(), simulation.chance(0.7))));
   }
 
   private void destroy() {

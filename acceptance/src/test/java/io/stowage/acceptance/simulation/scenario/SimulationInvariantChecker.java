@@ -16,9 +16,9 @@ import io.stowage.catalog.reply.CommitReply;
 import io.stowage.catalog.reply.SubmitReply;
 import io.stowage.catalog.request.CatalogCommand;
 import io.stowage.catalog.request.CatalogQuery;
-import io.stowage.catalog.request.JobCommand;
-import io.stowage.catalog.request.NodeCommand;
-import io.stowage.catalog.request.ReplicaCommand;
+import io.stowage.catalog.request.JobCatalogCommand;
+import io.stowage.catalog.request.MembershipCatalogCommand;
+import io.stowage.catalog.request.ReplicaCatalogCommand;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.table.TableVersionAssumption;
@@ -62,7 +62,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     simulation.note(() -> CatalogCommandSummary.of(command, reply));
     checkNoFallback(command);
     switch (command) {
-      case JobCommand.Submit submit when reply instanceof SubmitReply.Recorded recorded -> {
+      case JobCatalogCommand.Submit submit when reply instanceof SubmitReply.Recorded recorded -> {
         checkKey(recorded.job());
         recorded
             .beginReply()
@@ -70,24 +70,26 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
                 beginReply ->
                     began(recorded.job().id(), submit.readWriteSet().orElseThrow(), beginReply));
       }
-      case JobCommand.NewJobBatch(List<JobCommand.NewJob> arrivals) -> {
+      case JobCatalogCommand.NewJobBatch(List<JobCatalogCommand.NewJob> arrivals) -> {
         for (int i = 0; i < arrivals.size(); i++) {
-          JobCommand.NewJob newJob = arrivals.get(i);
+          JobCatalogCommand.NewJob newJob = arrivals.get(i);
           ((Optional<?>) ((List<?>) reply).get(i)).ifPresent(own -> applied(newJob, own));
         }
       }
-      case JobCommand.Begin begin -> began(begin.job(), begin.readWriteSet(), (BeginReply) reply);
-      case JobCommand.Commit commit when reply instanceof CommitReply.Published _ ->
+      case JobCatalogCommand.Begin begin ->
+          began(begin.job(), begin.readWriteSet(), (BeginReply) reply);
+      case JobCatalogCommand.Commit commit when reply instanceof CommitReply.Published _ ->
           published(commit);
-      case JobCommand.Commit commit -> {
+      case JobCatalogCommand.Commit commit -> {
         simulation.count("commit answered with " + reply.getClass().getSimpleName());
         if (reply instanceof CommitReply.Conflict) {
           layouts.conflicted(commit.change());
         }
       }
-      case JobCommand.Finish finish -> layouts.finished(finish.job());
-      case JobCommand.TakeOver _ -> ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
-      case ReplicaCommand.AddReplicas _, NodeCommand.ReportInventory _ ->
+      case JobCatalogCommand.Finish finish -> layouts.finished(finish.job());
+      case JobCatalogCommand.TakeOver _ ->
+          ((List<?>) reply).forEach(job -> tookOver((JobRecord) job));
+      case ReplicaCatalogCommand.AddReplicas _, MembershipCatalogCommand.ReportInventory _ ->
           currentFiles().forEach(this::checkHolders);
       default -> {}
     }
@@ -160,9 +162,9 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
   private void checkNoFallback(CatalogCommand<?> command) {
     JobMetrics metrics =
         switch (command) {
-          case JobCommand.Commit commit -> commit.metrics();
-          case JobCommand.Finish finish -> finish.metrics();
-          case JobCommand.Abort abort -> abort.metrics();
+          case JobCatalogCommand.Commit commit -> commit.metrics();
+          case JobCatalogCommand.Finish finish -> finish.metrics();
+          case JobCatalogCommand.Abort abort -> abort.metrics();
           default -> JobMetrics.NONE;
         };
     simulation.check(
@@ -202,7 +204,7 @@ final class SimulationInvariantChecker implements SimulatedCatalogGroup.CommandO
     }
   }
 
-  private void published(JobCommand.Commit commit) {
+  private void published(JobCatalogCommand.Commit commit) {
     if (published.put(commit.job(), commit.attempt()) == null) {
       simulation.count("job published");
       layouts.published(commit.job(), commit.change());

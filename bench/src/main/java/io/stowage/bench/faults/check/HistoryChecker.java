@@ -25,7 +25,7 @@ public final class HistoryChecker {
     }
     new ReadVisibilityChecker(history, result).check();
     new JobOutcomeChecker(history, result).check();
-    new ResourceUseChecker(history, result).check();
+    new ResourceAndTestValidityChecker(history, result).check();
     return result;
   }
 }

@@ -1,8 +1,8 @@
 package io.stowage.bench.faults.check;
 
+import io.stowage.bench.faults.history.FaultHistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent.AllowedFailures;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
-import io.stowage.bench.faults.history.HistoryEvent.AllowedFailures;
 import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.RecordedReply.Outcome;
 import io.stowage.bench.faults.history.SubmittedJobHistory;
@@ -25,29 +25,29 @@ final class JobOutcomeChecker {
 
   private final FaultTestHistory history;
   private final HistoryCheckResult result;
-  private final List<HistoryEvent.Fault> faults;
+  private final List<FaultHistoryEvent.Fault> faults;
   private final AllowedFailures allowedFailures;
 
   JobOutcomeChecker(FaultTestHistory history, HistoryCheckResult result) {
     this.history = history;
     this.result = result;
-    faults = history.all(HistoryEvent.Fault.class);
+    faults = history.all(FaultHistoryEvent.Fault.class);
     allowedFailures =
-        history.all(HistoryEvent.Start.class).stream()
-            .map(HistoryEvent.Start::leeway)
+        history.all(FaultHistoryEvent.Start.class).stream()
+            .map(FaultHistoryEvent.Start::leeway)
             .findFirst()
             .orElse(AllowedFailures.NONE);
   }
 
   void check() {
     Map<String, List<String>> states =
-        history.all(HistoryEvent.JobRow.class).stream()
+        history.all(FaultHistoryEvent.JobRow.class).stream()
             .filter(row -> !row.state().equals("refused"))
             .collect(
                 Collectors.groupingBy(
-                    HistoryEvent.JobRow::key,
-                    Collectors.mapping(HistoryEvent.JobRow::state, Collectors.toList())));
-    boolean jobsWereListed = !history.all(HistoryEvent.End.class).isEmpty();
+                    FaultHistoryEvent.JobRow::key,
+                    Collectors.mapping(FaultHistoryEvent.JobRow::state, Collectors.toList())));
+    boolean jobsWereListed = !history.all(FaultHistoryEvent.End.class).isEmpty();
     for (SubmittedJobHistory job : history.jobs()) {
       checkReplies(job);
       checkCause(job);
@@ -55,15 +55,16 @@ final class JobOutcomeChecker {
         checkAgainstSystemJobs(job, states.getOrDefault(job.key(), List.of()));
       }
     }
-    for (HistoryEvent.Read read : history.all(HistoryEvent.Read.class)) {
+    for (FaultHistoryEvent.Read read : history.all(FaultHistoryEvent.Read.class)) {
       requireClear(read.reply(), "a read of " + read.table());
       checkCause(read);
     }
-    history.all(HistoryEvent.Copies.class).forEach(this::checkCopies);
+    history.all(FaultHistoryEvent.Copies.class).forEach(this::checkCopies);
   }
 
   private void checkReplies(SubmittedJobHistory job) {
-    List<RecordedReply> replies = job.attempts().stream().map(HistoryEvent.Write::reply).toList();
+    List<RecordedReply> replies =
+        job.attempts().stream().map(FaultHistoryEvent.Write::reply).toList();
     long finalAnswers =
         replies.stream()
             .map(RecordedReply::outcome)
@@ -96,7 +97,8 @@ final class JobOutcomeChecker {
         switch (allowedFailures) {
           case NONE -> false;
           case REFUSALS -> job.reply().outcome() == Outcome.REFUSED;
-          case DURING_FAULTS -> faultsDuring(job.span()).anyMatch(HistoryEvent.Fault::mayFailJobs);
+          case DURING_FAULTS ->
+              faultsDuring(job.span()).anyMatch(FaultHistoryEvent.Fault::mayFailJobs);
           case ALWAYS -> true;
         };
     boolean lostToDrop =
@@ -110,9 +112,9 @@ final class JobOutcomeChecker {
   }
 
   /** A read may lose its worker in a fault, but not to a network that is only slow or lossy. */
-  private void checkCause(HistoryEvent.Read read) {
-    List<HistoryEvent.Fault> during = faultsDuring(read.span()).toList();
-    if (!during.isEmpty() && during.stream().noneMatch(HistoryEvent.Fault::mayFailJobs)) {
+  private void checkCause(FaultHistoryEvent.Read read) {
+    List<FaultHistoryEvent.Fault> during = faultsDuring(read.span()).toList();
+    if (!during.isEmpty() && during.stream().noneMatch(FaultHistoryEvent.Fault::mayFailJobs)) {
       result.require(
           CheckedGuarantee.HONEST_ERRORS,
           read.reply().outcome() != Outcome.FAILED || read.reply().noSuchTable(),
@@ -136,7 +138,7 @@ final class JobOutcomeChecker {
    * missing for each worker that was down at the sample, or had a fault between the job's start and
    * the sample.
    */
-  private void checkCopies(HistoryEvent.Copies sample) {
+  private void checkCopies(FaultHistoryEvent.Copies sample) {
     TimeSpan sinceStart = new TimeSpan(history.job(sample.key()).span().from(), sample.span().to());
     Set<String> absent = new TreeSet<>(sample.workersDown());
     faultsDuring(sinceStart).forEach(fault -> absent.addAll(fault.workers()));
@@ -151,7 +153,7 @@ final class JobOutcomeChecker {
     }
   }
 
-  private Stream<HistoryEvent.Fault> faultsDuring(TimeSpan span) {
+  private Stream<FaultHistoryEvent.Fault> faultsDuring(TimeSpan span) {
     return faults.stream().filter(fault -> fault.span().overlaps(span));
   }
 }

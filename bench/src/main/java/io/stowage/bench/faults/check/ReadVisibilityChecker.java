@@ -1,9 +1,9 @@
 package io.stowage.bench.faults.check;
 
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.SubmittedJobHistory;
-import io.stowage.bench.faults.history.TaggedRowBatch;
+import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.WriteEffect;
 import java.util.HashMap;
 import java.util.List;
@@ -20,17 +20,18 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A write of tagged rows. */
-  private record TaggedWrite(SubmittedJobHistory job, TaggedRowBatch batch, long establishedAt) {}
+  private record TaggedWrite(
+      SubmittedJobHistory job, TaggedWriteSummary batch, long establishedAt) {}
 
   void check() {
-    history.all(HistoryEvent.Export.class).forEach(this::checkExistence);
-    history.all(HistoryEvent.Tally.class).stream()
-        .collect(Collectors.groupingBy(HistoryEvent.Tally::table))
+    history.all(FaultHistoryEvent.Export.class).forEach(this::checkExistence);
+    history.all(FaultHistoryEvent.Tally.class).stream()
+        .collect(Collectors.groupingBy(FaultHistoryEvent.Tally::table))
         .forEach(this::checkTallies);
 
-    Map<String, HistoryEvent.Read> lastReads = new TreeMap<>();
-    history.all(HistoryEvent.Read.class).forEach(read -> lastReads.put(read.table(), read));
-    for (HistoryEvent.Read read : lastReads.values()) {
+    Map<String, FaultHistoryEvent.Read> lastReads = new TreeMap<>();
+    history.all(FaultHistoryEvent.Read.class).forEach(read -> lastReads.put(read.table(), read));
+    for (FaultHistoryEvent.Read read : lastReads.values()) {
       verdict.require(
           CheckedGuarantee.NOTHING_LOST,
           read.reply().ok() || read.reply().noSuchTable(),
@@ -40,7 +41,7 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
     }
   }
 
-  private void checkExistence(HistoryEvent.Export read) {
+  private void checkExistence(FaultHistoryEvent.Export read) {
     List<SubmittedJobHistory> creates = jobs(read.table(), WriteEffect.Create.class);
     if (read.reply().ok()) {
       verdict.require(
@@ -65,9 +66,9 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
     }
   }
 
-  private void checkTallies(String table, List<HistoryEvent.Tally> reads) {
+  private void checkTallies(String table, List<FaultHistoryEvent.Tally> reads) {
     Map<Long, Long> firstSeen = new HashMap<>();
-    for (HistoryEvent.Tally read : reads) {
+    for (FaultHistoryEvent.Tally read : reads) {
       read.batches().forEach(batch -> firstSeen.merge(batch.tag(), read.span().to(), Math::min));
     }
     Map<Long, TaggedWrite> writes = new HashMap<>();
@@ -80,16 +81,16 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
                 writes.put(batch.tag(), new TaggedWrite(job, batch, Math.min(confirmedAt, seenAt)));
               });
     }
-    for (HistoryEvent.Tally read : reads) {
+    for (FaultHistoryEvent.Tally read : reads) {
       if (read.reply().ok() || read.reply().noSuchTable()) {
         checkTally(read, writes);
       }
     }
   }
 
-  private void checkTally(HistoryEvent.Tally read, Map<Long, TaggedWrite> writes) {
+  private void checkTally(FaultHistoryEvent.Tally read, Map<Long, TaggedWrite> writes) {
     Map<Long, TaggedWrite> shown = new HashMap<>();
-    for (TaggedRowBatch batch : read.batches()) {
+    for (TaggedWriteSummary batch : read.batches()) {
       TaggedWrite write = writes.get(batch.tag());
       verdict.require(
           CheckedGuarantee.WHOLE_AND_ONCE,
@@ -143,10 +144,10 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
         read.span().from());
   }
 
-  private static Optional<TaggedRowBatch> batchOf(WriteEffect effect) {
+  private static Optional<TaggedWriteSummary> batchOf(WriteEffect effect) {
     return switch (effect) {
-      case WriteEffect.Append(TaggedRowBatch batch) -> Optional.of(batch);
-      case WriteEffect.Replace(TaggedRowBatch batch) -> Optional.of(batch);
+      case WriteEffect.Append(TaggedWriteSummary batch) -> Optional.of(batch);
+      case WriteEffect.Replace(TaggedWriteSummary batch) -> Optional.of(batch);
       case WriteEffect.Create _,
           WriteEffect.NaiveTwin _,
           WriteEffect.Unread _,
@@ -157,11 +158,11 @@ record ReadVisibilityChecker(FaultTestHistory history, HistoryCheckResult verdic
     };
   }
 
-  private static boolean mayShow(SubmittedJobHistory job, HistoryEvent.Read read) {
+  private static boolean mayShow(SubmittedJobHistory job, FaultHistoryEvent.Read read) {
     return !job.denied() && job.span().from() <= read.span().to();
   }
 
-  private static boolean mustShow(SubmittedJobHistory job, HistoryEvent.Read read) {
+  private static boolean mustShow(SubmittedJobHistory job, FaultHistoryEvent.Read read) {
     return job.confirmed() && job.span().to() < read.span().from();
   }
 

@@ -1,7 +1,7 @@
 package io.stowage.bench.faults.check;
 
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.WriteEffect;
 import io.stowage.bench.reference.AnswerDifference;
 import io.stowage.bench.reference.CsvToTableComparison;
@@ -48,10 +48,10 @@ final class RecordedAnswerChecker {
   }
 
   void check() throws SQLException {
-    for (HistoryEvent event : history.all(HistoryEvent.class)) {
-      if (event instanceof HistoryEvent.Write write && write.reply().ok()) {
+    for (FaultHistoryEvent event : history.all(FaultHistoryEvent.class)) {
+      if (event instanceof FaultHistoryEvent.Write write && write.reply().ok()) {
         replay(write);
-      } else if (event instanceof HistoryEvent.Export export && export.reply().ok()) {
+      } else if (event instanceof FaultHistoryEvent.Export export && export.reply().ok()) {
         compare(export);
       }
       if (underWay.size() == COMPARISONS_AT_ONCE) {
@@ -61,7 +61,7 @@ final class RecordedAnswerChecker {
     finishComparisons();
   }
 
-  private void replay(HistoryEvent.Write write) throws SQLException {
+  private void replay(FaultHistoryEvent.Write write) throws SQLException {
     if (write.effect() instanceof WriteEffect.Create create
         && made.putIfAbsent(write.table(), create) == null) {
       reference.execute("CREATE TABLE " + write.table() + " AS " + create.query());
@@ -74,7 +74,7 @@ final class RecordedAnswerChecker {
    * Starts a comparison. A table that should not exist at all is left for {@link
    * ReadVisibilityChecker} to report.
    */
-  private void compare(HistoryEvent.Export export) {
+  private void compare(FaultHistoryEvent.Export export) {
     WriteEffect.Create create = made.get(export.table());
     if (create != null) {
       underWay.add(
@@ -85,7 +85,7 @@ final class RecordedAnswerChecker {
   }
 
   private Optional<AnswerDifference> difference(
-      HistoryEvent.Export export, WriteEffect.Create create) {
+      FaultHistoryEvent.Export export, WriteEffect.Create create) {
     try {
       return CsvToTableComparison.compare(
           reference, export.table(), history.folder().resolve(export.file()), create.ordered());

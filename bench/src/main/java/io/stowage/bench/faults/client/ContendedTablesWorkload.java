@@ -1,7 +1,7 @@
 package io.stowage.bench.faults.client;
 
-import io.stowage.bench.faults.history.HistoryEvent;
-import io.stowage.bench.faults.history.TaggedRowBatch;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
+import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.WriteEffect;
 import io.stowage.bench.workload.WorkloadTable;
 import java.io.IOException;
@@ -48,7 +48,7 @@ final class ContendedTablesWorkload {
 
   /** Creates the two tables that are written to. Returns whether that succeeded. */
   boolean open(ReadBackClient analyst) throws IOException, InterruptedException {
-    TaggedRowBatch first = nextBatch(analyst.random());
+    TaggedWriteSummary first = nextBatch(analyst.random());
     return analyst
             .write("ledger", new WriteEffect.Append(first), replacing("ledger", first))
             .reply()
@@ -60,12 +60,12 @@ final class ContendedTablesWorkload {
   }
 
   void append(ReadBackClient analyst) throws IOException, InterruptedException {
-    TaggedRowBatch batch = nextBatch(analyst.random());
+    TaggedWriteSummary batch = nextBatch(analyst.random());
     analyst.write("ledger", new WriteEffect.Append(batch), "INSERT INTO ledger " + rows(batch));
   }
 
   void replace(ReadBackClient analyst) throws IOException, InterruptedException {
-    TaggedRowBatch batch = nextBatch(analyst.random());
+    TaggedWriteSummary batch = nextBatch(analyst.random());
     analyst.write("bulletin", new WriteEffect.Replace(batch), replacing("bulletin", batch));
   }
 
@@ -111,7 +111,7 @@ final class ContendedTablesWorkload {
           default -> "HASH (k) PARTITIONS %d SORTED BY (k)".formatted(partitions);
         };
     String alter = "ALTER TABLE " + table;
-    HistoryEvent.Write change =
+    FaultHistoryEvent.Write change =
         analyst.write(table, new WriteEffect.Rearrange(), alter + " SET PARTITIONED BY " + layout);
     if (change.reply().ok() && layout.startsWith("HASH")) {
       analyst.write(
@@ -121,19 +121,19 @@ final class ContendedTablesWorkload {
     }
   }
 
-  private TaggedRowBatch nextBatch(Random random) {
+  private TaggedWriteSummary nextBatch(Random random) {
     return batch(tags.incrementAndGet(), 1 + random.nextInt(LARGEST_BATCH));
   }
 
-  private static TaggedRowBatch batch(long tag, long rows) {
-    return new TaggedRowBatch(tag, rows, LongStream.range(0, rows).map(i -> tag + i * i).sum());
+  private static TaggedWriteSummary batch(long tag, long rows) {
+    return new TaggedWriteSummary(tag, rows, LongStream.range(0, rows).map(i -> tag + i * i).sum());
   }
 
-  private static String replacing(String table, TaggedRowBatch batch) {
+  private static String replacing(String table, TaggedWriteSummary batch) {
     return "CREATE OR REPLACE TABLE %s %s AS %s".formatted(table, LAYOUT, rows(batch));
   }
 
-  private static String rows(TaggedRowBatch batch) {
+  private static String rows(TaggedWriteSummary batch) {
     return "SELECT CAST(%1$d AS BIGINT) AS tag, (%1$d + i * %2$d) %% %3$d AS k, %1$d + i * i AS v FROM %4$s"
         .formatted(batch.tag(), STRIDE, KEYS, series(batch.rows()));
   }

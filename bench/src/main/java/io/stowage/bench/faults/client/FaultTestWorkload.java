@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.client;
 
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.WriteEffect;
 import io.stowage.bench.freight.FreightWorkload;
 import io.stowage.bench.workload.WorkloadTable;
@@ -53,7 +53,7 @@ public final class FaultTestWorkload implements AutoCloseable {
   /** Starts clients that each run their own freight night. */
   public void startNight(int analysts, boolean naiveTwins) {
     for (int i = 0; i < analysts; i++) {
-      start(new FreightNightRoutine(freight, "night" + i + "_", naiveTwins), Duration.ZERO);
+      start(new FreightJobClientStep(freight, "night" + i + "_", naiveTwins), Duration.ZERO);
     }
   }
 
@@ -66,7 +66,7 @@ public final class FaultTestWorkload implements AutoCloseable {
       }
     }
     contended = true;
-    List.<ClientRoutine>of(
+    List.<FaultTestClientStep>of(
             shared::append,
             shared::append,
             shared::append,
@@ -75,12 +75,12 @@ public final class FaultTestWorkload implements AutoCloseable {
             shared::tally,
             shared::join,
             shared::rearrange,
-            new SecondLayoutRoutine(shared::latestJoinOutput))
+            new SecondLayoutDdlClientStep(shared::latestJoinOutput))
         .forEach(routine -> start(routine, PAUSE_BETWEEN_STEPS));
   }
 
   /** Runs one job and waits for it. Its table is checked at the end. */
-  public HistoryEvent.Write create(String table, String layout, String query)
+  public FaultHistoryEvent.Write create(String table, String layout, String query)
       throws IOException, InterruptedException {
     try (RecordingClient client = clients.open()) {
       return client.submit(
@@ -128,7 +128,7 @@ public final class FaultTestWorkload implements AutoCloseable {
     return new ReadBackClient(clients.open(), new Random(seeds.nextLong()));
   }
 
-  private void start(ClientRoutine routine, Duration breather) {
+  private void start(FaultTestClientStep routine, Duration breather) {
     ReadBackClient analyst = analyst();
     threads.execute(
         () -> {

@@ -1,7 +1,7 @@
 package io.stowage.bench.faults.client;
 
 import com.google.common.base.Splitter;
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.history.WriteEffect;
 import java.io.IOException;
@@ -41,9 +41,9 @@ final class ReadBackClient implements AutoCloseable {
    * Runs a job, records how many machines hold its table, and sometimes resends it under the same
    * key.
    */
-  HistoryEvent.Write write(String table, WriteEffect effect, String sql)
+  FaultHistoryEvent.Write write(String table, WriteEffect effect, String sql)
       throws IOException, InterruptedException {
-    HistoryEvent.Write job = client.submit(table, effect, sql);
+    FaultHistoryEvent.Write job = client.submit(table, effect, sql);
     if (!job.reply().ok()) {
       Thread.sleep(AFTER_A_FAILURE);
     } else if (!(effect instanceof WriteEffect.Drop
@@ -61,7 +61,7 @@ final class ReadBackClient implements AutoCloseable {
   Optional<String> create(String table, String layout, String query, boolean ordered)
       throws IOException, InterruptedException {
     for (int tries = 0; tries < TRIES_PER_TABLE; tries++) {
-      HistoryEvent.Write job =
+      FaultHistoryEvent.Write job =
           write(
               table,
               new WriteEffect.Create(query, ordered),
@@ -78,7 +78,7 @@ final class ReadBackClient implements AutoCloseable {
     write(table, new WriteEffect.Drop(), "DROP TABLE IF EXISTS " + table);
   }
 
-  private void sampleCopies(HistoryEvent.Write job) throws IOException, InterruptedException {
+  private void sampleCopies(FaultHistoryEvent.Write job) throws IOException, InterruptedException {
     // One statement, so that the three readings are close together.
     String sql =
         """
@@ -94,8 +94,8 @@ final class ReadBackClient implements AutoCloseable {
       String names = String.valueOf(row.get(1));
       switch (String.valueOf(row.get(0))) {
         case "table" -> {
-          machines = Math.min(machines, (int) SystemTableAuditor.number(row.get(2)));
-          layoutVersion = SystemTableAuditor.number(row.get(3));
+          machines = Math.min(machines, (int) ClusterStateProbe.number(row.get(2)));
+          layoutVersion = ClusterStateProbe.number(row.get(3));
         }
         case "partition" ->
             machines =
@@ -107,7 +107,7 @@ final class ReadBackClient implements AutoCloseable {
         .clients()
         .recorder()
         .add(
-            new HistoryEvent.Copies(
+            new FaultHistoryEvent.Copies(
                 TimeSpan.since(from),
                 job.key(),
                 layoutVersion < 0 ? 0 : machines,

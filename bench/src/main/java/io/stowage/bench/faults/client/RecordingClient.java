@@ -1,9 +1,9 @@
 package io.stowage.bench.faults.client;
 
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.RecordedReply.Outcome;
-import io.stowage.bench.faults.history.TaggedRowBatch;
+import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.history.WriteEffect;
 import io.stowage.bench.reference.JdbcResultRows;
@@ -56,12 +56,12 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   /** Runs a job, and returns the attempt whose reply gave its outcome. */
-  public HistoryEvent.Write submit(String table, WriteEffect effect, String sql)
+  public FaultHistoryEvent.Write submit(String table, WriteEffect effect, String sql)
       throws IOException, InterruptedException {
     if (effect instanceof WriteEffect.Create) {
       clients.tables().add(table);
     }
-    HistoryEvent.Write settled = sendUntilOutcomeKnown(clients.newKey(), table, effect, sql);
+    FaultHistoryEvent.Write settled = sendUntilOutcomeKnown(clients.newKey(), table, effect, sql);
     if (effect instanceof WriteEffect.Drop && settled.reply().ok()) {
       clients.tables().remove(table);
     }
@@ -69,7 +69,7 @@ public final class RecordingClient implements AutoCloseable {
   }
 
   /** Resends a finished job through another coordinator, which must not run it again. */
-  void repeat(HistoryEvent.Write job) throws IOException, InterruptedException {
+  void repeat(FaultHistoryEvent.Write job) throws IOException, InterruptedException {
     if (job.reply().outcome() != Outcome.REFUSED) {
       connection.switchCoordinator();
       sendUntilOutcomeKnown(job.key(), job.table(), job.effect(), job.sql());
@@ -94,7 +94,7 @@ public final class RecordingClient implements AutoCloseable {
                     (connection, _) ->
                         connection.unwrap(PGConnection.class).getCopyAPI().copyOut(copy, out));
           }
-          return record(new HistoryEvent.Export(TimeSpan.since(from), table, reply, file));
+          return record(new FaultHistoryEvent.Export(TimeSpan.since(from), table, reply, file));
         });
   }
 
@@ -104,7 +104,7 @@ public final class RecordingClient implements AutoCloseable {
         "a tally of " + table,
         timeout -> {
           long from = TimeSpan.now();
-          List<TaggedRowBatch> batches = new ArrayList<>();
+          List<TaggedWriteSummary> batches = new ArrayList<>();
           RecordedReply reply =
               run(
                   timeout,
@@ -112,12 +112,13 @@ public final class RecordingClient implements AutoCloseable {
                     try (ResultSet rows = statement.executeQuery(sql)) {
                       while (rows.next()) {
                         batches.add(
-                            new TaggedRowBatch(rows.getLong(1), rows.getLong(2), rows.getLong(3)));
+                            new TaggedWriteSummary(
+                                rows.getLong(1), rows.getLong(2), rows.getLong(3)));
                       }
                       return batches;
                     }
                   });
-          return record(new HistoryEvent.Tally(TimeSpan.since(from), table, reply, batches));
+          return record(new FaultHistoryEvent.Tally(TimeSpan.since(from), table, reply, batches));
         });
   }
 
@@ -138,11 +139,11 @@ public final class RecordingClient implements AutoCloseable {
     return clients;
   }
 
-  private HistoryEvent.Write sendUntilOutcomeKnown(
+  private FaultHistoryEvent.Write sendUntilOutcomeKnown(
       String key, String table, WriteEffect effect, String sql)
       throws IOException, InterruptedException {
     String planner = effect instanceof WriteEffect.NaiveTwin ? "naive" : "aware";
-    List<HistoryEvent.Write> attempts = new ArrayList<>();
+    List<FaultHistoryEvent.Write> attempts = new ArrayList<>();
     retryUntilAnswered(
         "the job " + key,
         timeout -> {
@@ -156,7 +157,7 @@ public final class RecordingClient implements AutoCloseable {
                     return statement.execute(sql);
                   });
           attempts.add(
-              new HistoryEvent.Write(
+              new FaultHistoryEvent.Write(
                   TimeSpan.since(from), connection.coordinator(), key, sql, table, effect, reply));
           clients.recorder().add(attempts.getLast());
           return reply.outcome() != Outcome.UNKNOWN;
@@ -164,7 +165,7 @@ public final class RecordingClient implements AutoCloseable {
     return attempts.getLast();
   }
 
-  private boolean record(HistoryEvent.Read read) throws IOException {
+  private boolean record(FaultHistoryEvent.Read read) throws IOException {
     clients.recorder().add(read);
     return read.reply().ok() || read.reply().noSuchTable();
   }

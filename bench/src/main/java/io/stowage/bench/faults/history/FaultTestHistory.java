@@ -14,16 +14,17 @@ import java.util.stream.Collectors;
 /** The recorded history of a fault test. Events are in the order in which they ended. */
 public final class FaultTestHistory {
   private final Path folder;
-  private final List<HistoryEvent> events;
+  private final List<FaultHistoryEvent> events;
   private final Map<String, SubmittedJobHistory> byKey = new LinkedHashMap<>();
   private final Map<String, List<SubmittedJobHistory>> byTable;
 
-  public FaultTestHistory(Path folder, List<HistoryEvent> events) {
+  public FaultTestHistory(Path folder, List<FaultHistoryEvent> events) {
     this.folder = folder;
     this.events = List.copyOf(events);
-    all(HistoryEvent.Write.class).stream()
+    all(FaultHistoryEvent.Write.class).stream()
         .collect(
-            Collectors.groupingBy(HistoryEvent.Write::key, LinkedHashMap::new, Collectors.toList()))
+            Collectors.groupingBy(
+                FaultHistoryEvent.Write::key, LinkedHashMap::new, Collectors.toList()))
         .forEach((key, attempts) -> byKey.put(key, new SubmittedJobHistory(attempts)));
     byTable = byKey.values().stream().collect(Collectors.groupingBy(SubmittedJobHistory::table));
   }
@@ -31,11 +32,11 @@ public final class FaultTestHistory {
   public static FaultTestHistory read(Path folder) throws IOException {
     ObjectMapper json = new ObjectMapper();
     for (Class<?> choice :
-        List.of(HistoryEvent.class, HistoryEvent.Read.class, WriteEffect.class)) {
+        List.of(FaultHistoryEvent.class, FaultHistoryEvent.Read.class, WriteEffect.class)) {
       json.registerSubtypes(choice.getPermittedSubclasses());
     }
-    try (MappingIterator<HistoryEvent> lines =
-        json.readerFor(HistoryEvent.class)
+    try (MappingIterator<FaultHistoryEvent> lines =
+        json.readerFor(FaultHistoryEvent.class)
             .readValues(folder.resolve(HistoryRecorder.EVENTS).toFile())) {
       return new FaultTestHistory(folder, lines.readAll());
     }
@@ -45,7 +46,7 @@ public final class FaultTestHistory {
     return folder;
   }
 
-  public <E extends HistoryEvent> List<E> all(Class<E> kind) {
+  public <E extends FaultHistoryEvent> List<E> all(Class<E> kind) {
     return events.stream().filter(kind::isInstance).map(kind::cast).toList();
   }
 

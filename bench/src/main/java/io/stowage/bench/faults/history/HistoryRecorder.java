@@ -33,7 +33,7 @@ public final class HistoryRecorder implements AutoCloseable {
     return folder;
   }
 
-  public synchronized void add(HistoryEvent event) throws IOException {
+  public synchronized void add(FaultHistoryEvent event) throws IOException {
     lines.write(json.writeValueAsString(event) + "\n");
     lines.flush();
   }
@@ -44,7 +44,7 @@ public final class HistoryRecorder implements AutoCloseable {
    */
   public void recordProblem(String what) {
     try {
-      add(new HistoryEvent.Mishap(TimeSpan.now(), what));
+      add(new FaultHistoryEvent.Mishap(TimeSpan.now(), what));
     } catch (IOException e) {
       throw new UncheckedIOException("could not record that " + what, e);
     }

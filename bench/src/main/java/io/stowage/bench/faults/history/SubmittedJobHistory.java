@@ -4,7 +4,7 @@ import io.stowage.bench.faults.history.RecordedReply.Outcome;
 import java.util.List;
 
 /** A job as its client saw it: every attempt to send it under one job key, in order. */
-public record SubmittedJobHistory(List<HistoryEvent.Write> attempts) {
+public record SubmittedJobHistory(List<FaultHistoryEvent.Write> attempts) {
   public String key() {
     return attempts.getFirst().key();
   }
@@ -36,7 +36,7 @@ public record SubmittedJobHistory(List<HistoryEvent.Write> attempts) {
     return new TimeSpan(attempts.getFirst().span().from(), decisive().span().to());
   }
 
-  private HistoryEvent.Write decisive() {
+  private FaultHistoryEvent.Write decisive() {
     return attempts.stream()
         .filter(write -> write.reply().ok() || write.reply().outcome() == Outcome.FAILED)
         .findFirst()

@@ -14,9 +14,9 @@ public sealed interface WriteEffect {
   /** Creates a table that only serves as load, and is never read. */
   record Unread() implements WriteEffect {}
 
-  record Append(TaggedRowBatch batch) implements WriteEffect {}
+  record Append(TaggedWriteSummary batch) implements WriteEffect {}
 
-  record Replace(TaggedRowBatch batch) implements WriteEffect {}
+  record Replace(TaggedWriteSummary batch) implements WriteEffect {}
 
   /** Changes the layout, and no row. */
   record Rearrange() implements WriteEffect {}

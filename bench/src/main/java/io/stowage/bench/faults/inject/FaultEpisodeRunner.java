@@ -1,7 +1,7 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.faults.client.SystemTableAuditor;
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.client.ClusterStateProbe;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.history.TimeSpan;
 import java.io.IOException;
@@ -25,12 +25,12 @@ public final class FaultEpisodeRunner {
 
   private final FaultTestCluster testCluster;
   private final NodeFaultInjector injector;
-  private final SystemTableAuditor auditor;
+  private final ClusterStateProbe auditor;
   private final HistoryRecorder recorder;
 
   /** The cluster must hold the night's inputs, and nothing else yet. */
   public FaultEpisodeRunner(
-      FaultTestCluster testCluster, SystemTableAuditor auditor, HistoryRecorder recorder)
+      FaultTestCluster testCluster, ClusterStateProbe auditor, HistoryRecorder recorder)
       throws IOException {
     this.testCluster = testCluster;
     this.auditor = auditor;
@@ -42,11 +42,11 @@ public final class FaultEpisodeRunner {
    * Injects an episode's faults and returns them. They are recorded even if the cluster does not
    * recover.
    */
-  public List<HistoryEvent.Fault> run(List<PlannedFault> episode)
+  public List<FaultHistoryEvent.Fault> run(List<PlannedFault> episode)
       throws IOException, InterruptedException {
     List<InjectedFault> injected = new ArrayList<>();
-    List<HistoryEvent.Fault> faults = new ArrayList<>();
-    Optional<HistoryEvent.Write> beforeSkew =
+    List<FaultHistoryEvent.Fault> faults = new ArrayList<>();
+    Optional<FaultHistoryEvent.Write> beforeSkew =
         episode.stream()
                 .anyMatch(plannedFault -> plannedFault.kind() == InjectedFaultKind.SKEWED_CLOCK)
             ? Optional.of(auditor.sendProbe())
@@ -86,16 +86,16 @@ public final class FaultEpisodeRunner {
     return new InjectedFault(at, plannedFault, victim, injector.inject(plannedFault, victim));
   }
 
-  private HistoryEvent.Fault event(InjectedFault injected) {
+  private FaultHistoryEvent.Fault event(InjectedFault injected) {
     InjectedFaultKind kind = injected.planned().kind();
     String name = kind.name().toLowerCase(Locale.ROOT);
     if (kind.onlySlowsTheNetwork()) {
-      return new HistoryEvent.Fault(
+      return new FaultHistoryEvent.Fault(
           TimeSpan.since(injected.at()), name, "all", List.of(), injected.observed());
     }
     List<SupervisedNodeProcess> victims =
         kind.affectsAllNodes() ? testCluster.nodes() : List.of(injected.victim());
-    return new HistoryEvent.Fault(
+    return new FaultHistoryEvent.Fault(
         TimeSpan.since(injected.at()),
         name,
         kind == InjectedFaultKind.BLACKOUT ? "all" : injected.victim().name(),

@@ -1,10 +1,10 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.faults.client.SystemTableAuditor;
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.client.ClusterStateProbe;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
-import io.stowage.bench.systems.ExternalCommands;
 import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -74,25 +74,27 @@ public final class FaultTestCluster implements AutoCloseable {
   }
 
   /** Gives the workers time to delete their garbage, and records what is left. */
-  public void recordDiskUse(SystemTableAuditor auditor) throws IOException, InterruptedException {
+  public void recordDiskUse(ClusterStateProbe auditor) throws IOException, InterruptedException {
     // Background jobs may still change the live size, so it is read before and after each look at
     // the disks. The smaller counts, since a layout that is published in between could hide
     // garbage.
     int workers = nodes(FaultTargetRole.WORKER).size();
-    AtomicReference<HistoryEvent.DiskUse> use = new AtomicReference<>();
+    AtomicReference<FaultHistoryEvent.DiskUse> use = new AtomicReference<>();
     ConditionPoller.until(
         TO_COLLECT_GARBAGE,
         () -> {
           long liveBefore = auditor.liveBytes(workers);
           long used = workersBytes();
-          use.set(new HistoryEvent.DiskUse(used, Math.min(liveBefore, auditor.liveBytes(workers))));
+          use.set(
+              new FaultHistoryEvent.DiskUse(
+                  used, Math.min(liveBefore, auditor.liveBytes(workers))));
           return use.get().usedBytes() <= use.get().liveBytes();
         });
     recorder.add(use.get());
   }
 
   /** Waits until every file has two replicas again, so that it is safe to destroy another disk. */
-  void awaitRepair(SystemTableAuditor auditor) throws IOException, InterruptedException {
+  void awaitRepair(ClusterStateProbe auditor) throws IOException, InterruptedException {
     int workers = nodes(FaultTargetRole.WORKER).size();
     if (!ConditionPoller.until(
         TO_RECOVER, () -> auditor.workersUp() == workers && auditor.fewestCopies() >= 2)) {
@@ -105,7 +107,7 @@ public final class FaultTestCluster implements AutoCloseable {
   void restartWith(SupervisedNodeProcess node, Path launcher)
       throws IOException, InterruptedException {
     node.terminate();
-    ExternalCommands.run(node.inGroup(commandOf(launcher, "up", "--only", node.name())));
+    SubprocessRunner.run(node.inGroup(commandOf(launcher, "up", "--only", node.name())));
     node.adopt(listed(node).pid());
   }
 

@@ -3,7 +3,7 @@ package io.stowage.bench.faults.inject;
 import com.google.common.io.MoreFiles;
 import com.google.common.io.RecursiveDeleteOption;
 import io.stowage.bench.faults.history.TimeSpan;
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
@@ -101,12 +101,12 @@ public record FaultableDisk(Path folder) {
    */
   void mount(FaultableDisk spare) throws IOException {
     copyTo(spare);
-    ExternalCommands.run("mount", "-t", "tmpfs", "-o", ROOMY, "none", folder.toString());
+    SubprocessRunner.run("mount", "-t", "tmpfs", "-o", ROOMY, "none", folder.toString());
     spare.copyTo(this);
   }
 
   void unmount() throws IOException {
-    ExternalCommands.run("umount", "--lazy", folder.toString());
+    SubprocessRunner.run("umount", "--lazy", folder.toString());
   }
 
   /**
@@ -117,7 +117,7 @@ public record FaultableDisk(Path folder) {
     long used =
         Files.getFileStore(folder).getTotalSpace()
             - Files.getFileStore(folder).getUnallocatedSpace();
-    ExternalCommands.run("mount", "-o", "remount,size=" + (used + HEADROOM), folder.toString());
+    SubprocessRunner.run("mount", "-o", "remount,size=" + (used + HEADROOM), folder.toString());
     long end = TimeSpan.now() + length.toMillis();
     String refusal = "";
     try (FileChannel ballast =
@@ -135,7 +135,7 @@ public record FaultableDisk(Path folder) {
         }
       }
     }
-    ExternalCommands.run("mount", "-o", "remount," + ROOMY, folder.toString());
+    SubprocessRunner.run("mount", "-o", "remount," + ROOMY, folder.toString());
     return refusal;
   }
 }

@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -48,7 +48,7 @@ public final class LinuxNamespaceSandbox {
   /** Whether this machine and user can make one. If not, the tool that failed has said why. */
   public static boolean isPossible() {
     try {
-      ExternalCommands.run(Stream.concat(UNSHARE.stream(), Stream.of("sh", "-c", PROBE)).toList());
+      SubprocessRunner.run(Stream.concat(UNSHARE.stream(), Stream.of("sh", "-c", PROBE)).toList());
       return true;
     } catch (IOException _) {
       return false;

@@ -1,6 +1,6 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -45,14 +45,14 @@ public final class NetworkFaultInjector {
       for (String match : matches) {
         rules.append("; add rule %s lose %s counter drop".formatted(table, match));
       }
-      ExternalCommands.run("nft", rules.toString());
+      SubprocessRunner.run("nft", rules.toString());
     }
 
     /** How many packets have been dropped, in words, or the empty string if none has. */
     public String observed() throws IOException {
       long dropped =
           DROPPED
-              .matcher(ExternalCommands.run("nft", "list table " + table))
+              .matcher(SubprocessRunner.run("nft", "list table " + table))
               .results()
               .mapToLong(found -> Long.parseLong(found.group(1)))
               .sum();
@@ -67,7 +67,7 @@ public final class NetworkFaultInjector {
 
     @Override
     public void close() throws IOException {
-      ExternalCommands.run("nft", "delete table " + table);
+      SubprocessRunner.run("nft", "delete table " + table);
     }
   }
 
@@ -77,7 +77,7 @@ public final class NetworkFaultInjector {
   public NetworkFaultInjector(List<SupervisedNodeProcess> nodes) throws IOException {
     Map<Long, List<String>> byProcess =
         LISTENER
-            .matcher(ExternalCommands.run("ss", "--listening", "--tcp", "--numeric", "--processes"))
+            .matcher(SubprocessRunner.run("ss", "--listening", "--tcp", "--numeric", "--processes"))
             .results()
             .collect(
                 Collectors.groupingBy(

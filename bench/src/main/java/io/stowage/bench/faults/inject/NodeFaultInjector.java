@@ -1,12 +1,12 @@
 package io.stowage.bench.faults.inject;
 
 import com.google.common.collect.Lists;
-import io.stowage.bench.faults.client.SystemTableAuditor;
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.client.ClusterStateProbe;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.inject.NetworkFaultInjector.Calls;
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -37,7 +37,7 @@ final class NodeFaultInjector {
   private static final int CONGESTION_FACTOR = 3;
 
   private final FaultTestCluster testCluster;
-  private final SystemTableAuditor auditor;
+  private final ClusterStateProbe auditor;
   private final HistoryRecorder recorder;
   private final Optional<NetworkFaultInjector> network;
 
@@ -46,7 +46,7 @@ final class NodeFaultInjector {
 
   /** The cluster must hold the night's inputs, and nothing else yet. */
   NodeFaultInjector(
-      FaultTestCluster testCluster, SystemTableAuditor auditor, HistoryRecorder recorder)
+      FaultTestCluster testCluster, ClusterStateProbe auditor, HistoryRecorder recorder)
       throws IOException {
     this.auditor = auditor;
     this.testCluster = testCluster;
@@ -114,7 +114,7 @@ final class NodeFaultInjector {
     boolean paused = victim.isPaused();
     TimeSpan stopped = TimeSpan.since(from);
     victim.resume();
-    recorder.add(new HistoryEvent.Pause(stopped, victim.name()));
+    recorder.add(new FaultHistoryEvent.Pause(stopped, victim.name()));
     return paused ? "the kernel had it stopped" : "";
   }
 
@@ -293,7 +293,7 @@ final class NodeFaultInjector {
   private String killAll() throws IOException, InterruptedException {
     List<SupervisedNodeProcess> running =
         testCluster.nodes().stream().filter(SupervisedNodeProcess::runs).toList();
-    ExternalCommands.run(
+    SubprocessRunner.run(
         "sh",
         "-c",
         running.stream()

@@ -1,11 +1,11 @@
 package io.stowage.bench.faults.inject;
 
-import io.stowage.bench.faults.client.SystemTableAuditor;
-import io.stowage.bench.faults.history.HistoryEvent;
+import io.stowage.bench.faults.client.ClusterStateProbe;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.history.RecordedReply;
 import io.stowage.bench.faults.history.TimeSpan;
-import io.stowage.bench.systems.ExternalCommands;
+import io.stowage.bench.systems.SubprocessRunner;
 import io.stowage.protocol.version.SoftwareRelease;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -41,7 +41,7 @@ public final class RollingUpgradeDriver {
   private record Step(String kind, List<SupervisedNodeProcess> nodes, Action action) {}
 
   private final FaultTestCluster testCluster;
-  private final SystemTableAuditor auditor;
+  private final ClusterStateProbe auditor;
   private final HistoryRecorder recorder;
   private final Path previous;
   private final Path next;
@@ -51,7 +51,7 @@ public final class RollingUpgradeDriver {
   /** The cluster must run the {@code previous} release. Each is named by its launcher. */
   public RollingUpgradeDriver(
       FaultTestCluster testCluster,
-      SystemTableAuditor auditor,
+      ClusterStateProbe auditor,
       HistoryRecorder recorder,
       Path previous,
       Path next)
@@ -100,13 +100,13 @@ public final class RollingUpgradeDriver {
   }
 
   /** Takes the next step, waits until the cluster has recovered from it, and records it. */
-  public HistoryEvent.Fault advance() throws IOException, InterruptedException {
+  public FaultHistoryEvent.Fault advance() throws IOException, InterruptedException {
     Step step = steps.removeFirst();
     long from = TimeSpan.now();
     String observed = step.action().run();
     testCluster.awaitRepair(auditor);
     var fault =
-        new HistoryEvent.Fault(
+        new FaultHistoryEvent.Fault(
             TimeSpan.since(from),
             step.kind(),
             step.nodes().isEmpty() ? "all" : step.nodes().getFirst().name(),
@@ -166,7 +166,7 @@ public final class RollingUpgradeDriver {
       throws IOException, InterruptedException {
     node.terminate();
     int logged = log(node).length();
-    ExternalCommands.run(testCluster.commandOf(previous, "up", "--only", node.name()));
+    SubprocessRunner.run(testCluster.commandOf(previous, "up", "--only", node.name()));
     boolean refused =
         ConditionPoller.until(TO_BE_REFUSED, () -> log(node).substring(logged).contains(REFUSAL));
     testCluster.stopUnsupervised(node);

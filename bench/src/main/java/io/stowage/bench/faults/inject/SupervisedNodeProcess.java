@@ -1,8 +1,8 @@
 package io.stowage.bench.faults.inject;
 
 import com.google.common.base.Splitter;
-import io.stowage.bench.systems.ExternalCommands;
 import io.stowage.bench.systems.LocalClusterController;
+import io.stowage.bench.systems.SubprocessRunner;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
@@ -109,7 +109,7 @@ public final class SupervisedNodeProcess {
 
   /** With a limit of 0 on the size of its files, every write that it makes to one fails. */
   void failWrites(boolean failing) throws IOException {
-    ExternalCommands.run(
+    SubprocessRunner.run(
         inGroup(
             List.of(
                 "prlimit",
@@ -124,7 +124,7 @@ public final class SupervisedNodeProcess {
   }
 
   void pause() throws IOException {
-    ExternalCommands.run("sh", "-c", "kill -STOP " + process.pid());
+    SubprocessRunner.run("sh", "-c", "kill -STOP " + process.pid());
   }
 
   boolean isPaused() throws IOException {
@@ -132,7 +132,7 @@ public final class SupervisedNodeProcess {
   }
 
   void resume() throws IOException {
-    ExternalCommands.run("sh", "-c", "kill -CONT " + process.pid());
+    SubprocessRunner.run("sh", "-c", "kill -CONT " + process.pid());
   }
 
   int group() {

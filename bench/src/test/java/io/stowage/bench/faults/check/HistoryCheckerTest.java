@@ -14,9 +14,9 @@ import static io.stowage.bench.faults.check.CheckedGuarantee.TWO_MACHINES;
 import static io.stowage.bench.faults.check.CheckedGuarantee.WHOLE_AND_ONCE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.stowage.bench.faults.history.HistoryEvent;
-import io.stowage.bench.faults.history.HistoryEvent.AllowedFailures;
-import io.stowage.bench.faults.history.TaggedRowBatch;
+import io.stowage.bench.faults.history.FaultHistoryEvent;
+import io.stowage.bench.faults.history.FaultHistoryEvent.AllowedFailures;
+import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.history.WriteEffect;
 import java.io.IOException;
@@ -35,8 +35,8 @@ final class HistoryCheckerTest {
       new WriteEffect.Create("SELECT * FROM (VALUES (1), (2)) t(n) ORDER BY n", true);
   private static final WriteEffect TOTAL =
       new WriteEffect.Create("SELECT sum(n) AS total FROM pair", false);
-  private static final TaggedRowBatch ONE = new TaggedRowBatch(1, 10, 55);
-  private static final TaggedRowBatch TWO = new TaggedRowBatch(2, 20, 210);
+  private static final TaggedWriteSummary ONE = new TaggedWriteSummary(1, 10, 55);
+  private static final TaggedWriteSummary TWO = new TaggedWriteSummary(2, 20, 210);
   private static final WriteEffect ADD_ONE = new WriteEffect.Append(ONE);
   private static final TimeSpan THROUGHOUT = new TimeSpan(0, 1000);
 
@@ -75,9 +75,9 @@ final class HistoryCheckerTest {
   void anAppendedBatchIsVisibleCompletelyAndOnce() throws Exception {
     assertThat(appended().tallied("t", ONE).broken()).isEmpty();
     assertThat(appended().tallied("t").broken()).containsExactly(NOTHING_LOST);
-    assertThat(appended().tallied("t", new TaggedRowBatch(1, 9, 45)).broken())
+    assertThat(appended().tallied("t", new TaggedWriteSummary(1, 9, 45)).broken())
         .containsExactly(WHOLE_AND_ONCE);
-    assertThat(appended().tallied("t", new TaggedRowBatch(1, 20, 110)).broken())
+    assertThat(appended().tallied("t", new TaggedWriteSummary(1, 20, 110)).broken())
         .containsExactly(WHOLE_AND_ONCE);
     assertThat(appended().tallied("t", ONE, ONE).broken()).containsExactly(WHOLE_AND_ONCE);
     assertThat(appended().tallied("t", ONE, TWO).broken()).containsExactly(WHOLE_AND_ONCE);
@@ -113,7 +113,7 @@ final class HistoryCheckerTest {
 
   @Test
   void ofTwoRacingReplacementsEitherMayWin() throws Exception {
-    for (TaggedRowBatch winner : List.of(ONE, TWO)) {
+    for (TaggedWriteSummary winner : List.of(ONE, TWO)) {
       TestHistoryBuilder builder = story();
       TimeSpan together = builder.next();
       builder.confirmed(together, "a", "t", new WriteEffect.Replace(ONE));
@@ -191,15 +191,15 @@ final class HistoryCheckerTest {
 
   @Test
   void anInternalErrorCountsEvenIfTheNaivePlanHidIt() throws Exception {
-    assertThat(story().add(new HistoryEvent.Fallback(1, "a rejected plan")).broken())
+    assertThat(story().add(new FaultHistoryEvent.Fallback(1, "a rejected plan")).broken())
         .containsExactly(NO_FALLBACK);
   }
 
   @Test
   void aSlowOrLossyNetworkIsNoCauseForAFailure() throws Exception {
     for (String kind : List.of("slow_link", "packet_loss")) {
-      HistoryEvent.Fault fault =
-          new HistoryEvent.Fault(THROUGHOUT, kind, "all", List.of(), "packets dropped");
+      FaultHistoryEvent.Fault fault =
+          new FaultHistoryEvent.Fault(THROUGHOUT, kind, "all", List.of(), "packets dropped");
       assertThat(story(AllowedFailures.DURING_FAULTS).add(fault).failed("a", "t", ADD_ONE).broken())
           .containsExactly(HONEST_ERRORS);
     }
@@ -207,10 +207,13 @@ final class HistoryCheckerTest {
 
   @Test
   void planningAndDiskHaveLimits() throws Exception {
-    assertThat(story().add(new HistoryEvent.JobRow(1, "", "done", "c0", 3000, 0, 0, 0, 0)).broken())
+    assertThat(
+            story()
+                .add(new FaultHistoryEvent.JobRow(1, "", "done", "c0", 3000, 0, 0, 0, 0))
+                .broken())
         .containsExactly(QUICK_PLANNING);
-    assertThat(story().add(new HistoryEvent.DiskUse(300, 300)).broken()).isEmpty();
-    assertThat(story().add(new HistoryEvent.DiskUse(301, 300)).broken())
+    assertThat(story().add(new FaultHistoryEvent.DiskUse(300, 300)).broken()).isEmpty();
+    assertThat(story().add(new FaultHistoryEvent.DiskUse(301, 300)).broken())
         .containsExactly(NO_GARBAGE);
   }
 
@@ -229,9 +232,11 @@ final class HistoryCheckerTest {
   void aRunWithoutAnEndOrWithAnIneffectiveFaultDoesNotPass() throws Exception {
     assertThat(story().brokenWithoutAnEnd()).containsExactly(SOUND_RUN);
     assertThat(
-            story().add(new HistoryEvent.Fault(THROUGHOUT, "kill", "w1", List.of(), "")).broken())
+            story()
+                .add(new FaultHistoryEvent.Fault(THROUGHOUT, "kill", "w1", List.of(), ""))
+                .broken())
         .containsExactly(SOUND_RUN);
-    assertThat(story().add(new HistoryEvent.Mishap(1, "w1 died")).broken())
+    assertThat(story().add(new FaultHistoryEvent.Mishap(1, "w1 died")).broken())
         .containsExactly(SOUND_RUN);
     WriteEffect split = new WriteEffect.Rearrange();
     assertThat(
@@ -281,8 +286,8 @@ final class HistoryCheckerTest {
   private Set<CheckedGuarantee> plannedDespite(long planningMs, TimeSpan pause, String node)
       throws Exception {
     return told("00000")
-        .add(new HistoryEvent.JobRow(1, "a", "done", "c0", planningMs, 0, 0, 0, 0))
-        .add(new HistoryEvent.Pause(pause, node))
+        .add(new FaultHistoryEvent.JobRow(1, "a", "done", "c0", planningMs, 0, 0, 0, 0))
+        .add(new FaultHistoryEvent.Pause(pause, node))
         .broken();
   }
 

@@ -2,11 +2,11 @@ package io.stowage.bench.faults.check;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.stowage.bench.faults.history.FaultHistoryEvent;
 import io.stowage.bench.faults.history.FaultTestHistory;
-import io.stowage.bench.faults.history.HistoryEvent;
 import io.stowage.bench.faults.history.HistoryRecorder;
 import io.stowage.bench.faults.history.RecordedReply;
-import io.stowage.bench.faults.history.TaggedRowBatch;
+import io.stowage.bench.faults.history.TaggedWriteSummary;
 import io.stowage.bench.faults.history.TimeSpan;
 import io.stowage.bench.faults.history.WriteEffect;
 import java.io.IOException;
@@ -25,9 +25,10 @@ final class TestHistoryBuilder {
   private final HistoryRecorder recorder;
   private long clock;
 
-  TestHistoryBuilder(Path folder, HistoryEvent.AllowedFailures allowedFailures) throws IOException {
+  TestHistoryBuilder(Path folder, FaultHistoryEvent.AllowedFailures allowedFailures)
+      throws IOException {
     recorder = new HistoryRecorder(folder);
-    recorder.add(new HistoryEvent.Start("by hand", allowedFailures));
+    recorder.add(new FaultHistoryEvent.Start("by hand", allowedFailures));
   }
 
   TimeSpan next() {
@@ -35,7 +36,7 @@ final class TestHistoryBuilder {
     return new TimeSpan(clock, clock + 5);
   }
 
-  TestHistoryBuilder add(HistoryEvent event) throws IOException {
+  TestHistoryBuilder add(FaultHistoryEvent event) throws IOException {
     recorder.add(event);
     return this;
   }
@@ -45,12 +46,12 @@ final class TestHistoryBuilder {
       TimeSpan span, String key, String table, WriteEffect effect, String sqlState)
       throws IOException {
     return add(
-        new HistoryEvent.Write(
+        new FaultHistoryEvent.Write(
             span, "c0", key, "", table, effect, new RecordedReply(sqlState, "")));
   }
 
   TestHistoryBuilder row(String key, String state, long shuffled, long naive) throws IOException {
-    return add(new HistoryEvent.JobRow(clock, key, state, "c0", 1, shuffled, naive, 0, 0));
+    return add(new FaultHistoryEvent.JobRow(clock, key, state, "c0", 1, shuffled, naive, 0, 0));
   }
 
   TestHistoryBuilder confirmed(String key, String table, WriteEffect effect) throws IOException {
@@ -72,27 +73,27 @@ final class TestHistoryBuilder {
         new GZIPOutputStream(Files.newOutputStream(recorder.folder().resolve(file)))) {
       out.write(csv.getBytes(UTF_8));
     }
-    return add(new HistoryEvent.Export(next(), table, RecordedReply.OK, file));
+    return add(new FaultHistoryEvent.Export(next(), table, RecordedReply.OK, file));
   }
 
   TestHistoryBuilder unread(String table, String sqlState) throws IOException {
-    return add(new HistoryEvent.Export(next(), table, new RecordedReply(sqlState, ""), ""));
+    return add(new FaultHistoryEvent.Export(next(), table, new RecordedReply(sqlState, ""), ""));
   }
 
-  TestHistoryBuilder tallied(String table, TaggedRowBatch... batches) throws IOException {
-    return add(new HistoryEvent.Tally(next(), table, RecordedReply.OK, List.of(batches)));
+  TestHistoryBuilder tallied(String table, TaggedWriteSummary... batches) throws IOException {
+    return add(new FaultHistoryEvent.Tally(next(), table, RecordedReply.OK, List.of(batches)));
   }
 
   TestHistoryBuilder copies(String key, int machines, String... down) throws IOException {
-    return add(new HistoryEvent.Copies(next(), key, machines, 1, List.of(down)));
+    return add(new FaultHistoryEvent.Copies(next(), key, machines, 1, List.of(down)));
   }
 
   TestHistoryBuilder fault(TimeSpan span, String... workers) throws IOException {
-    return add(new HistoryEvent.Fault(span, "kill", "a node", List.of(workers), "it ended"));
+    return add(new FaultHistoryEvent.Fault(span, "kill", "a node", List.of(workers), "it ended"));
   }
 
   Set<CheckedGuarantee> broken() throws IOException, SQLException {
-    return add(new HistoryEvent.End()).brokenWithoutAnEnd();
+    return add(new FaultHistoryEvent.End()).brokenWithoutAnEnd();
   }
 
   Set<CheckedGuarantee> brokenWithoutAnEnd() throws IOException, SQLException {

@@ -8,7 +8,7 @@ import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.PlanPath;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
@@ -51,11 +51,13 @@ final class AggregateBelowJoin implements TransformationRule {
     }
     LogicalPlan input = plan.input();
     List<Project.Assignment> computed =
-        input.operator() instanceof Project project ? LogicalPlans.computedBy(project) : List.of();
+        input.operator() instanceof Project project
+            ? LogicalPlanEditor.computedBy(project)
+            : List.of();
     LogicalPlan joins = input.operator() instanceof Project ? input.input() : input;
     return inputsOf(joins, context).stream()
-        .map(path -> new EagerAggregation(aggregate, computed, path))
-        .filter(EagerAggregation::isValid)
+        .map(path -> new EagerAggregationAnalysis(aggregate, computed, path))
+        .filter(EagerAggregationAnalysis::isValid)
         .flatMap(eager -> groupings(eager, context))
         .filter(grouping -> context.isWorthTrying(grouping.rowsLeft() <= MOST_ROWS_LEFT))
         .sorted(Comparator.comparingDouble(Grouping::rowsLeft))
@@ -78,14 +80,16 @@ final class AggregateBelowJoin implements TransformationRule {
   }
 
   /** A way to group an input, and the estimated share of its rows that are then left. */
-  private record Grouping(EagerAggregation eager, List<Column> extraKeys, double rowsLeft) {}
+  private record Grouping(
+      EagerAggregationAnalysis eager, List<Column> extraKeys, double rowsLeft) {}
 
   /**
    * The input can be grouped by just the keys that are needed. If it is itself a join, and those
    * keys all come from one side, it can also be grouped by that join's keys as well. That makes
    * more groups, but no more than that side has rows, and it needs no exchange of its own.
    */
-  private static Stream<Grouping> groupings(EagerAggregation eager, TransformationContext context) {
+  private static Stream<Grouping> groupings(
+      EagerAggregationAnalysis eager, TransformationContext context) {
     LogicalPlan input = eager.input();
     List<Column> keys = eager.keySources();
     double rows = context.estimate(input).rows();

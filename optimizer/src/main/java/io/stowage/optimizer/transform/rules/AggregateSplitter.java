@@ -11,7 +11,7 @@ import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Project;
 import io.stowage.model.type.DataType;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.TransformationContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -96,8 +96,8 @@ final class AggregateSplitter {
 
   /** A plan that has the keys and the original calls' outputs. */
   LogicalPlan upperAggregate(List<Column> keys, LogicalPlan input) {
-    return LogicalPlans.extend(
-        LogicalPlan.of(Aggregate.of(keys, upper), LogicalPlans.extend(input, beforeUpper)),
+    return LogicalPlanEditor.extend(
+        LogicalPlan.of(Aggregate.of(keys, upper), LogicalPlanEditor.extend(input, beforeUpper)),
         afterUpper);
   }
 

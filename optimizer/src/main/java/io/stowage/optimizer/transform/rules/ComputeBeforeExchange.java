@@ -9,7 +9,7 @@ import io.stowage.model.plan.Project;
 import io.stowage.model.plan.Window;
 import io.stowage.optimizer.estimate.ColumnEstimate;
 import io.stowage.optimizer.estimate.OutputEstimate;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.PlanPath;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
@@ -60,13 +60,13 @@ final class ComputeBeforeExchange implements TransformationRule {
         computed.add(new Project.Assignment(column, call));
       }
       if (!computed.isEmpty()) {
-        edits.put(path.node(), node -> LogicalPlans.extend(node, computed));
+        edits.put(path.node(), node -> LogicalPlanEditor.extend(node, computed));
       }
     }
     return moved.isEmpty()
         ? List.of()
         : List.of(
-            LogicalPlan.of(replacing(project, moved), LogicalPlans.edit(plan.input(), edits)));
+            LogicalPlan.of(replacing(project, moved), LogicalPlanEditor.edit(plan.input(), edits)));
   }
 
   private static boolean canMoveBelow(PlanPath.PathStep step) {

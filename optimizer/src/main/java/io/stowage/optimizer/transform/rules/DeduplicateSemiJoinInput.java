@@ -6,7 +6,7 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.type.DataType;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
 import java.util.List;
@@ -43,7 +43,7 @@ final class DeduplicateSemiJoinInput implements TransformationRule {
       return List.of();
     }
     return List.of(
-        LogicalPlans.join(
+        LogicalPlanEditor.join(
             join, plan.input(), LogicalPlan.of(Aggregate.of(keys, List.of()), right)));
   }
 }

@@ -6,7 +6,7 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.PlanPath;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
@@ -43,9 +43,9 @@ final class PullUpOuterOrSemiJoin implements TransformationRule {
         .map(PlanPath::node)
         .map(
             node ->
-                LogicalPlans.join(
+                LogicalPlanEditor.join(
                     (Join) node.operator(),
-                    LogicalPlans.replace(plan, node, node.input()),
+                    LogicalPlanEditor.replace(plan, node, node.input()),
                     node.inputs().getLast()))
         .toList();
   }

@@ -5,7 +5,7 @@ import io.stowage.model.plan.Join;
 import io.stowage.model.plan.JoinKind;
 import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.LogicalPlan;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.PlanPath;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
@@ -42,13 +42,15 @@ final class PushDownOuterOrSemiJoin implements TransformationRule {
     LogicalPlan left = plan.input();
     LogicalPlan right = plan.inputs().getLast();
     List<Column> read =
-        LogicalPlans.columnsReadBy(join).stream().filter(left.columns()::contains).toList();
+        LogicalPlanEditor.columnsReadBy(join).stream().filter(left.columns()::contains).toList();
     return PlanPath.from(left, PlanPath.PathStep::entersUnpaddedSide).reversed().stream()
         .filter(path -> !path.steps().isEmpty() && path.node().columns().containsAll(read))
         .map(PlanPath::node)
         .filter(input -> context.isWorthTrying(isBetterPlace(input, plan, join, context)))
         .limit(1)
-        .map(input -> LogicalPlans.replace(left, input, LogicalPlans.join(join, input, right)))
+        .map(
+            input ->
+                LogicalPlanEditor.replace(left, input, LogicalPlanEditor.join(join, input, right)))
         .toList();
   }
 

@@ -10,7 +10,7 @@ import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.Scan;
 import io.stowage.optimizer.estimate.ColumnEstimate;
 import io.stowage.optimizer.estimate.OutputEstimate;
-import io.stowage.optimizer.transform.LogicalPlans;
+import io.stowage.optimizer.transform.LogicalPlanEditor;
 import io.stowage.optimizer.transform.TransformationContext;
 import io.stowage.optimizer.transform.TransformationRule;
 import io.stowage.optimizer.transform.rules.JoinKeyTracer.KeyedNode;
@@ -128,9 +128,10 @@ final class ReduceBySemiJoin implements TransformationRule {
       KeyedNode keys = secondScan(reduction.source(), context);
       Join.Key key = new Join.Key(reduction.site().key(), keys.key(), false);
       Join semiJoin = new Join(JoinKind.SEMI, List.of(key), Literal.TRUE, List.of());
-      edits.put(reduction.site().node(), node -> LogicalPlans.join(semiJoin, node, keys.node()));
+      edits.put(
+          reduction.site().node(), node -> LogicalPlanEditor.join(semiJoin, node, keys.node()));
     }
-    return LogicalPlans.edit(plan, edits);
+    return LogicalPlanEditor.edit(plan, edits);
   }
 
   /** A scan of the same table into new columns, which reads only what it needs to find the keys. */

@@ -6,7 +6,7 @@ import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.plan.UnionAll;
 import io.stowage.sql.rewrite.draft.ColumnRenaming;
 import io.stowage.sql.rewrite.draft.DraftPlan;
-import io.stowage.sql.rewrite.draft.UnusedColumnIds;
+import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
@@ -17,9 +17,9 @@ import java.util.stream.Stream;
  * nested unions are merged.
  */
 public final class FlattenUnions {
-  private final UnusedColumnIds fresh;
+  private final FreshColumnIdAllocator fresh;
 
-  public FlattenUnions(UnusedColumnIds fresh) {
+  public FlattenUnions(FreshColumnIdAllocator fresh) {
     this.fresh = fresh;
   }
 

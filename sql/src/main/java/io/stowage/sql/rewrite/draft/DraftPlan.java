@@ -2,7 +2,7 @@ package io.stowage.sql.rewrite.draft;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Expand;
 import io.stowage.model.plan.Filter;
@@ -76,7 +76,7 @@ public record DraftPlan(LogicalOperator operator, List<DraftPlan> inputs, Column
   /** This node over rewritten inputs. */
   @SuppressWarnings("ReferenceEquality") // Spares the copy where a rule changed nothing.
   public DraftPlan mapInputs(UnaryOperator<DraftPlan> rewrite) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     List<DraftPlan> rewritten = new ArrayList<>(inputs.size());
     boolean changed = false;
     for (DraftPlan input : inputs) {

@@ -16,7 +16,7 @@ import io.stowage.model.plan.JoinSide;
 import io.stowage.model.plan.Project.Assignment;
 import io.stowage.model.type.DataType;
 import io.stowage.sql.rewrite.draft.DraftPlan;
-import io.stowage.sql.rewrite.draft.UnusedColumnIds;
+import io.stowage.sql.rewrite.draft.FreshColumnIdAllocator;
 import io.stowage.sql.rewrite.scalar.ColumnIdSet;
 import io.stowage.sql.rewrite.scalar.RuntimeErrorRisk;
 import java.util.ArrayList;
@@ -32,9 +32,9 @@ import java.util.Optional;
  * and only if it is the join's first condition.
  */
 public final class ExtractJoinKeys {
-  private final UnusedColumnIds fresh;
+  private final FreshColumnIdAllocator fresh;
 
-  public ExtractJoinKeys(UnusedColumnIds fresh) {
+  public ExtractJoinKeys(FreshColumnIdAllocator fresh) {
     this.fresh = fresh;
   }
 

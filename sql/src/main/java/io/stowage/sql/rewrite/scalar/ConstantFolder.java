@@ -6,7 +6,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.math.BigDecimal;
@@ -39,11 +39,14 @@ public final class ConstantFolder {
   static Optional<Literal> fold(FunctionCall call) {
     try {
       Value value =
-          WorkLimits.current().withRowBytes(MOST_TEXT_TO_FOLD).apply(() -> compute(call)).value();
+          RowSizeAndCancellationGuard.current()
+              .withRowBytes(MOST_TEXT_TO_FOLD)
+              .apply(() -> compute(call))
+              .value();
       boolean bulky = value instanceof Value.Text(String text) && text.length() > LONGEST_TEXT;
       return bulky ? Optional.empty() : Optional.of(new Literal(value, call.type()));
     } catch (StowageException _) {
-      WorkLimits.checkCancelled();
+      RowSizeAndCancellationGuard.checkCancelled();
       return Optional.empty();
     }
   }

@@ -12,7 +12,7 @@ import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
-import io.stowage.model.limit.WorkLimits;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class ExpressionSimplifier {
   }
 
   private static Expr simplify(FunctionCall call) {
-    WorkLimits.checkCancelled();
+    RowSizeAndCancellationGuard.checkCancelled();
     ScalarFunction function = call.function();
     List<Expr> arguments = call.arguments();
     Expr first = arguments.getFirst();

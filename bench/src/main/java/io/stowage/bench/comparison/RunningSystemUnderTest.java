@@ -1,0 +1,34 @@
+package io.stowage.bench.comparison;
+
+import io.stowage.bench.runner.BenchmarkReport;
+import io.stowage.bench.runner.ClusterUsageMeter;
+import io.stowage.bench.runner.WorkloadRunner;
+import io.stowage.bench.workload.BenchmarkJobList;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * A system that is running and has loaded the workload's tables.
+ *
+ * @param processes those of its processes that are on this machine
+ * @param meter present for Stowage
+ */
+public record RunningSystemUnderTest(
+    ComparedSystem contestant,
+    WorkloadRunner runner,
+    List<ProcessHandle> processes,
+    Optional<ClusterUsageMeter> meter) {
+  /** Times and checks the jobs. */
+  public BenchmarkReport run(
+      BenchmarkReport.Setup setup, BenchmarkJobList jobList, WorkloadRunner.TimingListener listener)
+      throws SQLException, IOException, InterruptedException {
+    if (meter.isEmpty()) {
+      return BenchmarkReport.of(setup, runner.run(jobList, listener));
+    }
+    ClusterUsageMeter.Measurement measurement = meter.get().around(listener);
+    BenchmarkReport report = BenchmarkReport.of(setup, runner.run(jobList, measurement));
+    return report.with(measurement.result(report.total().costs()));
+  }
+}

@@ -1,0 +1,114 @@
+package io.stowage.catalog.request;
+
+import io.stowage.catalog.job.JobFailure;
+import io.stowage.catalog.job.JobMetrics;
+import io.stowage.catalog.job.JobReadWriteSet;
+import io.stowage.catalog.job.JobRecord;
+import io.stowage.catalog.job.JobState;
+import io.stowage.catalog.job.JobSubmission;
+import io.stowage.catalog.job.TableChange;
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.reply.BeginReply;
+import io.stowage.catalog.reply.CommitReply;
+import io.stowage.catalog.reply.SubmitReply;
+import io.stowage.model.access.AccessCommand;
+import io.stowage.model.table.WorkerId;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/** The commands that take a job from its submission to its outcome. */
+public sealed interface JobCatalogCommand<R> extends CatalogCommand<R> {
+  /** A command that tells the catalog of a new job. */
+  sealed interface NewJob extends JobCatalogCommand<SubmitReply> {
+    JobSubmission submission();
+  }
+
+  /**
+   * Records a job. A key that its user sent in the last 24 hours with another fingerprint is an
+   * error.
+   *
+   * @param readWriteSet if present, also begins the job, as turn 0, in the same log entry
+   */
+  record Submit(JobSubmission submission, Optional<JobReadWriteSet> readWriteSet)
+      implements NewJob {}
+
+  /** Records a job as refused, in one log entry, unless its key already has a job. */
+  record Refuse(JobSubmission submission, JobFailure reason) implements NewJob {}
+
+  /**
+   * Records a job, executes its access command and ends it as done or failed, all in one log entry.
+   */
+  record RunAccessCommand(JobSubmission submission, AccessCommand accessCommand)
+      implements NewJob {}
+
+  /**
+   * Many new jobs in one log entry. Each gets the reply that it would get by itself, or none if it
+   * would be rejected.
+   */
+  record NewJobBatch(List<NewJob> jobs) implements JobCatalogCommand<List<Optional<SubmitReply>>> {}
+
+  /**
+   * Verifies a plan's assumptions, pins its inputs together, and fences the job's earlier attempts.
+   *
+   * @param turn higher than in any other Begin that this owner sent for the job
+   */
+  record Begin(long job, CoordinatorId owner, int turn, JobReadWriteSet readWriteSet)
+      implements JobCatalogCommand<BeginReply> {}
+
+  /**
+   * Publishes a change and marks the job done, in one step.
+   *
+   * <p>A holder counts if it serves in an incarnation that is older than the attempt, because then
+   * no other incarnation of it can have confirmed the file.
+   *
+   * @param newcomers holders that registered during the attempt, each with the incarnation that
+   *     confirmed all the copies listed for it
+   */
+  record Commit(
+      long job, long attempt, TableChange change, Map<WorkerId, Long> newcomers, JobMetrics metrics)
+      implements JobCatalogCommand<CommitReply> {}
+
+  /**
+   * Marks as done a job that changes nothing, unless it has ended or has another owner. Answers
+   * with the job in its resulting state.
+   */
+  record Finish(long job, CoordinatorId owner, JobMetrics metrics)
+      implements JobCatalogCommand<JobRecord> {}
+
+  /**
+   * Ends a job, unless a Commit or another ending came first. Replies with the job in its resulting
+   * state, which may be done.
+   *
+   * @param owner if present, nothing happens unless the job is still this coordinator's
+   * @param state failed, cancelled or refused. A refused job's key may be used again.
+   */
+  record Abort(
+      long job,
+      Optional<CoordinatorId> owner,
+      JobState state,
+      JobFailure failure,
+      JobMetrics metrics)
+      implements JobCatalogCommand<JobRecord> {}
+
+  /**
+   * Transfers up to {@code limit} unfinished jobs of dead coordinators to a new owner, and fences
+   * their attempts. A job that was on its last try in isolation is failed instead. Replies with all
+   * the unfinished jobs that the new owner has taken over, now or before.
+   */
+  record TakeOver(CoordinatorId newOwner, int limit)
+      implements JobCatalogCommand<List<JobRecord>> {}
+
+  /**
+   * Makes a job the only suspect job that may run (see {@code JobCrashHistory}), unless another is
+   * running or it must wait. It stays isolated until it ends or a node dies under it. Replies with
+   * the job's resulting state.
+   */
+  record Isolate(long job, CoordinatorId owner) implements JobCatalogCommand<JobRecord> {}
+
+  /**
+   * Says that a worker died under an attempt that ran in isolation. That ends the isolation, or on
+   * the last try the job. Replies with the job in its resulting state.
+   */
+  record ReportCrash(long job, long attempt) implements JobCatalogCommand<JobRecord> {}
+}

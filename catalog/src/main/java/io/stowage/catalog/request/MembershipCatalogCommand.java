@@ -1,0 +1,85 @@
+package io.stowage.catalog.request;
+
+import io.stowage.catalog.node.CoordinatorId;
+import io.stowage.catalog.node.RegisteredWorker;
+import io.stowage.catalog.node.WorkerSpec;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
+import java.util.List;
+
+/**
+ * Commands that record nodes joining and leaving. Heartbeats are not commands: coordinators watch
+ * them, and tell the catalog only their conclusions.
+ */
+public sealed interface MembershipCatalogCommand<R> extends CatalogCommand<R> {
+  /**
+   * Presents the origin of the catalog that a node has joined before, and is rejected unless that
+   * is this catalog. If that catalog is an earlier one, this one was founded by mistake on empty
+   * disks, and it rejects every request from then on.
+   */
+  record VerifyOrigin(CatalogOrigin remembered)
+      implements MembershipCatalogCommand<CatalogOrigin> {}
+
+  /**
+   * Starts a new incarnation of a worker, in the state JOINING. The replicas of earlier
+   * incarnations stop counting, and so do their confirmations of writes.
+   *
+   * @param token unique to this registration
+   */
+  record RegisterWorker(WorkerSpec spec, String token)
+      implements MembershipCatalogCommand<RegisteredWorker> {}
+
+  /**
+   * Lets a joining worker serve, as the holder of exactly those live files that it has. Answers
+   * with the worker in its resulting state: if that is another incarnation, or dead, it must
+   * register again.
+   *
+   * @param files listed after the incarnation was issued
+   */
+  record ReportInventory(WorkerId worker, long incarnation, List<FileId> files)
+      implements MembershipCatalogCommand<RegisteredWorker> {}
+
+  /** Declares one incarnation dead. Its place in copysets is kept until a {@link Rebalance}. */
+  record DeclareWorkerDead(WorkerId worker, long incarnation)
+      implements MembershipCatalogCommand<RegisteredWorker> {}
+
+  /**
+   * Takes a worker out of its copysets, so that repair empties it; or, with {@code leaving} false,
+   * lets it back in.
+   */
+  record Drain(WorkerId worker, boolean leaving)
+      implements MembershipCatalogCommand<RegisteredWorker> {}
+
+  /**
+   * Reassigns the copyset places of workers that have not served for this long. Replies with the
+   * topology's version.
+   */
+  record Rebalance(long patienceMs) implements MembershipCatalogCommand<Long> {}
+
+  /**
+   * Starts a new incarnation. The jobs of earlier ones can be taken over.
+   *
+   * @param token unique to this registration
+   */
+  record RegisterCoordinator(
+      String name, NodeAddress address, String machine, String token, SoftwareRelease release)
+      implements MembershipCatalogCommand<CoordinatorId> {
+    /** For a coordinator of this process's own release. */
+    public RegisterCoordinator(String name, NodeAddress address, String machine, String token) {
+      this(name, address, machine, token, SoftwareRelease.CURRENT);
+    }
+  }
+
+  /** Lets one incarnation's jobs be taken over. Replies with the topology's version. */
+  record DeclareCoordinatorDead(CoordinatorId coordinator)
+      implements MembershipCatalogCommand<Long> {}
+
+  /**
+   * Lets the formats of a later cluster version be used, for good. Rejected unless every live
+   * worker and coordinator supports it. Replies with the version then in force, which never falls.
+   */
+  record RaiseClusterVersion(int version) implements MembershipCatalogCommand<Integer> {}
+}

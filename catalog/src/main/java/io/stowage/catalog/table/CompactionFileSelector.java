@@ -1,0 +1,173 @@
+package io.stowage.catalog.table;
+
+import io.stowage.catalog.placement.ClusterTopology;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.table.DataFile;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.TableManifest;
+import io.stowage.model.table.WorkerId;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+
+/**
+ * Selects the files that one compaction job merges. Files are merged only with others of the same
+ * partition and slice, and only by a worker that holds them all, so no row is shuffled and the
+ * table stays co-located with others. Among such files, a {@link CompactionPolicy} decides.
+ */
+public final class CompactionFileSelector {
+  /** Bounds the size of a job's commit. The next job takes the files that are left. */
+  private static final int MAX_FILES_PER_JOB = 20_000;
+
+  /**
+   * Files that one task merges into one.
+   *
+   * @param partition of the table's {@linkplain TablePartitioning.Partitioned#cuts() cuts}, or the
+   *     partition itself if the table is not routed
+   * @param files in the order of the manifest, which is the order in which a scan returns them
+   */
+  public record FileMerge(int partition, WorkerId worker, List<DataFile> files) {}
+
+  /**
+   * What one job wrote into one partition. Its files are merged all together or not at all, because
+   * their sequence may be all that records the order of a table made with ORDER BY.
+   */
+  private record Run(List<DataFile> files, long bytes) {}
+
+  private final CompactionPolicy policy;
+  private final ClusterTopology topology;
+  private final int machinesUp;
+
+  public CompactionFileSelector(CompactionPolicy policy, ClusterTopology topology) {
+    this.policy = policy;
+    this.topology = topology;
+    this.machinesUp = topology.spares(List.of(), Copyset.COPIES).size();
+  }
+
+  /**
+   * The merges of one job, or none if the table needs no compaction.
+   *
+   * <p>A second layout covers either all of a job's files or none. So one job takes only files that
+   * the same layouts cover, and leaves the others to the next.
+   */
+  public List<FileMerge> select(TableManifest manifest) {
+    Function<DataFile, List<Boolean>> coverage =
+        file ->
+            manifest.layouts().values().stream()
+                .map(layout -> layout.remainder().contains(file.id()))
+                .toList();
+    return groups(manifest.files().stream().filter(this::canBeReplaced).toList(), coverage).stream()
+        .map(files -> select(files, manifest.table().layout().partitioning()))
+        .max(Comparator.comparingInt(CompactionFileSelector::fileCount))
+        .orElse(List.of());
+  }
+
+  /** A file's replacement must be on as many machines as the file, counting those that are down. */
+  private boolean canBeReplaced(DataFile file) {
+    long machines =
+        file.holders().stream()
+            .flatMap(holder -> topology.worker(holder).stream())
+            .map(holder -> holder.spec().machine())
+            .distinct()
+            .count();
+    return Math.clamp(machines, Copyset.SAFE_COPIES, Copyset.COPIES) <= machinesUp;
+  }
+
+  private List<FileMerge> select(List<DataFile> files, TablePartitioning partitioning) {
+    Optional<Scheme> cuts = cutsOf(partitioning);
+    Function<DataFile, Integer> partitionOf =
+        file ->
+            cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
+                .orElse(file.partition());
+    List<FileMerge> merges = new ArrayList<>();
+    int room = MAX_FILES_PER_JOB;
+    for (List<DataFile> own : groups(files, partitionOf)) {
+      if (room > 0) {
+        List<FileMerge> more = selectInPartition(partitionOf.apply(own.getFirst()), own, room);
+        merges.addAll(more);
+        room -= fileCount(more);
+      }
+    }
+    return merges;
+  }
+
+  /** The scheme that {@link FileMerge#partition} refers to, if the table is routed. */
+  public static Optional<Scheme> cutsOf(TablePartitioning partitioning) {
+    return partitioning instanceof TablePartitioning.Partitioned routed && !routed.scheme().isOpen()
+        ? Optional.of(routed.cuts())
+        : Optional.empty();
+  }
+
+  /**
+   * All runs of a hash or range partition normally have the same holders, and make one merge. Those
+   * of an unpartitioned table stay where they were written, so each worker merges the runs that it
+   * holds, starting with the worker that holds most.
+   */
+  private List<FileMerge> selectInPartition(int partition, List<DataFile> files, int room) {
+    List<FileMerge> merges = new ArrayList<>();
+    Set<FileId> taken = new HashSet<>();
+    for (Map.Entry<WorkerId, List<Run>> holder : runsByHolder(files)) {
+      List<Run> runs =
+          holder.getValue().stream()
+              .filter(run -> !taken.contains(run.files().getFirst().id()))
+              .sorted(Comparator.comparingLong(Run::bytes))
+              .limit(Math.max(policy.minRuns(), room - taken.size()))
+              .toList();
+      Set<FileId> chosen =
+          runs.stream()
+              .limit(policy.runsToMerge(runs.stream().map(Run::bytes).toList()))
+              .flatMap(run -> run.files().stream().map(DataFile::id))
+              .collect(Collectors.toSet());
+      if (chosen.stream().map(FileId::attempt).distinct().count() > 1) {
+        taken.addAll(chosen);
+        merges.add(
+            new FileMerge(
+                partition,
+                holder.getKey(),
+                files.stream().filter(file -> chosen.contains(file.id())).toList()));
+      }
+    }
+    return merges;
+  }
+
+  /** Among workers that hold equally many runs, a file's writer comes before its other holders. */
+  private List<Map.Entry<WorkerId, List<Run>>> runsByHolder(List<DataFile> files) {
+    Map<WorkerId, List<Run>> byHolder = new LinkedHashMap<>();
+    for (List<DataFile> own :
+        groups(files, file -> List.of(file.id().attempt(), Set.copyOf(liveHolders(file))))) {
+      Run run = new Run(own, own.stream().mapToLong(DataFile::size).sum());
+      for (WorkerId holder : liveHolders(own.getFirst())) {
+        byHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(run);
+      }
+    }
+    return byHolder.entrySet().stream()
+        .sorted(Comparator.comparingInt(holder -> -holder.getValue().size()))
+        .toList();
+  }
+
+  private List<WorkerId> liveHolders(DataFile file) {
+    return file.holders().stream().filter(topology::serves).toList();
+  }
+
+  static int fileCount(List<FileMerge> merges) {
+    return merges.stream().mapToInt(merge -> merge.files().size()).sum();
+  }
+
+  /** Groups files by a key. The groups, and the files in each, keep their order. */
+  private static Collection<List<DataFile>> groups(
+      List<DataFile> files, Function<DataFile, ?> key) {
+    return files.stream()
+        .collect(Collectors.groupingBy(key, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+}

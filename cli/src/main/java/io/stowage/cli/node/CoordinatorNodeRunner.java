@@ -1,0 +1,100 @@
+package io.stowage.cli.node;
+
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+
+import io.stowage.coordinator.node.CoordinatorConfig;
+import io.stowage.coordinator.node.CoordinatorNode;
+import io.stowage.gateway.console.WebConsoleServer;
+import io.stowage.gateway.http.WebResponse;
+import io.stowage.gateway.login.ClientTlsPolicy;
+import io.stowage.gateway.login.LoginAccounts;
+import io.stowage.gateway.server.ConnectionLimits;
+import io.stowage.gateway.server.PostgresProtocolServer;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/** Runs a coordinator, and the gateway in front of it. */
+record CoordinatorNodeRunner(CoordinatorNode coordinator, PostgresProtocolServer gateway)
+    implements RunningNode {
+  static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets) {
+    ClientTlsPolicy tls = clientTls(node, secrets);
+    CoordinatorNode coordinator =
+        CoordinatorNode.start(
+            new CoordinatorConfig(
+                node.name(),
+                node.listen(),
+                node.advertise(),
+                node.seeds(),
+                node.machine(),
+                node.data(),
+                secrets,
+                node.maxQueued(),
+                Duration.ofSeconds(node.copyDeadlineSeconds()),
+                node.layoutBudgetPercent()));
+    LoginAccounts accounts =
+        new LoginAccounts(secrets.adminPassword(), secrets.clusterId(), coordinator::accountOf);
+    return new CoordinatorNodeRunner(
+        coordinator,
+        PostgresProtocolServer.start(
+            node.sql().orElseThrow(),
+            accounts,
+            tls,
+            coordinator::session,
+            ConnectionLimits.DEFAULT));
+  }
+
+  private static ClientTlsPolicy clientTls(NodeLaunchSpec node, ClusterSecrets secrets) {
+    NodeAddress sql = node.sql().orElseThrow();
+    List<String> hosts =
+        Stream.concat(
+                node.sqlTls().hosts().stream(),
+                Stream.of(
+                    sql.host(), node.advertise().host(), node.machine(), "localhost", "127.0.0.1"))
+            .map(host -> host.replaceAll("[\\[\\]]", ""))
+            .filter(host -> host.matches("[\\w.:*-]+"))
+            .distinct()
+            .toList();
+    return new ClientTlsPolicy(
+        secrets.keyring(),
+        new ClientTlsPolicy.Options(hosts, node.sqlTls().certificate(), node.sqlTls().optional()),
+        sql.isLoopback());
+  }
+
+  /** A coordinator serves the console and the job API beside its health and metrics. */
+  @Override
+  public void serveHttp(NodeAddress address) {
+    var _ =
+        new WebConsoleServer(
+            address,
+            gateway,
+            Map.of(
+                "/health",
+                this::health,
+                "/metrics",
+                () -> WebResponse.text(HTTP_OK, PrometheusMetrics.text())),
+            InstantSource.system());
+  }
+
+  private WebResponse health() {
+    return isUp()
+        ? WebResponse.text(HTTP_OK, NodeHealthState.UP + "\n")
+        : WebResponse.text(HTTP_UNAVAILABLE, NodeHealthState.JOINING + "\n");
+  }
+
+  @Override
+  public boolean isUp() {
+    return coordinator.isUp();
+  }
+
+  @Override
+  public void close() {
+    gateway.close();
+    coordinator.close();
+  }
+}

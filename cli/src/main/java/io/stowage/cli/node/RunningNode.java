@@ -1,0 +1,23 @@
+package io.stowage.cli.node;
+
+import io.stowage.model.error.StowageException;
+import io.stowage.protocol.rpc.NodeAddress;
+import java.util.concurrent.CompletableFuture;
+
+/** A started node, of any role. */
+interface RunningNode extends AutoCloseable {
+  boolean isUp();
+
+  /** Listens for HTTP until the process ends. */
+  default void serveHttp(NodeAddress address) {
+    HealthCheckEndpoint.serve(address, this);
+  }
+
+  /** Completes if the node meets an error that it cannot recover from. */
+  default CompletableFuture<StowageException> fatalError() {
+    return new CompletableFuture<>();
+  }
+
+  @Override
+  void close();
+}

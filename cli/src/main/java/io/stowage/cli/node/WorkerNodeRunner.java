@@ -1,0 +1,82 @@
+package io.stowage.cli.node;
+
+import io.stowage.protocol.remote.CoordinatorDiscovery;
+import io.stowage.protocol.rpc.ClusterSecrets;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.rpc.RpcTransport;
+import io.stowage.worker.node.WorkerConfig;
+import io.stowage.worker.node.WorkerNode;
+import java.time.Duration;
+import java.util.List;
+
+/** Runs a worker. It first asks the catalog for the coordinators' addresses. */
+record WorkerNodeRunner(WorkerNode worker) implements RunningNode {
+  private static final Duration PAUSE = Duration.ofMillis(200);
+  private static final int TRIES_BEFORE_LOGGING = 25;
+
+  static RunningNode start(NodeLaunchSpec node, ClusterSecrets secrets)
+      throws InterruptedException {
+    Thread.setDefaultUncaughtExceptionHandler(WorkerNodeRunner::uncaught);
+    return new WorkerNodeRunner(
+        WorkerNode.start(
+            new WorkerConfig(
+                node.name(),
+                node.listen(),
+                node.advertise(),
+                awaitCoordinators(node, secrets),
+                node.seeds(),
+                node.machine(),
+                node.rack(),
+                node.cores(),
+                new NodeMemoryBudget(node.memory()).operators().bytes(),
+                node.data(),
+                secrets)));
+  }
+
+  @Override
+  public boolean isUp() {
+    return worker.isUp();
+  }
+
+  @Override
+  public void close() {
+    worker.close();
+  }
+
+  /**
+   * An error in a task or a call is caught there, and fails only that task or call. An Error that
+   * ends a thread would leave a worker that looks alive but does not fully work, so the process
+   * exits.
+   */
+  private static void uncaught(Thread thread, Throwable failure) {
+    try {
+      System.getLogger(WorkerNodeRunner.class.getName())
+          .log(System.Logger.Level.ERROR, "thread " + thread.getName() + " has ended", failure);
+    } finally {
+      if (failure instanceof Error) {
+        Runtime.getRuntime().halt(1);
+      }
+    }
+  }
+
+  /** Waits for as long as it takes: nodes may be started in any order. */
+  private static List<NodeAddress> awaitCoordinators(NodeLaunchSpec node, ClusterSecrets secrets)
+      throws InterruptedException {
+    try (RpcTransport transport = new RpcTransport(secrets)) {
+      CoordinatorDiscovery discovery = new CoordinatorDiscovery(transport, node.seeds());
+      for (int tries = 1; ; tries++) {
+        List<NodeAddress> coordinators = discovery.coordinators();
+        if (!coordinators.isEmpty()) {
+          return coordinators;
+        }
+        if (tries == TRIES_BEFORE_LOGGING) {
+          System.getLogger(WorkerNodeRunner.class.getName())
+              .log(
+                  System.Logger.Level.INFO,
+                  "waiting for the catalog at %s to name a coordinator".formatted(node.seeds()));
+        }
+        Thread.sleep(PAUSE);
+      }
+    }
+  }
+}

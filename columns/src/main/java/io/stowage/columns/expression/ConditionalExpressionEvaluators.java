@@ -1,0 +1,138 @@
+package io.stowage.columns.expression;
+
+import io.stowage.columns.compare.RowComparator;
+import io.stowage.columns.compare.RowOrder;
+import io.stowage.columns.vector.Vector;
+import io.stowage.model.type.SortDirection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Evaluates CASE, COALESCE, GREATEST and LEAST, which take each row's value from one of several
+ * other expressions.
+ */
+final class ConditionalExpressionEvaluators {
+  private ConditionalExpressionEvaluators() {}
+
+  /**
+   * Evaluates CASE. There is one more result than there are conditions, and the last one is the
+   * ELSE.
+   */
+  static ExpressionEvaluator firstTrue(
+      List<PredicateEvaluator> conditions, List<ExpressionEvaluator> results) {
+    return context -> {
+      BranchResults branches = new BranchResults(context);
+      int count = context.rows();
+      int[] open = SelectionVectors.copyOfAll(count);
+      int[] chosen = new int[count];
+      for (int c = 0; c < conditions.size() && count > 0; c++) {
+        int hits = conditions.get(c).select(context, open, count, chosen);
+        branches.compute(results.get(c), chosen, hits);
+        count = SelectionVectors.subtract(open, count, chosen, hits, open);
+      }
+      branches.compute(results.getLast(), open, count);
+      return branches.finish();
+    };
+  }
+
+  /** Evaluates COALESCE. */
+  static ExpressionEvaluator firstPresent(List<ExpressionEvaluator> candidates) {
+    return context -> {
+      BranchResults branches = new BranchResults(context);
+      int count = context.rows();
+      int[] open = SelectionVectors.copyOfAll(count);
+      for (int c = 0; c < candidates.size() && count > 0; c++) {
+        count = branches.computeAndKeepNulls(candidates.get(c), open, count);
+      }
+      return branches.finish();
+    };
+  }
+
+  /**
+   * Evaluates GREATEST or LEAST, as the value that sorts first in a direction that has NULLs last.
+   */
+  static ExpressionEvaluator first(List<ExpressionEvaluator> candidates, SortDirection direction) {
+    return context -> {
+      long mark = context.budget().mark();
+      Vector best = candidates.getFirst().evaluate(context);
+      for (ExpressionEvaluator candidate : candidates.subList(1, candidates.size())) {
+        best = first(best, candidate.evaluate(context), direction).compact();
+        context.budget().releaseTo(mark);
+        context.budget().charge(best);
+      }
+      return best;
+    };
+  }
+
+  private static Vector first(Vector a, Vector b, SortDirection direction) {
+    RowComparator order = RowOrder.between(a, b, direction);
+    int[] winners = new int[a.size()];
+    Arrays.setAll(winners, row -> order.compare(row, row) <= 0 ? row : a.size() + row);
+    return Vector.concat(List.of(a, b)).gather(winners, winners.length);
+  }
+
+  /**
+   * Assembles one vector from the results of several branches. Where two branches cover a row, the
+   * later one counts. A constant branch adds only one value, so a CASE over literal texts comes out
+   * as a small dictionary.
+   */
+  private static final class BranchResults {
+    private final EvaluationContext context;
+    private final List<Vector> patches = new ArrayList<>();
+    private final int[] positionOfRow;
+    private final long mark;
+    private int length;
+
+    BranchResults(EvaluationContext context) {
+      this.context = context;
+      mark = context.budget().mark();
+      positionOfRow = new int[context.rows()];
+    }
+
+    void compute(ExpressionEvaluator evaluator, int[] rows, int count) {
+      if (count == 0) {
+        return;
+      }
+      Vector patch =
+          evaluator instanceof ConstantEvaluator constant
+              ? constant.single(context)
+              : evaluator.evaluate(context.narrow(rows, count));
+      int step = patch.size() == 1 ? 0 : 1;
+      for (int i = 0; i < count; i++) {
+        positionOfRow[rows[i]] = length + i * step;
+      }
+      patches.add(patch);
+      length += patch.size();
+    }
+
+    /**
+     * Evaluates a branch, leaves in {@code rows} those for which it was NULL, and returns their
+     * number.
+     */
+    int computeAndKeepNulls(ExpressionEvaluator evaluator, int[] rows, int count) {
+      compute(evaluator, rows, count);
+      Vector patch = patches.getLast();
+      if (patch.size() == 1 || patch.nulls() == null) {
+        return patch.isNull(0) ? count : 0;
+      }
+      int left = 0;
+      for (int i = 0; i < count; i++) {
+        rows[left] = rows[i];
+        left += patch.isNull(i) ? 1 : 0;
+      }
+      return left;
+    }
+
+    Vector finish() {
+      return patches.size() == 1 && length == context.rows()
+          ? patches.getFirst()
+          : replacingPatches(Vector.concat(patches).gather(positionOfRow, positionOfRow.length));
+    }
+
+    private Vector replacingPatches(Vector whole) {
+      context.budget().releaseTo(mark);
+      return context.budget().charge(whole);
+    }
+  }
+}

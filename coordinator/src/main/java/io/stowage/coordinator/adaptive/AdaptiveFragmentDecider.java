@@ -1,0 +1,249 @@
+package io.stowage.coordinator.adaptive;
+
+import io.stowage.coordinator.dispatch.AttemptDataTracker;
+import io.stowage.coordinator.dispatch.StageExecution;
+import io.stowage.coordinator.taskplanning.NaiveExchangePointFinder;
+import io.stowage.coordinator.taskplanning.TaskAssignment;
+import io.stowage.coordinator.taskplanning.TaskPlacement;
+import io.stowage.coordinator.taskplanning.TaskPlanner;
+import io.stowage.coordinator.taskplanning.TaskPlanningResult;
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.stage.Stage;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Decides, from what has been measured so far, whether a ready fragment may run as planned, and
+ * what must happen first if it may not. It checks, in order, whether range bounds are still to be
+ * chosen, whether a sample shows hot keys, whether every task can find its inputs on one worker,
+ * and whether the {@link ShuffleBudget} can pay for the fragment's exchanges.
+ *
+ * <p>For example, the optimizer broadcasts a filtered {@code depots} to a join with a filtered
+ * {@code scans} on 8 workers. The build side has run and measures 1 MB, so the broadcast moves 8
+ * MB. The naive plan would move that 1 MB and the whole probe side, but the probe side has not run
+ * and nothing about it is proven. The shortfall is 7 MB. What happens depends on the probe side's
+ * estimate:
+ *
+ * <ul>
+ *   <li>At 500 MB, a few of its rows are enough. {@link FragmentDecision.CountRows} reads them in
+ *       place until 7 MB are proven, and then the join is launched.
+ *   <li>At 20 MB, counting would read much of it twice. {@link FragmentDecision.Launch} runs the
+ *       probe side as a stage of its own, which measures it exactly.
+ *   <li>At 3 MB, or if the measurement falls short, {@link FragmentDecision.RefuseBroadcast} has
+ *       the join planned again with both sides repartitioned.
+ * </ul>
+ */
+record AdaptiveFragmentDecider(
+    AttemptDataTracker data,
+    ShuffleBudget budget,
+    TaskPlacement taskPlacement,
+    AdaptiveThresholds thresholds,
+    boolean mayBroadcast) {
+  /** Counting reads rows twice, so it is only worth it for a small part of an input. */
+  private static final int COUNT_AT_MOST_ONE_IN = 8;
+
+  FragmentDecision decide(ReadyFragmentFinder.Fragment fragment) {
+    return chooseRangeBounds(fragment.plan())
+        .or(() -> hotKeys(fragment.plan()))
+        .orElseGet(() -> planTasks(fragment.plan(), fragment.plan(), fragment.exchange()));
+  }
+
+  /** Whether an exchange's input has run, and has been measured as the exchange needs. */
+  boolean isInputReady(PhysicalPlan exchange) {
+    return isMeasured(exchange.input())
+        && openMovement(exchange)
+            .map(open -> sample(exchange, ExchangeKeySample.columnsOf(open)).isPresent())
+            .orElse(true);
+  }
+
+  private Optional<FragmentDecision> chooseRangeBounds(PhysicalPlan fragment) {
+    return fragment
+        .nodes()
+        .flatMap(
+            node ->
+                openMovement(node)
+                    .map(
+                        open ->
+                            sample(node, ExchangeKeySample.columnsOf(open))
+                                .orElseThrow()
+                                .chooseBounds(open))
+                    .stream())
+        .findFirst()
+        .map(FragmentDecision.SetRangeBounds::new);
+  }
+
+  private Optional<FragmentDecision> hotKeys(PhysicalPlan fragment) {
+    return fragment
+        .nodes()
+        .filter(_ -> mayBroadcast)
+        .flatMap(node -> new HotKeyDetector(data, thresholds).at(node))
+        .findFirst()
+        .map(FragmentDecision.SplitHotKeys::new);
+  }
+
+  private FragmentDecision planTasks(
+      PhysicalPlan subtree, PhysicalPlan stage, Optional<Exchange> reader) {
+    return switch (TaskPlanner.plan(stage, data, taskPlacement)) {
+      case TaskPlanningResult.MissingReplica(String table) ->
+          new FragmentDecision.TreatAsUnreplicated(table);
+      case TaskPlanningResult.NotColocated(PhysicalPlan input) when isMeasured(input) -> {
+        PhysicalPlan aligned =
+            new PhysicalPlan(
+                new Exchange(new ExchangeKind.Align()),
+                List.of(input),
+                input.delivered(),
+                input.estimate());
+        yield planTasks(subtree, stage.replacing(input, aligned), reader);
+      }
+      case TaskPlanningResult.NotColocated(PhysicalPlan input) -> runFirst(input, subtree, stage);
+      case TaskPlanningResult.Planned(List<TaskAssignment> assignments) -> {
+        refuseIfTooLargeToReplicate(stage);
+        long shortfall = budget.shortfall(stage, assignments);
+        yield shortfall > 0
+            ? coverShortfall(shortfall, subtree, stage, assignments)
+            : new FragmentDecision.Launch(
+                subtree, stage, assignments, sampling(reader, assignments));
+      }
+    };
+  }
+
+  private void refuseIfTooLargeToReplicate(PhysicalPlan stage) {
+    if (stage.operator() instanceof TableWrite write
+        && write.layout().partitioning() instanceof TablePartitioning.Replicated
+        && budget.provenBytes(stage.input()) > thresholds.replicatedBytes()) {
+      throw new StowageException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "table \"%s\" would have more than the %,d bytes that may be replicated; partition it instead"
+              .formatted(write.write().table(), thresholds.replicatedBytes()));
+    }
+  }
+
+  /**
+   * Covers a shortfall in the budget. If the inputs that stay in place are expected to be large
+   * enough, one of them is counted or run first to prove that. Otherwise the costliest broadcast is
+   * refused.
+   */
+  private FragmentDecision coverShortfall(
+      long shortfall, PhysicalPlan subtree, PhysicalPlan stage, List<TaskAssignment> assignments) {
+    List<PhysicalPlan> unproven =
+        stage
+            .nodes()
+            .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
+            .flatMap(NaiveExchangePointFinder::of)
+            .filter(
+                input ->
+                    !(input.operator() instanceof Exchange)
+                        && !NaiveExchangePointFinder.isReplicated(input)
+                        && !isMeasured(input)
+                        && expectedExtraProof(input) > 0)
+            .toList();
+    if (unproven.stream().mapToLong(this::expectedExtraProof).sum() < shortfall) {
+      return new FragmentDecision.RefuseBroadcast(costliestBroadcast(stage, assignments));
+    }
+    PhysicalPlan input =
+        unproven.stream()
+            .max(
+                Comparator.comparing(AdaptiveFragmentDecider::movesNothing)
+                    .thenComparingLong(this::expectedExtraProof))
+            .orElseThrow();
+    long needed = budget.provenBytes(input) + shortfall;
+    boolean counted = budget.measured().containsKey(input);
+    return !counted && streams(input) && needed < input.estimate().bytes() / COUNT_AT_MOST_ONE_IN
+        ? new FragmentDecision.CountRows(input, needed)
+        : runFirst(input, subtree, stage);
+  }
+
+  /** Runs one input as a stage of its own, without the aligning exchanges that were added to it. */
+  private FragmentDecision runFirst(PhysicalPlan input, PhysicalPlan subtree, PhysicalPlan stage) {
+    List<PhysicalPlan> aligned =
+        stage
+            .nodes()
+            .filter(node -> !(node.operator() instanceof Exchange(ExchangeKind.Align _)))
+            .toList();
+    int position =
+        IntStream.range(0, aligned.size())
+            .filter(i -> ReadyFragmentFinder.isSame(aligned.get(i), input))
+            .findFirst()
+            .orElseThrow();
+    PhysicalPlan original = subtree.nodes().skip(position).findFirst().orElseThrow();
+    return planTasks(original, original, Optional.empty());
+  }
+
+  private int costliestBroadcast(PhysicalPlan stage, List<TaskAssignment> assignments) {
+    List<PhysicalPlan> nodes = stage.nodes().toList();
+    return IntStream.range(0, nodes.size())
+        .filter(
+            number -> nodes.get(number).operator() instanceof Exchange(ExchangeKind.Broadcast _))
+        .boxed()
+        .max(
+            Comparator.comparingLong(
+                number -> budget.moved(nodes.get(number), number, assignments)))
+        .map(number -> senders(nodes.get(number)).id())
+        .orElseThrow(
+            () -> new IllegalStateException("only a broadcast can move more than the naive plan"));
+  }
+
+  /** How many more bytes measuring this input is expected to prove. */
+  private long expectedExtraProof(PhysicalPlan input) {
+    return input.estimate().bytes() - budget.provenBytes(input);
+  }
+
+  private static boolean movesNothing(PhysicalPlan input) {
+    return input.nodes().noneMatch(node -> node.operator() instanceof Exchange);
+  }
+
+  /**
+   * Whether an input produces its first rows cheaply, without an exchange or a blocking operator.
+   */
+  private static boolean streams(PhysicalPlan input) {
+    return movesNothing(input)
+        && input
+            .nodes()
+            .noneMatch(
+                node ->
+                    node.operator() instanceof Sort || node.operator() instanceof HashAggregate);
+  }
+
+  private boolean isMeasured(PhysicalPlan input) {
+    return input.operator() instanceof MaterializedScan scan
+        && budget.isWhole(scan)
+        && data.stage(scan.outputId()).plan().columns().equals(scan.columns());
+  }
+
+  private static Optional<Stage.Sampling> sampling(
+      Optional<Exchange> reader, List<TaskAssignment> assignments) {
+    return reader.flatMap(
+        exchange ->
+            exchange.movement() instanceof ExchangeKind.Repartition movement
+                ? ExchangeKeySample.wantedBy(movement, assignments.size())
+                : Optional.empty());
+  }
+
+  private static Optional<ExchangeKind.Repartition> openMovement(PhysicalPlan node) {
+    return node.operator() instanceof Exchange(ExchangeKind.Repartition movement)
+            && movement.scheme().isOpen()
+        ? Optional.of(movement)
+        : Optional.empty();
+  }
+
+  private Optional<ExchangeKeySample> sample(PhysicalPlan exchange, List<Column> keys) {
+    return ExchangeKeySample.of(senders(exchange), keys);
+  }
+
+  private StageExecution senders(PhysicalPlan exchange) {
+    return data.stage(((MaterializedScan) exchange.input().operator()).outputId());
+  }
+}

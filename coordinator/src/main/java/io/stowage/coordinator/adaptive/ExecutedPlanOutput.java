@@ -1,0 +1,15 @@
+package io.stowage.coordinator.adaptive;
+
+import io.stowage.catalog.job.TableChange;
+import io.stowage.model.stage.TaskOutput;
+import io.stowage.model.table.Field;
+import java.util.List;
+
+/** The output of a plan that has run. */
+public sealed interface ExecutedPlanOutput {
+  /** A query's result, still on the workers. Its rows are in the order of the task outputs. */
+  record Rows(List<Field> fields, List<TaskOutput> taskOutputs) implements ExecutedPlanOutput {}
+
+  /** A table's files, synced on two machines but not yet published. */
+  record Files(TableChange.TableContents contents) implements ExecutedPlanOutput {}
+}

@@ -1,0 +1,131 @@
+package io.stowage.coordinator.adaptive;
+
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PhysicalPlan;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Finds the fragments of a plan that are ready to run, and replaces finished ones by scans of their
+ * outputs.
+ */
+final class ReadyFragmentFinder {
+  private ReadyFragmentFinder() {}
+
+  /**
+   * A subtree whose inputs are all available.
+   *
+   * @param exchange the exchange that it feeds; empty for the root or a whole shared subplan
+   */
+  record Fragment(PhysicalPlan plan, Optional<Exchange> exchange) {}
+
+  static List<Fragment> ready(
+      JobPlan plan, Set<Integer> finished, Predicate<PhysicalPlan> isInputReady) {
+    List<Fragment> ready = new ArrayList<>();
+    unfinished(plan, finished)
+        .forEach(
+            top -> {
+              if (waitsForNothing(top, finished, isInputReady, ready)) {
+                ready.add(new Fragment(top, Optional.empty()));
+              }
+            });
+    return ready;
+  }
+
+  /** The materialized outputs that the rest of the job reads. */
+  static Set<Integer> stillRead(JobPlan plan, Set<Integer> finished) {
+    return unfinished(plan, finished)
+        .flatMap(top -> materializedInputs(top).stream())
+        .collect(Collectors.toSet());
+  }
+
+  private static Stream<PhysicalPlan> unfinished(JobPlan plan, Set<Integer> finished) {
+    return Stream.concat(
+        plan.materialized().entrySet().stream()
+            .filter(materialized -> !finished.contains(materialized.getKey()))
+            .map(Map.Entry::getValue),
+        Stream.of(plan.root()));
+  }
+
+  private static boolean waitsForNothing(
+      PhysicalPlan node,
+      Set<Integer> finished,
+      Predicate<PhysicalPlan> isInputReady,
+      List<Fragment> ready) {
+    if (node.operator() instanceof MaterializedScan scan) {
+      return finished.contains(scan.outputId());
+    }
+    boolean free = true;
+    for (PhysicalPlan input : node.inputs()) {
+      free &= waitsForNothing(input, finished, isInputReady, ready);
+    }
+    if (free && node.operator() instanceof Exchange exchange && !isInputReady.test(node)) {
+      ready.add(new Fragment(node.input(), Optional.of(exchange)));
+      return false;
+    }
+    return free;
+  }
+
+  /** The materialized outputs that a subtree reads. */
+  static Set<Integer> materializedInputs(PhysicalPlan plan) {
+    return plan.nodes()
+        .flatMap(
+            node ->
+                node.operator() instanceof MaterializedScan scan
+                    ? Stream.of(scan.outputId())
+                    : Stream.empty())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  static JobPlan replace(JobPlan plan, PhysicalPlan node, PhysicalPlan replacement) {
+    SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>();
+    plan.materialized()
+        .forEach((id, tree) -> materialized.put(id, tree.replacing(node, replacement)));
+    return new JobPlan(materialized, plan.root().replacing(node, replacement));
+  }
+
+  /** The id under which a subtree is materialized, if it is a whole shared subplan. */
+  static Optional<Integer> idOf(JobPlan plan, PhysicalPlan subtree) {
+    return plan.materialized().entrySet().stream()
+        .filter(materialized -> isSame(materialized.getValue(), subtree))
+        .map(Map.Entry::getKey)
+        .findFirst();
+  }
+
+  /**
+   * The plan in which a subtree has become the materialized output {@code id}, computed by {@code
+   * stage}.
+   */
+  static JobPlan materialize(
+      JobPlan plan, PhysicalPlan subtree, int id, PhysicalPlan stage, Set<Integer> finished) {
+    PhysicalPlan scan =
+        new PhysicalPlan(
+            MaterializedScan.whole(id, subtree.columns()),
+            List.of(),
+            subtree.delivered(),
+            subtree.estimate());
+    JobPlan cut = replace(plan, subtree, scan);
+    SequencedMap<Integer, PhysicalPlan> materialized = new LinkedHashMap<>(cut.materialized());
+    materialized.keySet().retainAll(finished);
+    materialized.put(id, stage);
+    cut.materialized().forEach(materialized::putIfAbsent);
+    return new JobPlan(materialized, cut.root());
+  }
+
+  /** Two branches of a plan may be equal and still be different work. */
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isSame(PhysicalPlan a, PhysicalPlan b) {
+    return a == b;
+  }
+}

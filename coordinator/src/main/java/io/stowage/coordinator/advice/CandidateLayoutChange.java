@@ -1,0 +1,81 @@
+package io.stowage.coordinator.advice;
+
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.coordinator.layouts.SecondLayoutNameGenerator;
+import io.stowage.coordinator.layouts.SecondLayoutSizeEstimator;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.table.SecondLayout;
+import io.stowage.model.table.Table;
+import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.ArrayList;
+import java.util.List;
+
+/** A statement that the advisor considers. */
+sealed interface CandidateLayoutChange {
+  LayoutProposal layout();
+
+  /** The table as the planner would see it afterwards. */
+  Table applyTo(Table table, ClusterShape cluster);
+
+  /** What follows {@code ALTER TABLE t}. */
+  String action(Table table);
+
+  long costBytes(Table table);
+
+  long storedBytes(Table table);
+
+  /** ALTER TABLE ... ADD LAYOUT. */
+  record AddSecondLayout(LayoutProposal layout) implements CandidateLayoutChange {
+    @Override
+    public Table applyTo(Table table, ClusterShape cluster) {
+      List<SecondLayout> all = new ArrayList<>(table.secondLayouts());
+      all.add(layout.asIfBuilt(table, cluster, name(table)));
+      return table.withSecondLayouts(all);
+    }
+
+    @Override
+    public String action(Table table) {
+      return "ADD LAYOUT " + name(table) + " " + layout.sql(table);
+    }
+
+    @Override
+    public long costBytes(Table table) {
+      return SecondLayoutSizeEstimator.buildCost(table, layout.fields());
+    }
+
+    @Override
+    public long storedBytes(Table table) {
+      return SecondLayoutSizeEstimator.storedBytes(table, layout);
+    }
+
+    private String name(Table table) {
+      return SecondLayoutNameGenerator.choose(
+          "by", table, layout, table.secondLayouts().stream().map(SecondLayout::name).toList());
+    }
+  }
+
+  /** ALTER TABLE ... SET, which rewrites the whole table under the keys and order of the layout. */
+  record SetOwnLayout(LayoutProposal layout) implements CandidateLayoutChange {
+    @Override
+    public Table applyTo(Table table, ClusterShape cluster) {
+      return table.with(layout.asIfBuilt(table, cluster, "").layoutInTable());
+    }
+
+    @Override
+    public String action(Table table) {
+      return "SET " + layout.layoutClauses(table);
+    }
+
+    /** One exchange, and a transfer for each further replica. */
+    @Override
+    public long costBytes(Table table) {
+      return SecondLayoutSizeEstimator.JOB_OVERHEAD_BYTES
+          + Copyset.COPIES * table.statistics().bytes();
+    }
+
+    @Override
+    public long storedBytes(Table table) {
+      return 0;
+    }
+  }
+}

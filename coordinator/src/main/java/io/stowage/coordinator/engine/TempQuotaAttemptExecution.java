@@ -1,0 +1,45 @@
+package io.stowage.coordinator.engine;
+
+import com.google.common.collect.MapMaker;
+import io.stowage.model.access.UserLimit;
+import io.stowage.model.limit.TempQuota;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.stage.Task;
+import io.stowage.protocol.engine.AttemptExecution;
+import io.stowage.protocol.engine.ExecutionEngine;
+import io.stowage.protocol.engine.TaskOutcome;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Tells the workers whose quota an attempt's temporary files count against. */
+public final class TempQuotaAttemptExecution extends ForwardingAttemptExecution {
+  private final Supplier<TempQuota> quota;
+
+  /**
+   * Keyed by identity, because a stage is encoded once for all its workers only if it is one
+   * object.
+   */
+  private final Map<Stage, Stage> limited = new MapMaker().weakKeys().concurrencyLevel(1).makeMap();
+
+  private TempQuotaAttemptExecution(AttemptExecution execution, Supplier<TempQuota> quota) {
+    super(execution);
+    this.quota = quota;
+  }
+
+  /** Wraps an engine. The quota is looked up only when a task is actually sent to a worker. */
+  public static ExecutionEngine engine(ExecutionEngine engine, Supplier<TempQuota> quota) {
+    return attempt -> new TempQuotaAttemptExecution(engine.open(attempt), quota);
+  }
+
+  @Override
+  public CompletableFuture<List<TaskOutcome>> run(Stage stage, List<Task> tasks) {
+    TempQuota own = quota.get();
+    return super.run(
+        own.bytes() == UserLimit.UNLIMITED
+            ? stage
+            : limited.computeIfAbsent(stage, _ -> stage.under(own)),
+        tasks);
+  }
+}

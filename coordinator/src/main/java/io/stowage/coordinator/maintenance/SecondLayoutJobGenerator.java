@@ -1,0 +1,102 @@
+package io.stowage.coordinator.maintenance;
+
+import io.stowage.catalog.client.Catalog;
+import io.stowage.catalog.placement.Copyset;
+import io.stowage.catalog.reply.SecondLayoutSummary;
+import io.stowage.catalog.request.CatalogQuery;
+import io.stowage.coordinator.layouts.LayoutAction;
+import io.stowage.coordinator.layouts.SecondLayoutChooser;
+import io.stowage.coordinator.layouts.SecondLayoutSizeEstimator;
+import io.stowage.coordinator.membership.ClusterView;
+import io.stowage.coordinator.workload.LayoutDemand;
+import io.stowage.coordinator.workload.WorkloadLayoutProfile;
+import io.stowage.coordinator.workload.WorkloadProfileUpdater;
+import io.stowage.model.table.SqlIdentifiers;
+import io.stowage.model.table.TableLookup;
+import io.stowage.optimizer.advice.LayoutProposal;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * Reads what {@link SecondLayoutChooser} needs from the catalog, and turns its choices into jobs.
+ */
+public final class SecondLayoutJobGenerator implements MaintenanceJobGenerator {
+  public static final int DEFAULT_BUDGET_PERCENT = 30;
+
+  private final Catalog catalog;
+  private final ClusterView view;
+  private final WorkloadProfileUpdater history;
+  private final int budgetPercent;
+
+  /** The budget is the disk that automatic layouts may use, as a percentage of the tables' disk. */
+  public SecondLayoutJobGenerator(
+      Catalog catalog, ClusterView view, WorkloadProfileUpdater history, int budgetPercent) {
+    this.catalog = catalog;
+    this.view = view;
+    this.history = history;
+    this.budgetPercent = budgetPercent;
+  }
+
+  @Override
+  public List<MaintenanceJob> plan() {
+    // Listed first, so that the profile knows the build of every layout in the list.
+    List<SecondLayoutSummary> existing =
+        catalog.call(new CatalogQuery.ListSecondLayouts(Optional.empty()));
+    WorkloadLayoutProfile workload = history.catchUp();
+    List<LayoutDemand> demands = workload.currentDemands();
+    Set<String> names = tablesOfInterest(demands, existing);
+    if (names.isEmpty()) {
+      return List.of();
+    }
+    TableLookup tables = catalog.tables(names);
+    return new SecondLayoutChooser(
+            workload,
+            demands,
+            tables,
+            existing,
+            budgetBytes(existing),
+            view.topology().placement().slices())
+        .choose().stream().map(action -> jobFor(action, tables)).toList();
+  }
+
+  /** Those with layouts, and those whose exchanges could pay for at least the smallest build. */
+  private static Set<String> tablesOfInterest(
+      List<LayoutDemand> demands, List<SecondLayoutSummary> existing) {
+    Map<String, Long> exchanged = new TreeMap<>();
+    demands.forEach(
+        demand -> exchanged.merge(demand.layout().table(), demand.exchanges().bytes(), Long::sum));
+    exchanged.values().removeIf(bytes -> bytes < SecondLayoutSizeEstimator.JOB_OVERHEAD_BYTES);
+    return Stream.concat(
+            exchanged.keySet().stream(), existing.stream().map(SecondLayoutSummary::table))
+        .collect(Collectors.toSet());
+  }
+
+  /** A table has three replicas on disk, and a second layout two. */
+  private long budgetBytes(List<SecondLayoutSummary> existing) {
+    long addedByUsers =
+        existing.stream()
+            .filter(summary -> !summary.layout().automatic())
+            .mapToLong(SecondLayoutSummary::bytes)
+            .sum();
+    double disk =
+        (double) Copyset.COPIES * (catalog.call(new CatalogQuery.SumTableBytes()) - addedByUsers);
+    return Math.round(disk * budgetPercent / 100 / Copyset.SAFE_COPIES);
+  }
+
+  private static MaintenanceJob jobFor(LayoutAction action, TableLookup tables) {
+    return switch (action) {
+      case LayoutAction.Build(String name, LayoutProposal layout) ->
+          MaintenanceJob.alterTable(
+              layout.table(), "ADD LAYOUT " + name + " " + layout.sql(tables.get(layout.table())));
+      case LayoutAction.Refresh(String table, String name) ->
+          MaintenanceJob.alterTable(table, "REFRESH LAYOUT " + SqlIdentifiers.quote(name));
+      case LayoutAction.Drop(String table, String name) ->
+          MaintenanceJob.alterTable(table, "DROP LAYOUT IF EXISTS " + SqlIdentifiers.quote(name));
+    };
+  }
+}

@@ -1,0 +1,56 @@
+package io.stowage.coordinator.statement;
+
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.stream.Stream;
+
+/** Chooses where to split a range partition that has no median, for example because it is empty. */
+final class FallbackSplitPointChooser {
+  private FallbackSplitPointChooser() {}
+
+  /** A value of the first key next to one of the ends, and strictly between them. */
+  static Optional<RoutingPoint> within(RoutingInterval interval, Routing.Range range) {
+    DataType type = range.keyTypes().getFirst();
+    Stream<Value> ends =
+        Stream.concat(interval.from().stream(), interval.to().stream())
+            .map(end -> end.values().getFirst());
+    return Stream.concat(
+            ends.flatMap(FallbackSplitPointChooser::neighbours), Stream.of(origin(type)))
+        .filter(value -> fits(value, type))
+        .map(RoutingPoint::of)
+        .filter(point -> interval.from().stream().allMatch(from -> range.compare(from, point) < 0))
+        .filter(point -> interval.to().stream().allMatch(to -> range.compare(point, to) < 0))
+        .findFirst();
+  }
+
+  private static Stream<Value> neighbours(Value value) {
+    return switch (value) {
+      case Value.Whole(long whole) -> Stream.of(whole + 1, whole - 1).map(Value.Whole::new);
+      case Value.Real(double real) -> Stream.of(real + 1, real - 1).map(Value.Real::new);
+      case Value.Exact(BigDecimal exact) ->
+          Stream.of(exact.add(exact.ulp()), exact.subtract(exact.ulp())).map(Value.Exact::new);
+      case Value.Text(String text) -> Stream.of(new Value.Text(text + " "));
+      case Value.Null _ -> Stream.empty();
+    };
+  }
+
+  private static Value origin(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN, SMALLINT, INTEGER, BIGINT, DATE, TIMESTAMP -> new Value.Whole(0);
+      case DOUBLE -> new Value.Real(0);
+      case DECIMAL -> new Value.Exact(BigDecimal.valueOf(0, type.scale()));
+      case TEXT, BYTES -> new Value.Text(" ");
+    };
+  }
+
+  private static boolean fits(Value value, DataType type) {
+    return value instanceof Value.Exact(BigDecimal exact)
+        ? exact.precision() <= type.precision()
+        : type.kind() != DataType.Kind.BOOLEAN || value.equals(Value.TRUE);
+  }
+}

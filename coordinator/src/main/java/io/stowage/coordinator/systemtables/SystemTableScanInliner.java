@@ -1,0 +1,82 @@
+package io.stowage.coordinator.systemtables;
+
+import io.stowage.catalog.access.SystemTableVisibility;
+import io.stowage.catalog.request.CatalogQuery.ReadVisibility;
+import io.stowage.model.access.UserIdentity;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Lets any query read system tables, by replacing each scan of one with the rows that it wants. */
+public final class SystemTableScanInliner {
+  private static final Limit NO_LIMIT = new Limit(List.of(), 0, Limit.ALL);
+
+  private static final Map<String, SystemTable<?>> BY_NAME =
+      Stream.<SystemTable<?>>of(
+              JobsSystemTable.TABLE,
+              ClusterSystemTables.TABLES,
+              ClusterSystemTables.PARTITIONS,
+              ClusterSystemTables.NODES,
+              SecondLayoutsSystemTable.TABLE,
+              AdviceSystemTable.TABLE,
+              AccessSystemTables.USERS,
+              AccessSystemTables.GRANTS)
+          .collect(Collectors.toUnmodifiableMap(SystemTable::name, table -> table));
+
+  private SystemTableScanInliner() {}
+
+  public static Optional<Table> find(String name) {
+    return Optional.ofNullable(BY_NAME.get(name)).map(SystemTable::table);
+  }
+
+  public static LogicalQuery inline(
+      LogicalQuery query,
+      SystemTableSources sources,
+      UserIdentity user,
+      SystemTableReadLimiter.Reader reader) {
+    SortedMap<Integer, LogicalPlan> shared = new TreeMap<>(query.shared());
+    shared.replaceAll((_, plan) -> inline(plan, NO_LIMIT, sources, user, reader));
+    return new LogicalQuery(shared, inline(query.root(), NO_LIMIT, sources, user, reader));
+  }
+
+  /** {@code limit} is one that stands above the plan, with nothing but projections in between. */
+  private static LogicalPlan inline(
+      LogicalPlan plan,
+      Limit limit,
+      SystemTableSources sources,
+      UserIdentity user,
+      SystemTableReadLimiter.Reader reader) {
+    if (plan.operator() instanceof Scan scan && BY_NAME.containsKey(scan.table())) {
+      SystemTable<?> table = BY_NAME.get(scan.table());
+      SystemTableVisibility visibility =
+          user.equals(UserIdentity.ADMIN)
+              ? SystemTableVisibility.OF_ADMIN
+              : sources.catalog().call(new ReadVisibility(user));
+      boolean ordersByOwnColumns =
+          limit.order().stream().map(SortKey::column).allMatch(scan.columns()::contains);
+      SystemTablePushdown pushdown =
+          new SystemTablePushdown(
+              scan, ordersByOwnColumns ? limit : NO_LIMIT, table.table().fields(), visibility);
+      return new SystemTableRowCollector(pushdown, table.deliversInOrder(pushdown), reader)
+          .collect(table.rows(sources, pushdown));
+    }
+    Limit below =
+        plan.operator() instanceof Limit own
+            ? own
+            : plan.operator() instanceof Project ? limit : NO_LIMIT;
+    return new LogicalPlan(
+        plan.operator(),
+        plan.inputs().stream().map(input -> inline(input, below, sources, user, reader)).toList());
+  }
+}

@@ -1,0 +1,46 @@
+package io.stowage.coordinator.systemtables;
+
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import org.junit.jupiter.api.Test;
+
+class SystemTableReadLimiterTest {
+  private static final long LARGE = SystemTableReadLimiter.SMALL_BYTES + 1;
+
+  @Test
+  void oneLargeReadAtATimeGoesOnBesideAnySmallOnes() {
+    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ZERO);
+    try (SystemTableReadLimiter.Reader second = reads.newReader()) {
+      try (SystemTableReadLimiter.Reader first = reads.newReader()) {
+        first.hold(LARGE);
+        first.hold(2 * LARGE);
+        second.hold(SystemTableReadLimiter.SMALL_BYTES);
+        assertThatThrownBy(() -> second.hold(LARGE)).hasMessageContaining("try again later");
+      }
+      second.hold(LARGE);
+    }
+  }
+
+  @Test
+  void aStatementThatWaitsCanBeCancelled() {
+    SystemTableReadLimiter reads = new SystemTableReadLimiter(Duration.ofSeconds(10));
+    reads.newReader().hold(LARGE);
+    RowSizeAndCancellationGuard cancelled =
+        new RowSizeAndCancellationGuard(
+            RowSizeAndCancellationGuard.MAX_ROW_BYTES,
+            () -> {
+              throw new CancellationException();
+            });
+    assertThatThrownBy(
+            () ->
+                cancelled.apply(
+                    () -> {
+                      reads.newReader().hold(LARGE);
+                      return true;
+                    }))
+        .isInstanceOf(CancellationException.class);
+  }
+}

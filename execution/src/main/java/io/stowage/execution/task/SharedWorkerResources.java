@@ -1,0 +1,71 @@
+package io.stowage.execution.task;
+
+import io.stowage.execution.memory.MemoryPool;
+import io.stowage.execution.operator.CancellationToken;
+import io.stowage.execution.operator.IdleCoreLender;
+import io.stowage.execution.operator.TaskContext;
+import io.stowage.model.limit.RowSizeAndCancellationGuard;
+import io.stowage.model.limit.TempSpaceTracker;
+import io.stowage.storage.read.DataFileScanFactory;
+import io.stowage.storage.store.LocalDataFileStore;
+import java.nio.file.Path;
+
+/**
+ * The resources that all tasks on one worker share.
+ *
+ * @param rowBytes the most text that one row may hold here
+ */
+public record SharedWorkerResources(
+    MemoryPool memory,
+    Path spillFolder,
+    LocalDataFileStore store,
+    DataFileScanFactory reader,
+    int rowBytes,
+    TempSpaceTracker.UserAllowance tempAccount,
+    IdleCoreLender idleCores) {
+  /**
+   * A row may take only this fraction of a task's share of memory, because a task holds several
+   * copies of it that no reservation counts: as read, as computed and as encoded.
+   */
+  private static final int ROWS_PER_TASK_SHARE = 10;
+
+  private static final int MEGABYTE = 1 << 20;
+
+  /** For a worker that runs so many tasks at once. */
+  public SharedWorkerResources(
+      MemoryPool memory, Path spillFolder, LocalDataFileStore store, int cores) {
+    this(
+        memory,
+        spillFolder,
+        store,
+        new DataFileScanFactory(store),
+        rowBytes(memory, cores),
+        TempSpaceTracker.UserAllowance.UNLIMITED,
+        IdleCoreLender.NONE);
+  }
+
+  public SharedWorkerResources withIdleCores(IdleCoreLender cores) {
+    return new SharedWorkerResources(
+        memory, spillFolder, store, reader, rowBytes, tempAccount, cores);
+  }
+
+  public SharedWorkerResources chargedTo(TempSpaceTracker.UserAllowance allowance) {
+    return new SharedWorkerResources(
+        memory, spillFolder, store, reader, rowBytes, allowance, idleCores);
+  }
+
+  private static int rowBytes(MemoryPool memory, int cores) {
+    long megabytes = memory.capacity() / cores / ROWS_PER_TASK_SHARE / MEGABYTE;
+    return MEGABYTE
+        * Math.clamp(megabytes, 2, RowSizeAndCancellationGuard.MAX_ROW_BYTES / MEGABYTE);
+  }
+
+  /** The limits of a task's thread. */
+  public RowSizeAndCancellationGuard limits(CancellationToken cancellation) {
+    return new RowSizeAndCancellationGuard(rowBytes, cancellation::check);
+  }
+
+  TaskContext newContext(CancellationToken cancellation) {
+    return new TaskContext(memory, spillFolder, tempAccount, cancellation, idleCores);
+  }
+}

@@ -1,0 +1,293 @@
+package io.stowage.optimizer.advice;
+
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.Exchange;
+import io.stowage.model.plan.ExchangeKind;
+import io.stowage.model.plan.Expand;
+import io.stowage.model.plan.Filter;
+import io.stowage.model.plan.GenerateSeries;
+import io.stowage.model.plan.HashAggregate;
+import io.stowage.model.plan.JobPlan;
+import io.stowage.model.plan.JoinSide;
+import io.stowage.model.plan.Limit;
+import io.stowage.model.plan.MaterializedScan;
+import io.stowage.model.plan.PartialAggregate;
+import io.stowage.model.plan.PartialLimit;
+import io.stowage.model.plan.PhysicalJoin;
+import io.stowage.model.plan.PhysicalOperator;
+import io.stowage.model.plan.PhysicalPlan;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.plan.Sort;
+import io.stowage.model.plan.StreamAggregate;
+import io.stowage.model.plan.TableScan;
+import io.stowage.model.plan.TableWrite;
+import io.stowage.model.plan.TopN;
+import io.stowage.model.plan.TopNPerGroup;
+import io.stowage.model.plan.UnionAll;
+import io.stowage.model.plan.Values;
+import io.stowage.model.plan.Window;
+import io.stowage.model.property.Distribution;
+import io.stowage.model.stage.NaiveShuffleMeteringPoints;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TablePart;
+import io.stowage.model.type.SortDirection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+
+/**
+ * Finds, for each repartitioning or gathering exchange of a plan, the second layout that would
+ * remove it.
+ *
+ * <p>It follows the exchange's keys down through the operators that work on rows wherever they are,
+ * until it reaches a scan. For {@code Sort [barcode, at]} over {@code Repartition hash(barcode)}
+ * over {@code Scan parcels [barcode, at, weight]}, it proposes those three columns of {@code
+ * parcels}, partitioned by barcode and sorted by barcode and time. There is no proposal if a
+ * co-located join or an aggregate stands in between, since that relies on the table's own layout.
+ *
+ * <p>It accepts a plan before or after it has run.
+ */
+public final class SecondLayoutCandidateFinder {
+  /** Keys with fewer distinct values than this for each partition would fill them unevenly. */
+  private static final int FEWEST_VALUES_PER_PARTITION = 4;
+
+  /** Gathered rows are judged as if they had been spread over this many partitions. */
+  private static final int GATHERED_AS_PARTITIONS = 64;
+
+  private final JobPlan plan;
+  private final TableLookup tables;
+  private final List<SecondLayoutCandidate> found = new ArrayList<>();
+
+  /** What the operator above an exchange needs of its rows. */
+  private enum Need {
+    /** Equal keys in one task. A hash of only some of the keys would do as well. */
+    CLUSTERING,
+    /** A hash of exactly these keys, as for a declared layout. */
+    EXACT_HASH,
+    /** Ranges that follow one another, as for an ORDER BY. */
+    GLOBAL_ORDER
+  }
+
+  /** What an exchange establishes, in the columns of some operator below it. */
+  private record Target(
+      PhysicalPlan exchange, List<Column> keys, List<SortKey> order, Need need, double share) {
+    /** The same target further down. Keys that have no source there are dropped. */
+    Optional<Target> through(Function<Column, Optional<Column>> source, double shareOfInput) {
+      List<Column> kept = keys.stream().flatMap(key -> source.apply(key).stream()).toList();
+      List<SortKey> prefix =
+          order.stream()
+              .takeWhile(key -> source.apply(key.column()).isPresent())
+              .map(key -> new SortKey(source.apply(key.column()).orElseThrow(), key.direction()))
+              .toList();
+      return kept.isEmpty() || (need != Need.CLUSTERING && kept.size() < keys.size())
+          ? Optional.empty()
+          : Optional.of(new Target(exchange, kept, prefix, need, share * shareOfInput));
+    }
+  }
+
+  private SecondLayoutCandidateFinder(JobPlan plan, TableLookup tables) {
+    this.plan = plan;
+    this.tables = tables;
+  }
+
+  public static List<SecondLayoutCandidate> of(JobPlan plan, TableLookup tables) {
+    SecondLayoutCandidateFinder candidates = new SecondLayoutCandidateFinder(plan, tables);
+    plan.nodes()
+        .filter(node -> NaiveShuffleMeteringPoints.hasNaiveTwin(node.operator()))
+        .forEach(candidates::findExchanges);
+    return List.copyOf(candidates.found);
+  }
+
+  private void findExchanges(PhysicalPlan consumer) {
+    for (int input = 0; input < consumer.inputs().size(); input++) {
+      findExchanges(
+          consumer.inputs().get(input),
+          keysOf(consumer.operator(), input),
+          List.of(),
+          needOf(consumer.operator()));
+    }
+  }
+
+  private static Need needOf(PhysicalOperator operator) {
+    if (operator instanceof TableWrite sink) {
+      return sink.write().partitioning().isPresent() ? Need.EXACT_HASH : Need.GLOBAL_ORDER;
+    }
+    return operator instanceof ResultSink ? Need.GLOBAL_ORDER : Need.CLUSTERING;
+  }
+
+  /** The columns whose equal values an operator needs in one task. */
+  private static List<Column> keysOf(PhysicalOperator operator, int input) {
+    if (operator instanceof PhysicalJoin joining) {
+      return joining.join().keysOn(input == 0 ? JoinSide.LEFT : JoinSide.RIGHT);
+    }
+    if (operator instanceof HashAggregate hash) {
+      return hash.aggregate().keys();
+    }
+    if (operator instanceof StreamAggregate stream) {
+      return stream.aggregate().keys();
+    }
+    return operator instanceof Window window ? window.keys() : List.of();
+  }
+
+  /**
+   * Looks for exchanges below the sorts and unions that prepare an operator's input. A small input
+   * is gathered instead of repartitioned, and then the operator's own keys say what it needed.
+   */
+  private void findExchanges(
+      PhysicalPlan node, List<Column> operatorKeys, List<SortKey> above, Need need) {
+    List<SortKey> order = above.isEmpty() ? node.delivered().order() : above;
+    if (node.operator() instanceof Exchange(ExchangeKind kind)) {
+      if (need == Need.GLOBAL_ORDER) {
+        descendIntoColumnsOf(
+            node.input(),
+            new Target(node, order.stream().map(SortKey::column).toList(), order, need, 1));
+      } else if (kind instanceof ExchangeKind.Repartition repartition
+          && repartition.scheme().routing() instanceof Routing.Hash) {
+        List<Column> keys = repartition.keys().stream().flatMap(Expr::columns).toList();
+        if (need == Need.CLUSTERING || keys.size() == repartition.keys().size()) {
+          descend(node.input(), new Target(node, keys, order, need, 1));
+        }
+      } else if (kind instanceof ExchangeKind.Gather) {
+        descendIntoColumnsOf(node.input(), new Target(node, operatorKeys, order, need, 1));
+      }
+    } else if (node.operator() instanceof UnionAll) {
+      node.inputs().forEach(input -> findExchanges(input, operatorKeys, List.of(), need));
+    } else if (node.operator() instanceof Sort
+        || NaiveShuffleMeteringPoints.shrinks(node.operator())) {
+      findExchanges(node.input(), operatorKeys, order, need);
+    }
+  }
+
+  private void descend(PhysicalPlan node, Target target) {
+    switch (node.operator()) {
+      case TableScan table -> propose(table.scan(), node.estimate().rows(), target);
+      case MaterializedScan scan -> {
+        PhysicalPlan output = plan.materialized(scan.outputId());
+        List<Column> sources = scan.positions().stream().map(output.columns()::get).toList();
+        descend(output, target, column -> sourceOf(column, scan.columns(), sources), 1);
+      }
+      case Project project -> {
+        List<Expr> values = project.assignments().stream().map(Project.Assignment::value).toList();
+        descend(node.input(), target, column -> sourceOf(column, node.columns(), values), 1);
+      }
+      case UnionAll union -> descendIntoInputs(node, union, target);
+      case PhysicalJoin _ -> {
+        List<PhysicalPlan> spread =
+            node.inputs().stream()
+                .filter(input -> !(input.distribution() instanceof Distribution.Replicated))
+                .toList();
+        if (spread.size() == 1) {
+          descendIntoColumnsOf(spread.getFirst(), target);
+        }
+      }
+      case Filter _, Expand _, Sort _, PartialAggregate _, TopNPerGroup _ ->
+          descendIntoColumnsOf(node.input(), target);
+      case Exchange _,
+          HashAggregate _,
+          StreamAggregate _,
+          Window _,
+          Limit _,
+          TopN _,
+          PartialLimit _,
+          Values _,
+          GenerateSeries _,
+          ResultSink _,
+          TableWrite _ -> {}
+    }
+  }
+
+  private void descendIntoInputs(PhysicalPlan node, UnionAll union, Target target) {
+    double bytes = node.inputs().stream().mapToDouble(input -> input.estimate().bytes()).sum();
+    for (int i = 0; i < node.inputs().size(); i++) {
+      PhysicalPlan input = node.inputs().get(i);
+      List<Column> sources = union.sources().get(i);
+      // The parts of a lagging layout are one table, which is proposed once.
+      boolean isOneTable = sources.equals(union.columns()) && readsSecondLayout(node.input());
+      // The range layouts of different tables would not have the same bounds.
+      if (isOneTable ? i == 0 : target.need() != Need.GLOBAL_ORDER) {
+        double share = isOneTable ? 1 : input.estimate().bytes() / Math.max(1, bytes);
+        descend(input, target, column -> sourceOf(column, union.columns(), sources), share);
+      }
+    }
+  }
+
+  private static boolean readsSecondLayout(PhysicalPlan node) {
+    return node.operator() instanceof TableScan table
+        ? table.scan().part() instanceof TablePart.InLayout
+        : node.inputs().size() == 1 && readsSecondLayout(node.input());
+  }
+
+  private void descendIntoColumnsOf(PhysicalPlan input, Target target) {
+    List<Column> columns = input.columns();
+    descend(input, target, column -> Optional.of(column).filter(columns::contains), 1);
+  }
+
+  private void descend(
+      PhysicalPlan input, Target target, Function<Column, Optional<Column>> source, double share) {
+    target.through(source, share).ifPresent(below -> descend(input, below));
+  }
+
+  private static Optional<Column> sourceOf(
+      Column column, List<Column> outputs, List<? extends Expr> values) {
+    int position = outputs.indexOf(column);
+    return position >= 0 && values.get(position) instanceof Column source
+        ? Optional.of(source)
+        : Optional.empty();
+  }
+
+  private void propose(Scan scan, long rows, Target target) {
+    Table table = tables.get(scan.table());
+    Function<Column, Integer> field = column -> scan.fields().get(scan.columns().indexOf(column));
+    List<Integer> keys = target.keys().stream().map(field).distinct().toList();
+    boolean isMissingRows =
+        scan.part() instanceof TablePart.Remainder || scan.part() instanceof TablePart.OmittedKeys;
+    boolean byRange = target.need() == Need.GLOBAL_ORDER;
+    if (isMissingRows
+        || !spreadsEvenly(table, keys, rows, target)
+        || (!byRange && isStoredBy(table, keys))) {
+      return;
+    }
+    // An order by the keys costs nothing to keep, and lets aggregates stream and joins merge.
+    List<SortField> order =
+        target.order().isEmpty()
+            ? keys.stream().map(key -> new SortField(key, SortDirection.ASC)).toList()
+            : target.order().stream()
+                .map(key -> new SortField(field.apply(key.column()), key.direction()))
+                .toList();
+    LayoutProposal proposal =
+        new LayoutProposal(
+            table.name(), scan.fields().stream().sorted().toList(), keys, order, byRange);
+    found.add(new SecondLayoutCandidate(target.exchange(), proposal, target.share()));
+  }
+
+  private static boolean spreadsEvenly(Table table, List<Integer> keys, long rows, Target target) {
+    double combinations =
+        keys.stream()
+            .mapToDouble(key -> table.statistics().fields().get(key).distinct())
+            .reduce(1, (a, b) -> a * b);
+    int partitions =
+        target.exchange().distribution() instanceof Distribution.Partitioned routed
+            ? routed.scheme().partitions()
+            : GATHERED_AS_PARTITIONS;
+    return Math.min(combinations, (double) rows)
+        >= (double) FEWEST_VALUES_PER_PARTITION * partitions;
+  }
+
+  private static boolean isStoredBy(Table table, List<Integer> keys) {
+    return switch (table.layout().partitioning()) {
+      case TablePartitioning.Partitioned own ->
+          own.keys().equals(keys) && own.scheme().routing() instanceof Routing.Hash;
+      case TablePartitioning.Replicated _ -> true;
+      case TablePartitioning.Unpartitioned _ -> false;
+    };
+  }
+}

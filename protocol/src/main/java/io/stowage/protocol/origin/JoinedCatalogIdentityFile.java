@@ -1,0 +1,97 @@
+package io.stowage.protocol.origin;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.zip.CRC32C;
+
+/** The origin of the catalog that a worker or a coordinator first joined, kept in its folder. */
+public final class JoinedCatalogIdentityFile {
+  private final Path folder;
+  private final UUID cluster;
+  private volatile Optional<CatalogOrigin> origin = Optional.empty();
+
+  private JoinedCatalogIdentityFile(Path folder, UUID cluster) {
+    this.folder = folder;
+    this.cluster = cluster;
+  }
+
+  /** Refuses a folder that belongs to another cluster, whose files this one would take for dead. */
+  public static JoinedCatalogIdentityFile in(Path folder, UUID cluster) {
+    JoinedCatalogIdentityFile opened = new JoinedCatalogIdentityFile(folder, cluster);
+    try {
+      opened.origin = opened.read();
+    } catch (IOException e) {
+      throw opened.unusable(e);
+    }
+    return opened;
+  }
+
+  /** Empty until the node has joined a catalog. */
+  public Optional<CatalogOrigin> origin() {
+    return origin;
+  }
+
+  /** Returns once the origin is synced. Only the first one counts. */
+  public void remember(CatalogOrigin joined) {
+    if (origin.isPresent()) {
+      return;
+    }
+    String text = "%s\n%d\n%s\n".formatted(cluster, joined.foundedAtMillis(), joined.token());
+    try {
+      Path draft = Files.createDirectories(folder).resolve("origin.new");
+      sync(Files.writeString(draft, text + checksum(text), ISO_8859_1));
+      Files.move(draft, file(), StandardCopyOption.ATOMIC_MOVE);
+      sync(folder);
+    } catch (IOException e) {
+      throw unusable(e);
+    }
+    origin = Optional.of(joined);
+  }
+
+  /** A damaged file is treated as missing, because a wrong origin could stop a healthy catalog. */
+  private Optional<CatalogOrigin> read() throws IOException {
+    String all = Files.exists(file()) ? Files.readString(file(), ISO_8859_1) : "";
+    String text = all.substring(0, all.lastIndexOf('\n') + 1);
+    if (text.isEmpty() || !all.equals(text + checksum(text))) {
+      return Optional.empty();
+    }
+    List<String> lines = text.lines().toList();
+    if (!lines.getFirst().equals(cluster.toString())) {
+      throw new StowageException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "%s belongs to cluster %s; start the node with that cluster's secrets, or on an empty folder"
+              .formatted(folder, lines.getFirst()));
+    }
+    return Optional.of(new CatalogOrigin(Long.parseLong(lines.get(1)), lines.get(2)));
+  }
+
+  private Path file() {
+    return folder.resolve("origin");
+  }
+
+  private StowageException unusable(IOException e) {
+    return new StowageException(SqlState.IO_ERROR, "cannot use %s: %s".formatted(file(), e), e);
+  }
+
+  private static String checksum(String text) {
+    CRC32C sum = new CRC32C();
+    sum.update(text.getBytes(ISO_8859_1));
+    return Long.toHexString(sum.getValue());
+  }
+
+  private static void sync(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
+  }
+}

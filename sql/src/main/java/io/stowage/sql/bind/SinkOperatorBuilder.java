@@ -1,0 +1,198 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.LogicalWrite;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.analyzer.AnalyzedQuery;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.LayoutClauses;
+import io.stowage.sql.statement.SqlStatement;
+import io.stowage.sql.typing.BoundExpression;
+import io.stowage.sql.typing.TypeCoercion;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * Adds the root operator to a query's plan: a Result that sends the rows to the client, or a Write
+ * that stores them in a table with its layout.
+ */
+record SinkOperatorBuilder(ClusterShape cluster) {
+  /**
+   * Sends the rows to the client. There is no INTERVAL column type, so an interval is sent as text.
+   */
+  LogicalQuery result(AnalyzedQuery query) {
+    List<Column> columns =
+        columns(
+            query,
+            field ->
+                field instanceof BoundExpression.Interval
+                    ? TypeCoercion.to(field, DataType.TEXT)
+                    : field.value());
+    return query.rootedIn(new ResultSink(fields(query.names(), columns), columns, query.order()));
+  }
+
+  LogicalQuery create(SqlStatement.CreateTableAs create, AnalyzedQuery query) {
+    List<Column> columns = columns(query);
+    List<Field> fields = fields(names(create.columns(), query.names()), columns);
+    LayoutBinder binder = new LayoutBinder(fields, cluster);
+    Optional<TablePartitioning> spread = create.layout().partitioning().map(binder::spread);
+    List<SortField> sortedBy = binder.order(create.layout().sortedBy());
+    Field.requireFewEnough(fields);
+    LogicalWrite declared =
+        new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of());
+    return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
+  }
+
+  /**
+   * Makes the written table keep the query's top-level ORDER BY, or fails if that conflicts with
+   * the declared layout.
+   */
+  private static LogicalWrite ordered(LogicalWrite write, List<SortKey> orderBy) {
+    List<SortKey> order = startsWith(write.order(), orderBy) ? write.order() : orderBy;
+    List<Column> columns = write.columns();
+    boolean agrees = startsWith(order, write.order());
+    if (agrees && write.partitioning().isEmpty()) {
+      return new LogicalWrite(
+          write.table(), write.fields(), columns, write.partitioning(), List.of(), order);
+    }
+    List<SortField> sortedBy =
+        order.stream()
+            .map(key -> new SortField(columns.indexOf(key.column()), key.direction()))
+            .toList();
+    if (agrees
+        && keepsOrder(write.partitioning().orElseThrow(), order, columns)
+        && sortedBy.stream().allMatch(step -> step.field() >= 0)) {
+      return new LogicalWrite(
+          write.table(), write.fields(), columns, write.partitioning(), sortedBy, List.of());
+    }
+    throw new StowageException(
+        SqlState.INVALID_TABLE_DEFINITION,
+        ("ORDER BY conflicts with the layout declared for \"%s\"; drop one of them, or partition by"
+                + " RANGE of the first sort keys")
+            .formatted(write.table()));
+  }
+
+  /** {@code positions} are those of the fields that the query's columns go into. */
+  LogicalQuery insert(
+      SqlStatement.Insert insert, Table table, List<Integer> positions, AnalyzedQuery query) {
+    int given = query.fields().size();
+    if (given > positions.size() || (given < positions.size() && !insert.columns().isEmpty())) {
+      throw new StowageException(
+          SqlState.SYNTAX_ERROR,
+          "INSERT has %d values for %d columns".formatted(given, positions.size()));
+    }
+    List<Column> columns = new ArrayList<>();
+    for (Field field : table.fields()) {
+      int source = positions.indexOf(columns.size());
+      BoundExpression value =
+          source < 0 || source >= given
+              ? BoundExpression.defaultOf(field)
+              : query.fields().get(source);
+      columns.add(query.plan().column(TypeCoercion.assign(value, field), field.name()));
+    }
+    return write(table, table.layout(), columns, query);
+  }
+
+  /** Plans ALTER TABLE ... SET. Without a partitioning clause, the table keeps its partitioning. */
+  LogicalQuery rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
+    LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
+    TablePartitioning partitioning =
+        clauses.partitioning().map(binder::spread).orElse(table.layout().partitioning());
+
+    return write(
+        table, new Layout(partitioning, binder.order(clauses.sortedBy())), columns(scan), scan);
+  }
+
+  private static LogicalQuery write(
+      Table table, Layout layout, List<Column> columns, AnalyzedQuery query) {
+    return query.rootedIn(
+        new LogicalWrite(
+            table.name(),
+            table.fields(),
+            columns,
+            Optional.of(layout.partitioning()),
+            layout.order(),
+            List.of()));
+  }
+
+  /**
+   * Whether reading the partitions one after another, each sorted in this order, gives rows that
+   * are sorted as a whole.
+   */
+  private static boolean keepsOrder(
+      TablePartitioning partitioning, List<SortKey> order, List<Column> columns) {
+    if (!(partitioning
+        instanceof TablePartitioning.Partitioned(Scheme scheme, List<Integer> keys, Scheme _))) {
+      return partitioning.partitions() == 1;
+    }
+    if (!(scheme.routing() instanceof Routing.Range range)) {
+      return false;
+    }
+    List<SortKey> routed =
+        IntStream.range(0, keys.size())
+            .mapToObj(i -> new SortKey(columns.get(keys.get(i)), range.directions().get(i)))
+            .toList();
+    return startsWith(order, routed) || startsWith(routed, order);
+  }
+
+  private static boolean startsWith(List<SortKey> order, List<SortKey> prefix) {
+    return order.size() >= prefix.size() && order.subList(0, prefix.size()).equals(prefix);
+  }
+
+  private static List<Column> columns(AnalyzedQuery query) {
+    return columns(query, BoundExpression::value);
+  }
+
+  private static List<Column> columns(AnalyzedQuery query, Function<BoundExpression, Expr> value) {
+    return IntStream.range(0, query.fields().size())
+        .mapToObj(
+            i -> query.plan().column(value.apply(query.fields().get(i)), query.names().get(i)))
+        .toList();
+  }
+
+  private static List<String> names(List<SqlToken> given, List<String> own) {
+    if (given.size() > own.size()) {
+      throw given
+          .get(own.size())
+          .error(SqlState.SYNTAX_ERROR, "there are more names than the query has columns");
+    }
+    List<String> names =
+        Stream.concat(given.stream().map(SqlToken::value), own.stream().skip(given.size()))
+            .toList();
+    Set<String> seen = new HashSet<>();
+    for (String name : names) {
+      if (!seen.add(name)) {
+        throw new StowageException(
+            SqlState.DUPLICATE_COLUMN,
+            "the query has two columns named \"%s\"; rename one with AS".formatted(name));
+      }
+    }
+    return names;
+  }
+
+  private static List<Field> fields(List<String> names, List<Column> columns) {
+    return IntStream.range(0, names.size())
+        .mapToObj(i -> new Field(names.get(i), columns.get(i).type()))
+        .toList();
+  }
+}

@@ -1,0 +1,148 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import java.util.List;
+
+/** The arithmetic operators, on numbers and on time. */
+final class ArithmeticOperatorResolver {
+  private ArithmeticOperatorResolver() {}
+
+  static void define(FunctionRegistry table) {
+    table.term("+", 1, 2, a -> a.size() == 1 ? BoundExpression.of(a.number(0)) : add(a));
+    table.term("-", 1, 2, a -> a.size() == 1 ? negate(a) : subtract(a));
+    table.term("*", 2, 2, ArithmeticOperatorResolver::multiply);
+    table.term("/", 2, 2, ArithmeticOperatorResolver::divide);
+    table.expr("%", 2, 2, a -> numbers(ScalarFunction.MODULO, a));
+    table.alias("mod", "%");
+    table.expr("&", 2, 2, a -> bits(ScalarFunction.BIT_AND, a));
+    table.expr("|", 2, 2, a -> bits(ScalarFunction.BIT_OR, a));
+    table.expr("#", 2, 2, a -> bits(ScalarFunction.BIT_XOR, a));
+    table.expr("<<", 2, 2, a -> shift(ScalarFunction.SHIFT_LEFT, a));
+    table.expr(">>", 2, 2, a -> shift(ScalarFunction.SHIFT_RIGHT, a));
+  }
+
+  /** One of the five arithmetic functions of two numbers. */
+  static Expr numbers(ScalarFunction function, Expr left, Expr right) {
+    DataType common = TypeCoercion.common(left, right).orElseThrow();
+    if (common.isInteger()) {
+      return FunctionCall.of(function, common, left, right);
+    }
+    if (common.kind() == Kind.DOUBLE) {
+      return FunctionCall.of(
+          function, common, TypeCoercion.to(left, common), TypeCoercion.to(right, common));
+    }
+    DataType a = DecimalTypeRules.typeOf(left);
+    DataType b = DecimalTypeRules.typeOf(right);
+    DataType type =
+        switch (function) {
+          case MULTIPLY -> DecimalTypeRules.product(a, b);
+          case DIVIDE -> DecimalTypeRules.quotient(a, b);
+          case MODULO -> common;
+          default -> DecimalTypeRules.sum(a, b);
+        };
+    return FunctionCall.of(function, type, TypeCoercion.to(left, a), TypeCoercion.to(right, b));
+  }
+
+  private static Expr numbers(ScalarFunction function, FunctionArguments arguments) {
+    List<Expr> pair = arguments.pair();
+    if (!pair.stream().map(Expr::type).allMatch(TypeCoercion::isNumber)) {
+      throw arguments.mismatch();
+    }
+    return numbers(function, pair.getFirst(), pair.getLast());
+  }
+
+  private static BoundExpression add(FunctionArguments a) {
+    int time =
+        isTime(a.get(0)) || !(isTime(a.get(1)) || a.get(1) instanceof BoundExpression.Interval)
+            ? 0
+            : 1;
+    BoundExpression other = a.get(1 - time);
+    if (a.get(0) instanceof BoundExpression.Interval left
+        && a.get(1) instanceof BoundExpression.Interval right) {
+      return IntervalArithmetic.plus(left, right);
+    }
+    if (a.get(time) instanceof BoundExpression.Interval interval) {
+      return BoundExpression.of(IntervalArithmetic.after(a.timestamp(1 - time), interval));
+    }
+    if (!isTime(a.get(time))) {
+      return BoundExpression.of(numbers(ScalarFunction.ADD, a));
+    }
+    if (a.get(time).is(Kind.DATE) && !(other instanceof BoundExpression.Interval)) {
+      return BoundExpression.of(
+          FunctionCall.of(
+              ScalarFunction.ADD_DAYS, DataType.DATE, a.time(time), a.integer(1 - time)));
+    }
+    return BoundExpression.of(
+        IntervalArithmetic.after(
+            a.timestamp(time), IntervalArithmetic.of(other).orElseThrow(a::mismatch)));
+  }
+
+  private static BoundExpression subtract(FunctionArguments a) {
+    if (a.get(1) instanceof BoundExpression.Interval interval) {
+      return add(
+          new FunctionArguments(
+              "-", List.of(a.get(0), interval.map(ArithmeticOperatorResolver::negate))));
+    }
+    if (!isTime(a.get(0)) && !isTime(a.get(1))) {
+      return BoundExpression.of(numbers(ScalarFunction.SUBTRACT, a));
+    }
+    List<Expr> pair = a.pair();
+    if (pair.stream().allMatch(side -> side.type().kind() == Kind.DATE)) {
+      return BoundExpression.of(
+          new FunctionCall(ScalarFunction.DIFFERENCE, pair, DataType.INTEGER));
+    }
+    if (a.get(0).is(Kind.DATE) && TypeCoercion.isNumber(pair.getLast().type())) {
+      return BoundExpression.of(
+          FunctionCall.of(ScalarFunction.ADD_DAYS, DataType.DATE, a.time(0), negate(a.integer(1))));
+    }
+    return BoundExpression.Interval.ofMicros(
+        FunctionCall.of(
+            ScalarFunction.DIFFERENCE, DataType.BIGINT, a.timestamp(0), a.timestamp(1)));
+  }
+
+  private static BoundExpression multiply(FunctionArguments a) {
+    for (int side = 0; side < 2; side++) {
+      if (a.get(side) instanceof BoundExpression.Interval interval) {
+        return IntervalArithmetic.scaled(interval, ScalarFunction.MULTIPLY, a.number(1 - side));
+      }
+    }
+    return BoundExpression.of(numbers(ScalarFunction.MULTIPLY, a));
+  }
+
+  private static BoundExpression divide(FunctionArguments a) {
+    return a.get(0) instanceof BoundExpression.Interval interval
+        ? IntervalArithmetic.scaled(interval, ScalarFunction.DIVIDE, a.real(1))
+        : BoundExpression.of(numbers(ScalarFunction.DIVIDE, a));
+  }
+
+  private static BoundExpression negate(FunctionArguments a) {
+    return a.get(0) instanceof BoundExpression.Interval interval
+        ? interval.map(ArithmeticOperatorResolver::negate)
+        : BoundExpression.of(negate(a.number(0)));
+  }
+
+  static Expr negate(Expr number) {
+    return FunctionCall.of(ScalarFunction.NEGATE, number.type(), number);
+  }
+
+  static Expr complement(Expr whole) {
+    return numbers(
+        ScalarFunction.BIT_XOR, whole, TypeCoercion.to(LiteralTyping.integer(-1), whole.type()));
+  }
+
+  private static Expr bits(ScalarFunction function, FunctionArguments a) {
+    return numbers(function, a.integer(0), a.integer(1));
+  }
+
+  private static Expr shift(ScalarFunction function, FunctionArguments a) {
+    return FunctionCall.of(function, a.integer(0).type(), a.integer(0), a.integer(1));
+  }
+
+  private static boolean isTime(BoundExpression term) {
+    return term.is(Kind.DATE) || term.is(Kind.TIMESTAMP);
+  }
+}

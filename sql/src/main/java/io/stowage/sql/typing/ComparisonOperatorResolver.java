@@ -1,0 +1,112 @@
+package io.stowage.sql.typing;
+
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.DataType.Kind;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Resolves the comparison operators and IN lists. A cast around a column hides its layout and
+ * statistics from the optimizer. So integers of different widths are compared without a cast, and a
+ * literal is converted to the column's type wherever that is exact.
+ */
+public final class ComparisonOperatorResolver {
+  private static final Map<String, ScalarFunction> OPERATORS =
+      Map.of(
+          "=", ScalarFunction.EQUAL,
+          "<>", ScalarFunction.NOT_EQUAL,
+          "<", ScalarFunction.LESS,
+          "<=", ScalarFunction.LESS_OR_EQUAL,
+          ">", ScalarFunction.GREATER,
+          ">=", ScalarFunction.GREATER_OR_EQUAL,
+          "is not distinct from", ScalarFunction.NOT_DISTINCT);
+
+  private ComparisonOperatorResolver() {}
+
+  static void define(FunctionRegistry table) {
+    OPERATORS
+        .keySet()
+        .forEach(name -> table.expr(name, 2, 2, a -> compare(name, a.get(0), a.get(1))));
+    table.expr("in", 2, FunctionRegistry.MANY, a -> in(a.get(0), a.terms().subList(1, a.size())));
+  }
+
+  static FunctionCall compare(String operator, BoundExpression left, BoundExpression right) {
+    ScalarFunction function = Objects.requireNonNull(OPERATORS.get(operator));
+    if (left instanceof BoundExpression.Interval || right instanceof BoundExpression.Interval) {
+      return FunctionCall.predicate(
+          function, IntervalArithmetic.length(left), IntervalArithmetic.length(right));
+    }
+    FunctionArguments arguments = new FunctionArguments(operator, List.of(left, right));
+    List<Expr> pair = arguments.pair();
+    Expr b = exactlyAs(pair.getLast(), pair.getFirst().type());
+    Expr a = exactlyAs(pair.getFirst(), b.type());
+    DataType common = TypeCoercion.common(a, b).orElseThrow(arguments::mismatch);
+    return FunctionCall.predicate(function, comparable(a, common), comparable(b, common));
+  }
+
+  /** Literals that need no cast on the value go into one IN; the others are compared one by one. */
+  private static Expr in(BoundExpression value, List<BoundExpression> candidates) {
+    Map<Expr, Set<Expr>> literals = new LinkedHashMap<>();
+    List<Expr> tests = new ArrayList<>();
+    for (BoundExpression candidate : candidates) {
+      FunctionCall equality = compare("=", value, candidate);
+      Expr left = equality.argument(0);
+      if (equality.argument(1) instanceof Literal right
+          && right.type().keyType().equals(left.type().keyType())) {
+        literals.computeIfAbsent(left, _ -> new LinkedHashSet<>()).add(right);
+      } else {
+        tests.add(equality);
+      }
+    }
+    literals.forEach(
+        (left, list) -> {
+          ScalarFunction function = list.size() == 1 ? ScalarFunction.EQUAL : ScalarFunction.IN;
+          List<Expr> arguments = Stream.concat(Stream.of(left), list.stream()).toList();
+          tests.addFirst(new FunctionCall(function, arguments, DataType.BOOLEAN));
+        });
+    return ConditionalFunctionResolver.or(tests);
+  }
+
+  private static Expr comparable(Expr expr, DataType common) {
+    if (common.isInteger()) {
+      return expr;
+    }
+    return TypeCoercion.to(
+        expr, common.kind() == Kind.DECIMAL ? DecimalTypeRules.typeOf(expr) : common);
+  }
+
+  /** A literal as a value of another type's key type, if it loses nothing; else as it is. */
+  private static Expr exactlyAs(Expr expr, DataType other) {
+    if (expr instanceof Literal(Value.Whole(long micros), DataType type)
+        && type.kind() == Kind.TIMESTAMP
+        && other.kind() == Kind.DATE
+        && micros % IntervalArithmetic.DAY == 0) {
+      return new Literal(new Value.Whole(micros / IntervalArithmetic.DAY), other);
+    }
+    BigDecimal number = LiteralTyping.exact(expr).map(BigDecimal::stripTrailingZeros).orElse(null);
+    if (number == null || number.scale() > other.scale()) {
+      return expr;
+    }
+    int digits = number.precision() - number.scale() + other.scale();
+    if (other.kind() == Kind.DECIMAL && digits <= DataType.MAX_PRECISION) {
+      DataType type = DataType.decimal(Math.max(digits, other.precision()), other.scale());
+      return new Literal(
+          new Value.Exact(number.setScale(other.scale(), RoundingMode.UNNECESSARY)), type);
+    }
+    boolean becomesInteger = other.isInteger() && !expr.type().isInteger() && digits < 19;
+    return becomesInteger ? Literal.bigint(number.longValue()) : expr;
+  }
+}

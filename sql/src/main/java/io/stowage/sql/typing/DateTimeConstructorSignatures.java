@@ -1,0 +1,158 @@
+package io.stowage.sql.typing;
+
+import static io.stowage.sql.typing.BoundExpression.text;
+import static io.stowage.sql.typing.BoundExpression.whole;
+import static io.stowage.sql.typing.ScalarFunctionResolver.call;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Declares the SQL functions that construct dates, timestamps and intervals. */
+final class DateTimeConstructorSignatures {
+  /** The fields that a pattern may have, in the order in which a timestamp is written. */
+  private static final List<String> FIELDS = List.of("YYYY", "MM", "DD", "HH24", "MI", "SS");
+
+  private static final List<String> IF_MISSING = List.of("0001", "01", "01", "00", "00", "00");
+  private static final Pattern FIELD =
+      Pattern.compile("\\G(%s)([-/.:, ]*)".formatted(String.join("|", FIELDS)));
+
+  private DateTimeConstructorSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    table.plain(ScalarFunction.MAKE_DATE, "III", DataType.DATE);
+    table.expr("make_timestamp", 6, 6, DateTimeConstructorSignatures::fromFields);
+    table.expr("to_timestamp", 1, 2, a -> a.size() == 1 ? fromEpoch(a) : fromText(a));
+    table.expr("to_date", 2, 2, a -> TypeCoercion.to(fromText(a), DataType.DATE));
+    table.term("date_bin", 3, 3, DateTimeConstructorSignatures::bin);
+    table.term(
+        "age",
+        2,
+        2,
+        a -> age(BoundExpression.of(a.timestamp(0)), BoundExpression.of(a.timestamp(1))));
+  }
+
+  private static Expr fromFields(FunctionArguments a) {
+    BoundExpression day = call("make_date", a.get(0), a.get(1), a.get(2));
+    return TypeCoercion.to(
+        call(
+            "||",
+            day,
+            text(" "),
+            BoundExpression.of(a.integer(3)),
+            text(":"),
+            BoundExpression.of(a.integer(4)),
+            text(":"),
+            BoundExpression.of(TypeCoercion.to(a.number(5), DataType.decimal(12, 6)))),
+        DataType.TIMESTAMP);
+  }
+
+  private static Expr fromEpoch(FunctionArguments a) {
+    Expr micros =
+        ArithmeticOperatorResolver.numbers(
+            ScalarFunction.MULTIPLY, a.number(0), Literal.bigint(IntervalArithmetic.SECOND));
+    return IntervalArithmetic.after(
+        IntervalArithmetic.EPOCH,
+        BoundExpression.Interval.ofMicros(TypeCoercion.to(micros, DataType.BIGINT)));
+  }
+
+  /** Rearranges the fields into the form that a cast reads. Text that does not fit fails there. */
+  private static Expr fromText(FunctionArguments a) {
+    String pattern = a.constantText(1).toUpperCase(Locale.ROOT);
+    StringBuilder regex = new StringBuilder("^ *");
+    List<String> parts = new ArrayList<>(IF_MISSING);
+    Matcher field = FIELD.matcher(pattern);
+    int end = 0;
+    for (int group = 1; group <= FIELDS.size() && field.find(); group++) {
+      end = field.end();
+      boolean apart = !field.group(2).isEmpty();
+      regex.append(
+          field.group(1).equals("YYYY")
+              ? "(\\d{4})"
+              : apart || end == pattern.length() ? "(\\d\\d?)" : "(\\d\\d)");
+      regex.append(apart ? "\\D+" : "");
+      parts.set(FIELDS.indexOf(field.group(1)), "\\" + group);
+    }
+    if (end < pattern.length() || !parts.getFirst().startsWith("\\")) {
+      throw new StowageException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "%s takes a pattern of punctuation and %s, with the year"
+              .formatted(a.function(), String.join(", ", FIELDS)));
+    }
+    String iso = "%s-%s-%s %s:%s:%s".formatted(parts.toArray());
+    return TypeCoercion.to(
+        call(
+            "regexp_replace",
+            BoundExpression.of(a.text(0)),
+            text(regex + "(?:\\D.*)?$"),
+            text(iso)),
+        DataType.TIMESTAMP);
+  }
+
+  private static BoundExpression bin(FunctionArguments a) {
+    BoundExpression stride =
+        BoundExpression.of(
+            LiteralTyping.require(
+                IntervalArithmetic.micros(IntervalArithmetic.require(a.get(0))),
+                "the stride of date_bin"));
+    if (!ScalarFunctionResolver.holds(">", stride, whole(0))) {
+      throw new StowageException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "the stride of date_bin must be greater than zero");
+    }
+    BoundExpression moment = BoundExpression.of(a.timestamp(1));
+    BoundExpression distance = between(BoundExpression.of(a.timestamp(2)), moment);
+    BoundExpression excess = call("%", call("+", call("%", distance, stride), stride), stride);
+    return call("-", moment, BoundExpression.Interval.ofMicros(excess.value()));
+  }
+
+  /**
+   * The difference as whole months and a remainder. If a month has to be borrowed, its length is
+   * that of the earlier timestamp's month.
+   */
+  private static BoundExpression age(BoundExpression end, BoundExpression start) {
+    BoundExpression early = call("least", start, end);
+    BoundExpression late = call("greatest", start, end);
+    BoundExpression firstMonth = call("date_trunc", text("month"), early);
+    BoundExpression rest =
+        call(
+            "-",
+            between(call("date_trunc", text("month"), late), late),
+            between(firstMonth, early));
+    BoundExpression borrowed = call("case", call("<", rest, whole(0)), whole(1), whole(0));
+    BoundExpression monthLength =
+        between(firstMonth, call("+", firstMonth, IntervalParser.parse("1 month")));
+    BoundExpression months = call("-", call("-", monthOf(late), monthOf(early)), borrowed);
+    BoundExpression micros = call("+", rest, call("*", borrowed, monthLength));
+    BoundExpression sign =
+        call(
+            "case",
+            call(">=", end, start),
+            whole(1),
+            call("<", end, start),
+            whole(-1),
+            BoundExpression.Untyped.NULL);
+    return call(
+        "*",
+        new BoundExpression.Interval(TypeCoercion.to(months, DataType.BIGINT), micros.value()),
+        sign);
+  }
+
+  private static BoundExpression monthOf(BoundExpression moment) {
+    return call(
+        "+",
+        call("*", call("extract", text("year"), moment), whole(12)),
+        call("extract", text("month"), moment));
+  }
+
+  private static BoundExpression between(BoundExpression from, BoundExpression to) {
+    return BoundExpression.of(IntervalArithmetic.length(call("-", to, from)));
+  }
+}

@@ -1,0 +1,151 @@
+package io.stowage.sql.typing;
+
+import static io.stowage.model.type.DataType.TIMESTAMP;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.expr.FunctionCall;
+import io.stowage.model.expr.Literal;
+import io.stowage.model.expr.ScalarFunction;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.ParsedTypeName;
+import io.stowage.sql.lexer.SqlToken;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+
+/**
+ * Declares the SQL functions that extract, truncate and format the fields of dates, timestamps and
+ * intervals.
+ */
+final class DateTimeFieldFunctionSignatures {
+  private static final Set<String> TRUNCATIONS =
+      SqlToken.words("millennium century decade year quarter month week day hour minute second");
+  private static final Map<String, Integer> PER_SECOND =
+      Map.of("millisecond", 1000, "microsecond", 1_000_000);
+  private static final Set<String> OTHER_FIELDS =
+      Set.of("dow", "isodow", "doy", "isoyear", "epoch", "julian");
+
+  /** Wide enough for any field, and narrow enough to stay in a long when it is multiplied. */
+  private static final DataType WHOLE_FIELD = DataType.decimal(9, 0);
+
+  private static final DataType SECONDS = DataType.decimal(19, 6);
+
+  private DateTimeFieldFunctionSignatures() {}
+
+  static void define(FunctionRegistry table) {
+    table.term("interval", 1, 1, a -> IntervalArithmetic.require(a.get(0)));
+    table.expr(
+        "date", 1, 1, a -> TypeCoercion.explicit(a.get(0), ParsedTypeName.of(DataType.DATE)));
+    table.expr("extract", 2, 2, DateTimeFieldFunctionSignatures::extract);
+    table.expr("date_part", 2, 2, a -> TypeCoercion.to(extract(a), DataType.DOUBLE));
+    table.expr("date_trunc", 2, 2, DateTimeFieldFunctionSignatures::truncate);
+
+    table.expr(
+        "to_char",
+        2,
+        2,
+        a ->
+            FunctionCall.of(
+                ScalarFunction.TO_CHAR,
+                DataType.TEXT,
+                a.timestamp(0),
+                Literal.text(a.constantText(1))));
+  }
+
+  /** A DECIMAL, as in PostgreSQL: {@code extract(month from d) / 4} keeps its fraction. */
+  private static Expr extract(FunctionArguments a) {
+    String field = field(a);
+    if (PER_SECOND.containsKey(field)) {
+      Expr seconds =
+          extract(
+              new FunctionArguments(
+                  a.function(), List.of(BoundExpression.text("second"), a.get(1))));
+      Expr units =
+          ArithmeticOperatorResolver.numbers(
+              ScalarFunction.MULTIPLY, seconds, LiteralTyping.integer(PER_SECOND.get(field)));
+      return TypeCoercion.to(units, DataType.decimal(11, field.equals("millisecond") ? 3 : 0));
+    }
+    if (a.get(1) instanceof BoundExpression.Interval interval) {
+      return fromInterval(field, interval.months(), interval.micros());
+    }
+    if (!TRUNCATIONS.contains(field) && !OTHER_FIELDS.contains(field)) {
+      throw unknown(field);
+    }
+    boolean fractional = field.equals("second") || field.equals("epoch");
+    Expr call =
+        FunctionCall.of(
+            ScalarFunction.EXTRACT,
+            fractional ? SECONDS : DataType.BIGINT,
+            Literal.text(field),
+            a.time(1));
+    return fractional ? call : TypeCoercion.to(call, WHOLE_FIELD);
+  }
+
+  private static Expr fromInterval(String field, Expr months, Expr micros) {
+    return switch (field) {
+      case "epoch" ->
+          seconds(
+              months.equals(BoundExpression.Interval.ZERO)
+                  ? micros
+                  : ArithmeticOperatorResolver.numbers(
+                      ScalarFunction.ADD, microsOf(months), micros));
+      case "year" -> units(months, 12);
+      case "month" -> units(within(months, 12), 1);
+      case "day" -> units(micros, IntervalArithmetic.DAY);
+      case "hour" -> units(within(micros, IntervalArithmetic.DAY), IntervalArithmetic.HOUR);
+      case "minute" -> units(within(micros, IntervalArithmetic.HOUR), IntervalArithmetic.MINUTE);
+      case "second" -> seconds(within(micros, IntervalArithmetic.MINUTE));
+      default -> throw unknown(field);
+    };
+  }
+
+  /** A year has 365.25 days here, and a month 30. */
+  private static Expr microsOf(Expr months) {
+    BoundExpression count = BoundExpression.of(months);
+    BoundExpression years = ScalarFunctionResolver.call("/", count, BoundExpression.whole(12));
+    return ScalarFunctionResolver.call(
+            "+",
+            ScalarFunctionResolver.call(
+                "*", count, BoundExpression.whole(30 * IntervalArithmetic.DAY)),
+            ScalarFunctionResolver.call(
+                "*", years, BoundExpression.whole(IntervalArithmetic.DAY * 21 / 4)))
+        .value();
+  }
+
+  private static Expr seconds(Expr micros) {
+    return ArithmeticOperatorResolver.numbers(
+        ScalarFunction.MULTIPLY, micros, LiteralTyping.number("0.000001"));
+  }
+
+  private static Expr units(Expr amount, long unit) {
+    return TypeCoercion.to(
+        ArithmeticOperatorResolver.numbers(ScalarFunction.DIVIDE, amount, Literal.bigint(unit)),
+        WHOLE_FIELD);
+  }
+
+  private static Expr within(Expr amount, long unit) {
+    return ArithmeticOperatorResolver.numbers(ScalarFunction.MODULO, amount, Literal.bigint(unit));
+  }
+
+  private static Expr truncate(FunctionArguments a) {
+    String field = field(a);
+    if (!TRUNCATIONS.contains(field) && !PER_SECOND.containsKey(field)) {
+      throw unknown(field);
+    }
+    String name = PER_SECOND.containsKey(field) ? field + "s" : field;
+    return FunctionCall.of(
+        ScalarFunction.DATE_TRUNC, TIMESTAMP, Literal.text(name), a.timestamp(1));
+  }
+
+  private static String field(FunctionArguments a) {
+    return a.constantText(0).toLowerCase(Locale.ROOT).replaceFirst("s$", "");
+  }
+
+  private static StowageException unknown(String field) {
+    return new StowageException(
+        SqlState.INVALID_PARAMETER_VALUE, "the unit \"%s\" is not supported here".formatted(field));
+  }
+}

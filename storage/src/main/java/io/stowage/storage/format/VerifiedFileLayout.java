@@ -1,0 +1,141 @@
+package io.stowage.storage.format;
+
+import io.stowage.model.layout.Routing;
+import io.stowage.model.layout.RoutingInterval;
+import io.stowage.model.layout.RoutingPoint;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.stage.Stage;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FileId;
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import io.stowage.storage.encoding.ByteSink;
+import io.stowage.storage.encoding.ByteSource;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.stream.Collectors;
+
+/**
+ * The layout that a file's writer verified for every row. It is stored in the file, also as
+ * readable text in the footer, and a scan compares it with what the plan expects. It has neither
+ * the partition count nor the layout version, because files are kept when a partition is split.
+ *
+ * @param file the file's id, so that one file cannot be mistaken for another
+ * @param routing the routing function, its version and its key fields; empty if rows were not
+ *     routed
+ * @param order the sort keys, each followed by a semicolon, so that a weaker order is a prefix
+ */
+public record VerifiedFileLayout(
+    String file, List<DataType> types, String routing, String interval, String order) {
+  /** Files hold positions in this list, so it may only grow at its end. */
+  private static final List<DataType.Kind> KINDS =
+      List.of(
+          DataType.Kind.BOOLEAN,
+          DataType.Kind.SMALLINT,
+          DataType.Kind.INTEGER,
+          DataType.Kind.BIGINT,
+          DataType.Kind.DOUBLE,
+          DataType.Kind.DECIMAL,
+          DataType.Kind.TEXT,
+          DataType.Kind.DATE,
+          DataType.Kind.TIMESTAMP,
+          DataType.Kind.BYTES);
+
+  /**
+   * The part of the stamp that all files of a table share. {@link #forFile} completes it for one
+   * file.
+   */
+  public static VerifiedFileLayout of(Stage.FieldsAndLayout shape) {
+    List<DataType> types = shape.fields().stream().map(Field::type).toList();
+    String order =
+        shape.layout().order().stream()
+            .map(step -> "$" + step.field() + step.direction().suffix() + ";")
+            .collect(Collectors.joining());
+    String routing =
+        shape.layout().partitioning() instanceof TablePartitioning.Partitioned spread
+            ? describe(spread)
+            : "";
+    return new VerifiedFileLayout("", types, routing, "", order);
+  }
+
+  public VerifiedFileLayout forFile(FileId id, RoutingInterval cover) {
+    return new VerifiedFileLayout(
+        id.toString(),
+        types,
+        routing,
+        "[" + describe(cover.from()) + " .. " + describe(cover.to()) + ")",
+        order);
+  }
+
+  /** Whether a file with this stamp has all the properties in {@code expected}. */
+  public boolean satisfies(VerifiedFileLayout expected) {
+    boolean routed =
+        expected.routing.isEmpty()
+            || (routing.equals(expected.routing) && interval.equals(expected.interval));
+    return routed && types.equals(expected.types) && order.startsWith(expected.order);
+  }
+
+  private static String describe(TablePartitioning.Partitioned spread) {
+    Routing routing = spread.scheme().routing();
+    StringJoiner keys = new StringJoiner(", ", "(", ")");
+    for (int k = 0; k < spread.keys().size(); k++) {
+      String direction =
+          routing instanceof Routing.Range range ? range.directions().get(k).suffix() : "";
+      keys.add("$" + spread.keys().get(k) + " " + routing.keyTypes().get(k) + direction);
+    }
+    return switch (routing) {
+      case Routing.Hash hash -> "hash v" + hash.version() + " " + keys;
+      case Routing.Range _ -> "range " + keys;
+    };
+  }
+
+  private static String describe(Optional<RoutingPoint> end) {
+    return end.stream()
+        .flatMap(point -> point.values().stream())
+        .map(VerifiedFileLayout::describe)
+        .collect(Collectors.joining(", "));
+  }
+
+  /** This text is stored in files, so it must not depend on how other classes print values. */
+  private static String describe(Value value) {
+    return switch (value) {
+      case Value.Null _ -> "NULL";
+      case Value.Whole(long whole) -> Long.toString(whole);
+      case Value.Real(double real) -> Double.toHexString(real + 0.0);
+      case Value.Exact(BigDecimal exact) -> exact.stripTrailingZeros().toPlainString();
+      case Value.Text(String text) -> "'" + text.replace("'", "''") + "'";
+    };
+  }
+
+  void write(ByteSink out) {
+    out.putVarint(types.size());
+    for (DataType type : types) {
+      out.putByte(KINDS.indexOf(type.kind()));
+      out.putByte(type.precision());
+      out.putByte(type.scale());
+    }
+    for (String text : List.of(file, routing, interval, order)) {
+      out.putSized(text.getBytes(StandardCharsets.UTF_8));
+    }
+  }
+
+  static VerifiedFileLayout read(ByteSource in) {
+    DataType[] types = new DataType[in.takeCount()];
+    Arrays.setAll(types, _ -> new DataType(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
+    return new VerifiedFileLayout(text(in), List.of(types), text(in), text(in), text(in));
+  }
+
+  private static String text(ByteSource in) {
+    return new String(in.takeSized(), StandardCharsets.UTF_8);
+  }
+
+  @Override
+  public String toString() {
+    String routed = routing.isEmpty() ? "" : " routed by " + routing + " to " + interval;
+    return "types " + types + routed + (order.isEmpty() ? "" : " sorted by " + order);
+  }
+}

@@ -1,0 +1,100 @@
+package io.stowage.worker.membership;
+
+import io.stowage.model.table.FileId;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/**
+ * The state machine of a worker's membership: it registers a new incarnation, reports its file
+ * inventory, and then collects garbage until the incarnation is declared dead. All of these are
+ * steps of one thread, so that no garbage verdict is acted on after a newer inventory has been
+ * taken.
+ */
+public final class WorkerMembershipStateMachine {
+  private final WorkerFileInventory inventory;
+  private final JoinedCatalogIdentityFile joined;
+  private final CoordinatorDirectory coordinators;
+  private final Supplier<WorkerRegistration> registrations;
+  private volatile Phase phase;
+  private volatile long deadIncarnation = -1;
+  private volatile CompletableFuture<Void> admitted = new CompletableFuture<>();
+
+  private sealed interface Phase {}
+
+  private record Registering(WorkerRegistration registration) implements Phase {}
+
+  private record Reporting(WorkerIncarnation member) implements Phase {}
+
+  private record Serving(WorkerIncarnation member, FileGarbageCollector collector)
+      implements Phase {}
+
+  /** Each of the {@code registrations} must have a new token. */
+  public WorkerMembershipStateMachine(
+      WorkerFileInventory inventory,
+      JoinedCatalogIdentityFile joined,
+      CoordinatorDirectory coordinators,
+      Supplier<WorkerRegistration> registrations) {
+    this.inventory = inventory;
+    this.joined = joined;
+    this.coordinators = coordinators;
+    this.registrations = registrations;
+    this.phase = new Registering(registrations.get());
+  }
+
+  /** The incarnation to send heartbeats for, if there is one. */
+  public Optional<WorkerIncarnation> member() {
+    return switch (phase) {
+      case Registering _ -> Optional.empty();
+      case Reporting(WorkerIncarnation member) -> Optional.of(member);
+      case Serving serving -> Optional.of(serving.member());
+    };
+  }
+
+  /** Done when the present incarnation may serve. */
+  public CompletableFuture<Void> admitted() {
+    return admitted;
+  }
+
+  /** Takes note that an incarnation has been declared dead. Safe from any thread. */
+  public void declaredDead(WorkerIncarnation member) {
+    if (member().equals(Optional.of(member))) {
+      deadIncarnation = member.incarnation();
+    }
+  }
+
+  /** Does what is due, and returns how long to pause. After a failure, call it again. */
+  public Duration step() {
+    switch (phase) {
+      case Registering(WorkerRegistration registration) -> {
+        WorkerIncarnation member = coordinators.ask(link -> link.register(registration));
+        joined.remember(member.origin());
+        phase = new Reporting(member);
+      }
+      case Reporting(WorkerIncarnation member) -> report(member);
+      case Serving(WorkerIncarnation member, FileGarbageCollector collector) -> {
+        if (member.incarnation() != deadIncarnation) {
+          return collector.step();
+        }
+        admitted = new CompletableFuture<>();
+        phase = new Registering(registrations.get());
+      }
+    }
+    return Duration.ZERO;
+  }
+
+  private void report(WorkerIncarnation member) {
+    List<FileId> files = inventory.list();
+    if (coordinators.ask(link -> link.reportInventory(member, files)).current()) {
+      phase = new Serving(member, new FileGarbageCollector(inventory, coordinators, member));
+      admitted.complete(null);
+    } else {
+      phase = new Registering(registrations.get());
+    }
+  }
+}

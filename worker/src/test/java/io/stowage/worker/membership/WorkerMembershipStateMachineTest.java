@@ -1,0 +1,164 @@
+package io.stowage.worker.membership;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.table.FileId;
+import io.stowage.model.table.WorkerId;
+import io.stowage.protocol.link.CoordinatorApi;
+import io.stowage.protocol.link.CoordinatorApi.DeletionVerdict;
+import io.stowage.protocol.link.CoordinatorApi.MembershipStatus;
+import io.stowage.protocol.link.CoordinatorApi.WorkerIncarnation;
+import io.stowage.protocol.link.CoordinatorApi.WorkerRegistration;
+import io.stowage.protocol.origin.CatalogOrigin;
+import io.stowage.protocol.origin.JoinedCatalogIdentityFile;
+import io.stowage.protocol.rpc.NodeAddress;
+import io.stowage.protocol.version.SoftwareRelease;
+import io.stowage.storage.store.LocalDataFileStore;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Tests a worker's membership against a coordinator whose answers the test scripts. */
+class WorkerMembershipStateMachineTest {
+  private static final WorkerIncarnation FIRST =
+      new WorkerIncarnation(new WorkerId("w"), 1, new CatalogOrigin(1, "o"));
+  private static final MembershipStatus CURRENT =
+      new MembershipStatus(true, 0, List.of(), List.of());
+  private static final SqlState SILENCE = SqlState.CONNECTION_FAILURE;
+
+  private final Deque<Object> answers = new ArrayDeque<>();
+  private final List<String> calls = new ArrayList<>();
+  private final List<List<Object>> pages = new ArrayList<>();
+  private final List<String> tokens = new ArrayList<>();
+  @TempDir Path folder;
+
+  private WorkerMembershipStateMachine steward(WorkerFileInventory inventory) {
+    CoordinatorApi scripted =
+        (CoordinatorApi)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {CoordinatorApi.class},
+                (_, method, arguments) -> {
+                  calls.add(method.getName());
+                  if (arguments[0] instanceof WorkerRegistration registration) {
+                    tokens.add(registration.token());
+                  }
+                  if (method.getName().equals("findGarbage")) {
+                    pages.add(List.copyOf((List<?>) arguments[2]));
+                  }
+                  Object answer = answers.removeFirst();
+                  if (answer instanceof SqlState state) {
+                    throw new StowageException(state, "no answer");
+                  }
+                  return answer;
+                });
+    AtomicInteger count = new AtomicInteger();
+    return new WorkerMembershipStateMachine(
+        inventory,
+        JoinedCatalogIdentityFile.in(folder, new UUID(0, 0)),
+        new CoordinatorDirectory(List.of(NodeAddress.loopback(1)), List::of, _ -> scripted, 0),
+        () ->
+            new WorkerRegistration(
+                FIRST.worker(),
+                NodeAddress.loopback(2),
+                "m",
+                "",
+                1,
+                1,
+                "t" + count.incrementAndGet(),
+                SoftwareRelease.CURRENT,
+                Optional.empty()));
+  }
+
+  private void follow(WorkerMembershipStateMachine membership, Object... script) {
+    answers.addAll(List.of(script));
+    while (!answers.isEmpty()) {
+      try {
+        membership.step();
+      } catch (StowageException e) {
+        assertThat(e.state()).isEqualTo(SILENCE);
+      }
+    }
+  }
+
+  @Test
+  void servesOnlyOnceItsInventoryIsTakenAndRegistersAfreshWhenDeclaredDead() {
+    WorkerMembershipStateMachine membership =
+        steward(WorkerFileInventory.of(LocalDataFileStore.in(folder)));
+    follow(membership, SILENCE, FIRST, SILENCE);
+    assertThat(membership.admitted()).isNotDone();
+    follow(membership, CURRENT);
+    assertThat(membership.admitted()).isDone();
+
+    membership.declaredDead(FIRST);
+    follow(membership, new WorkerIncarnation(FIRST.worker(), 2, FIRST.origin()));
+    assertThat(membership.admitted()).isNotDone();
+    assertThat(tokens).containsExactly("t1", "t1", "t2");
+  }
+
+  @Test
+  void showsSuspectsAtOnceAndTheRestAPageAtATime() {
+    List<FileId> files =
+        LongStream.range(0, 5000).mapToObj(attempt -> new FileId(attempt, 0, 0)).toList();
+    WorkerFileInventory inventory =
+        new WorkerFileInventory() {
+          @Override
+          public List<FileId> list() {
+            return files;
+          }
+
+          @Override
+          public boolean has(FileId file) {
+            return true;
+          }
+
+          @Override
+          public void delete(FileId file) {}
+        };
+    DeletionVerdict quiet = new DeletionVerdict(6, List.of(), List.of(), List.of());
+
+    follow(
+        steward(inventory),
+        FIRST,
+        CURRENT,
+        new DeletionVerdict(5, List.of(), List.of(), List.of(4999L)),
+        quiet,
+        quiet);
+
+    assertThat(pages).extracting(List::size).containsExactly(500, 501, 500);
+    assertThat(pages.get(1)).contains(files.get(500), files.getLast());
+  }
+
+  @Test
+  void asksForNoNewVerdictUntilItsDeletionsAreConfirmed() {
+    DeletionVerdict givenUp =
+        new DeletionVerdict(5, List.of(), List.of(new FileId(1, 0, 0)), List.of());
+    follow(
+        steward(WorkerFileInventory.of(LocalDataFileStore.in(folder))),
+        FIRST,
+        CURRENT,
+        givenUp,
+        SILENCE,
+        SILENCE,
+        "confirmed",
+        new DeletionVerdict(6, List.of(), List.of(), List.of()));
+    assertThat(calls)
+        .endsWith(
+            "findGarbage",
+            "confirmDiscarded",
+            "confirmDiscarded",
+            "confirmDiscarded",
+            "findGarbage");
+  }
+}

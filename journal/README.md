@@ -118,17 +118,17 @@ terms. The entries also use these:
 ## Open problems
 
 ### First
-- The SQL fuzzer's recorded run ended as failed, because of the five timeouts below.
+- The SQL fuzzer's recorded run ended as failed, because of the five timeouts below. Four of them remain.
 - `SlowNetworkTest` allows 1.3 times the useful bytes, and most runs carry 1.09 to 1.16. Two carried 1.20 and 1.24 with no task restarted, perhaps
   for third copies that were given up half way. That is not confirmed, and could make the test fail now and then.
 - The night at scale 10 did 1.8 times DuckDB's jobs, where 2.5 had been measured at 9615486 with another seed and on another machine. The two versions have
   not been run alternately at that scale, so a regression is possible. At scale 1 the new one was 2 to 8% slower (5e6581a).
 
 ### The night on a saturated network
-- On 100 capped machines the links are under half full, and aware does 1.44 times blind's jobs, not 2. Half of blind's exchange
+- On 97 capped machines the links are under half full, and aware does 1.47 times blind's jobs, not 2; with second layouts 1.8 to 2.4, not 3. Half of blind's exchange
   bytes never leave their worker. [The figures](../docs/scale.md#a-saturated-network), and [what we know of the causes](flow-control.md#what-we-learned-about-the-targets).
-- Those runs used a seed that had been used for tuning. They must be repeated on a new one.
-- Copies of outputs (40 GB) now outweigh exchanges (30 GB). Outputs are [7% smaller since](file-format.md#narrow-columns), and standard Parquet offers little more.
+- Without a cap they do 1.2 times the jobs of 9615486, not 1.5. A destroyed machine cost 1.14 times the time in one run and 1.29 in another.
+- Copies of outputs (35 GB) outweigh exchanges (27 GB, or 11 with second layouts). Outputs [have become 7% smaller](file-format.md#narrow-columns), and standard Parquet offers little more.
 - The first round after a restart takes 1.6 to 1.8 times as long as later ones, in builds without the ahead-of-time cache.
 - A receiver does not download until the sending stage has ended, and a running task is never preempted. One job with many long tasks
   has occupied every core for over 30 s.

@@ -84,7 +84,11 @@ to 32%, on every network.
   those bytes on the links. We did not make blind send them, which would have been a worse opponent and not a better system.
 - **With one core for each worker, 100 Mbit/s is no longer the only limit.** The uncapped round takes 65 s and the capped one 97, in which
   the links are under half full and the cores a third. Our explanation is that each stage waits for its slowest machine and each round for its longest
-  job (45 s), and that eight jobs are too few to fill those gaps. More jobs at a time have not been tried.
+  job (45 s), and that eight jobs are too few to fill those gaps. That was only a small part of it: 24 jobs at a time raised the use of the
+  links from 43 to 50%.
+- **The cores were not half idle.** We had counted only the workers' own processor time. In an uncapped round where that was 45 to 49%, the median
+  machine was 67 to 83% busy, and 63 to 100% with 24 jobs at a time. The rest is the kernel, the tunnel that carries these virtual machines' traffic, and time
+  stolen by the host. In most ten-second periods the slowest machines were full, and every stage waits for them.
 - **Flow control gained nothing on an uncapped network**: 88.9 and 69.7 s at 3d34136, with TLS, against 91.4 and 66.6 s at 9615486 without.
   We had guessed that the idle cores there were waiting for the network, but the slowest machine was 95% busy. Cheaper operators then brought only 64 s.
 

@@ -46,7 +46,8 @@ had. At 70 TB that is 13 TB copied to machines that already held as much, all fo
 |---|---|
 | Wait ten minutes before repairing, as Ceph and HDFS do | Not built. It only moves the threshold, and a machine that is really dead leaves files at two copies for longer. |
 | Choose the places from the worker's inventory | Not built. The placement would then depend on every table's files. |
-| **Remember who took each place** | Built, as `MemberSubstitution`: three small records for each absent worker. |
+| Remember who took each place | Built first (339b7723), and used in the runs on this page. It works for one worker, but the first of a rack to return was also put into the copysets of the others. A small rack lost a third to four fifths of its places. |
+| **Remember the placement from before the outage** | Built, as `FormerPlacement`, after the outside check had found that. |
 
 ## New members were given work before they had data
 A worker became the first member of a copyset at once, and exchanges delivered rows to it. The files that those rows were to be joined with were still

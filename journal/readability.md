@@ -28,11 +28,15 @@ customers it shuffled 10.2 MB. A second layout of `orders` by customer changed n
 | Nothing explained `build left`, `/24` on three workers, `@14` on a new table, or "exchange skipped: an exchange below delivers" | docs/optimizer.md has [a table of the notation](../docs/optimizer.md#the-notation-of-plans) |
 | Neither README.md nor CONTRIBUTING.md linked to docs/optimizer.md | Both do |
 | EXPLAIN proposes no layout for an exchange above a join, and no document said what helps | The example above |
-| Five names misled: `SecondLayoutChecks`, `ResultAndWriteChecks`, `StoreFileReader`, `SqlTypeName`, `SharedSubplanRewriter` | They are `SecondLayoutCoverageVerifier`, `SinkOperatorVerifier`, `LocalFileReader`, `ParsedTypeName` and `SharedSubplanPushdown` |
+| Five names misled: `SecondLayoutChecks`, `ResultAndWriteChecks`, `StoreFileReader`, `SqlTypeName`, `SharedSubplanRewriter` | They are now `SecondLayoutCoverageVerifier`, `SinkOperatorVerifier`, `LocalFileReader`, `ParsedTypeName` and `SharedSubplanPushdown` |
+
+## A second pass over the names
+The aim was 45 of 50. So another engineer compared every one of the 1,388 top-level classes with its comment, and 146 more were renamed, with their tests.
+A third, who had seen none of this, was given a new random 50 and **got 46 right**, again graded by that engineer against the comments. With samples of
+this size, 43 and 46 are not far apart.
 
 ## What is left
-- Two more names misled, and remain. `RowSizeAndCancellationGuard` sounds like admission, but is a thread's largest row and its cancellation. `SecondLayoutJobGenerator`
-  sounds as if it chose layouts, which `SecondLayoutChooser` does. If the sample is typical, about one name in seven misleads.
+- The four names that misled in the second sample remain: `CoordinatorApi`, `TableVersionSet`, `StoredFileSet` and `WorkerDirectory`.
 - `TwoLevelAggregateSplitter` in `sql` and `AggregateSplitter` in `optimizer` both split aggregates into two levels.
 - `EXPLAIN ANALYZE` calls a stage's output `scattered` where it is read, although the stage itself shows a partitioning. The notation table explains this.
 - The SQL and layout fuzzers do not generate `bit_and` or `bit_or`.

@@ -37,6 +37,7 @@ final class ArchitectureTest {
           entry("columns", List.of("model")),
           entry("storage", List.of("columns")),
           entry("execution", List.of("storage")),
+          entry("iceberg", List.of("storage")),
           entry("protocol", List.of("model")),
           entry("catalog", List.of("protocol")),
           entry("worker", List.of("execution", "protocol")),
@@ -62,6 +63,9 @@ final class ArchitectureTest {
 
   @ArchTest
   static final ArchRule RATIS_STAYS_IN_THE_CATALOG = confined("org.apache.ratis..", "catalog");
+
+  @ArchTest
+  static final ArchRule ICEBERG_STAYS_IN_ITS_MODULE = confined("org.apache.iceberg..", "iceberg");
 
   @ArchTest static final ArchRule DUCKDB_IS_ONLY_A_REFERENCE = confined("org.duckdb..", "bench");
 

@@ -3,11 +3,14 @@ package io.stowage.catalog.placement;
 import io.stowage.catalog.node.WorkerSpec;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.HashFunction;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.KeyHash;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.Collections;
 import java.util.HashMap;
@@ -149,11 +152,13 @@ public record ClusterPlacement(int firstSlices, int slices, List<Copyset> homes)
   /**
    * Whether the files of a table with these slices should be kept at the slices' homes. A table
    * with fewer slices than the cluster started with is the small output of a narrowed exchange, and
-   * stays where its job wrote it.
+   * stays where its job wrote it. Iceberg's buckets are never narrowed, however few they are.
    */
   public boolean appliesTo(Scheme tableSlices) {
     return switch (tableSlices.routing()) {
-      case Routing.Hash _ -> tableSlices.partitions() >= firstSlices;
+      case Routing.Hash(HashFunction.Native _, List<DataType> _) ->
+          tableSlices.partitions() >= firstSlices;
+      case Routing.Hash(IcebergBucketHash _, List<DataType> _) -> true;
       case Routing.Range _ -> tableSlices.partitions() > 1;
     };
   }

@@ -8,6 +8,7 @@ import io.stowage.coordinator.adaptive.ExecutedPlan;
 import io.stowage.coordinator.adaptive.ExecutedPlanOutput;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.TablePartitioning;
@@ -16,6 +17,7 @@ import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.Table;
+import io.stowage.protocol.version.SoftwareRelease;
 import io.stowage.sql.statement.SqlStatement;
 import java.util.List;
 import java.util.Optional;
@@ -115,6 +117,11 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
    * The same partitioning, with the slices of existing tables if its range bounds nest with theirs.
    */
   TablePartitioning placed(TablePartitioning partitioning) {
+    if (partitioning instanceof TablePartitioning.Partitioned own
+        && IcebergBucketHash.of(own.scheme().routing()).isPresent()) {
+      snapshot.requireClusterVersion(
+          SoftwareRelease.EXTERNAL_DATA_VERSION, "PARTITIONED BY BUCKET");
+    }
     if (partitioning instanceof TablePartitioning.Partitioned own
         && own.scheme().routing() instanceof Routing.Range
         && !own.scheme().bounds().isEmpty()) {

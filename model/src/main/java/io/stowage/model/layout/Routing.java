@@ -18,18 +18,18 @@ public sealed interface Routing {
   int compare(RoutingPoint a, RoutingPoint b);
 
   static Hash hash(List<DataType> types) {
-    return new Hash(KeyHash.VERSION, types);
+    return new Hash(HashFunction.NATIVE, types);
   }
 
-  /** Routes rows by {@link KeyHash}, into the space of signed 64-bit numbers. */
-  record Hash(int version, List<DataType> keyTypes) implements Routing {
+  /** Routes rows by a hash of their keys, into the space of signed 64-bit numbers. */
+  record Hash(HashFunction function, List<DataType> keyTypes) implements Routing {
     public Hash {
       keyTypes = keyTypes.stream().map(DataType::keyType).toList();
     }
 
     @Override
     public RoutingPoint pointOf(List<Value> keys) {
-      return RoutingPoint.ofHash(KeyHash.of(keys));
+      return RoutingPoint.ofHash(function.hash(keys));
     }
 
     @Override

@@ -66,7 +66,7 @@ final class PropertyPrinter {
   private static String scheme(Scheme scheme, List<String> keys) {
     String routing =
         switch (scheme.routing()) {
-          case Routing.Hash _ -> "hash(" + String.join(", ", keys) + ")";
+          case Routing.Hash hash -> hash.function().name() + "(" + String.join(", ", keys) + ")";
           case Routing.Range(_, List<SortDirection> directions) ->
               IntStream.range(0, keys.size())
                   .mapToObj(i -> keys.get(i) + directions.get(i).suffix())

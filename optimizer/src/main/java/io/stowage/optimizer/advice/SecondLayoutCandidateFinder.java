@@ -3,6 +3,7 @@ package io.stowage.optimizer.advice;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.HashFunction;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
@@ -285,7 +286,9 @@ public final class SecondLayoutCandidateFinder {
   private static boolean isStoredBy(Table table, List<Integer> keys) {
     return switch (table.layout().partitioning()) {
       case TablePartitioning.Partitioned own ->
-          own.keys().equals(keys) && own.scheme().routing() instanceof Routing.Hash;
+          own.keys().equals(keys)
+              && own.scheme().routing() instanceof Routing.Hash hash
+              && hash.function().equals(HashFunction.NATIVE);
       case TablePartitioning.Replicated _ -> true;
       case TablePartitioning.Unpartitioned _ -> false;
     };

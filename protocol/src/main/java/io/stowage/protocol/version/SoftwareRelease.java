@@ -17,8 +17,11 @@ public record SoftwareRelease(String build, int oldestVersion, int newestVersion
   /** The cluster version that added second layouts and compaction. */
   public static final int SECOND_LAYOUTS_VERSION = 3;
 
+  /** The cluster version that added external data, changes to rows and columns, and schemas. */
+  public static final int EXTERNAL_DATA_VERSION = 4;
+
   private static final int OLDEST_VERSION = 1;
-  private static final int NEWEST_VERSION = 3;
+  private static final int NEWEST_VERSION = 4;
 
   /**
    * This process's. Tests of upgrades lower {@code stowage.version.newest}, which makes a node

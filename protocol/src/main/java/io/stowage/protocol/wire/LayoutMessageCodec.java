@@ -2,6 +2,8 @@ package io.stowage.protocol.wire;
 
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 
+import io.stowage.model.layout.HashFunction;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
@@ -50,7 +52,10 @@ public final class LayoutMessageCodec {
         ModelProto.Routing.newBuilder()
             .addAllKeyTypes(each(routing.keyTypes(), ValueMessageCodec::encode));
     return switch (routing) {
-      case Routing.Hash hash -> message.setHashVersion(hash.version()).build();
+      case Routing.Hash(HashFunction.Native(int version), List<DataType> _) ->
+          message.setHashVersion(version).build();
+      case Routing.Hash(IcebergBucketHash(int modulus), List<DataType> _) ->
+          message.setIcebergBucketModulus(modulus).build();
       case Routing.Range range ->
           message
               .setRange(
@@ -63,7 +68,10 @@ public final class LayoutMessageCodec {
   public static Routing decode(ModelProto.Routing message) {
     List<DataType> keyTypes = each(message.getKeyTypesList(), ValueMessageCodec::decode);
     return switch (message.getKindCase()) {
-      case HASH_VERSION -> new Routing.Hash(message.getHashVersion(), keyTypes);
+      case HASH_VERSION ->
+          new Routing.Hash(new HashFunction.Native(message.getHashVersion()), keyTypes);
+      case ICEBERG_BUCKET_MODULUS ->
+          new Routing.Hash(new IcebergBucketHash(message.getIcebergBucketModulus()), keyTypes);
       case RANGE ->
           new Routing.Range(
               keyTypes, each(message.getRange().getDirectionsList(), ValueMessageCodec::decode));

@@ -3,6 +3,7 @@ package io.stowage.sql.bind;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
@@ -29,6 +30,7 @@ record LayoutBinder(List<Field> fields, ClusterShape cluster) {
       case LayoutClauses.Unpartitioned(OptionalInt partitions) ->
           new TablePartitioning.Unpartitioned(partitions.orElse(cluster.slices()));
       case LayoutClauses.Hash hash -> hash(hash);
+      case LayoutClauses.Bucket bucket -> bucket(bucket);
       case LayoutClauses.Range range -> range(range);
     };
   }
@@ -62,6 +64,24 @@ record LayoutBinder(List<Field> fields, ClusterShape cluster) {
     List<Integer> keys = positions(clause.keys());
     Scheme scheme = Scheme.hash(types(keys), clause.partitions().orElse(cluster.slices()));
     return new TablePartitioning.Partitioned(scheme, keys, cluster.slicesFor(types(keys)));
+  }
+
+  /**
+   * Each bucket is a slice, so that a task can fill it from the same bucket of an Iceberg table.
+   */
+  private TablePartitioning bucket(LayoutClauses.Bucket clause) {
+    List<Integer> keys = positions(List.of(clause.key()));
+    DataType type = types(keys).getFirst();
+    int buckets = clause.partitions().orElse(cluster.slices());
+    if (!IcebergBucketHash.accepts(type) || !IcebergBucketHash.supports(buckets)) {
+      throw clause
+          .key()
+          .error(
+              SqlState.INVALID_TABLE_DEFINITION,
+              "a column of type %s cannot be divided into %d buckets".formatted(type, buckets));
+    }
+    Scheme scheme = IcebergBucketHash.scheme(type, buckets);
+    return new TablePartitioning.Partitioned(scheme, keys, scheme);
   }
 
   private TablePartitioning range(LayoutClauses.Range clause) {

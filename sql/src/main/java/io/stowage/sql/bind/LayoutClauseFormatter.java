@@ -11,6 +11,7 @@ import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
 import io.stowage.model.type.ValueTextFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -51,9 +52,12 @@ public final class LayoutClauseFormatter {
           "UNPARTITIONED PARTITIONS " + partitions;
       case TablePartitioning.Partitioned(Scheme scheme, List<Integer> keys, Scheme _) ->
           switch (scheme.routing()) {
-            case Routing.Hash _ ->
-                "PARTITIONED BY HASH %s PARTITIONS %d"
-                    .formatted(list(keys.stream().map(this::name)), scheme.partitions());
+            case Routing.Hash hash ->
+                "PARTITIONED BY %s %s PARTITIONS %d"
+                    .formatted(
+                        hash.function().name().toUpperCase(Locale.ROOT),
+                        list(keys.stream().map(this::name)),
+                        scheme.partitions());
             case Routing.Range range -> range(scheme, keys, range);
           };
     };

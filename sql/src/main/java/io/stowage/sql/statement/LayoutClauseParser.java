@@ -39,8 +39,16 @@ final class LayoutClauseParser {
     if (tokens.accept("hash")) {
       return Optional.of(new LayoutClauses.Hash(tokens.list(tokens::name), partitions()));
     }
+    if (tokens.accept("bucket")) {
+      List<SqlToken> keys = tokens.list(tokens::name);
+      if (keys.size() > 1) {
+        throw keys.get(1)
+            .unsupported("BUCKET on several columns", "Iceberg's buckets have one key");
+      }
+      return Optional.of(new LayoutClauses.Bucket(keys.getFirst(), partitions()));
+    }
     if (!tokens.accept("range")) {
-      throw tokens.peek().syntaxError("HASH or RANGE");
+      throw tokens.peek().syntaxError("HASH, RANGE or BUCKET");
     }
     List<OrderedColumn> keys = tokens.list(this::ordered);
     return Optional.of(

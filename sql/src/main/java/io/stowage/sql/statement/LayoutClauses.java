@@ -17,6 +17,9 @@ public record LayoutClauses(Optional<Partitioning> partitioning, List<OrderedCol
   /** PARTITIONED BY HASH. */
   public record Hash(List<SqlToken> keys, OptionalInt partitions) implements Partitioning {}
 
+  /** PARTITIONED BY BUCKET, which routes rows as Iceberg's bucket transform does. */
+  public record Bucket(SqlToken key, OptionalInt partitions) implements Partitioning {}
+
   /** PARTITIONED BY RANGE; each of the {@code bounds} has values for the first keys. */
   public record Range(
       List<OrderedColumn> keys, OptionalInt partitions, List<List<UntypedConstant>> bounds)

@@ -1,5 +1,7 @@
 package io.stowage.storage.format;
 
+import io.stowage.model.layout.HashFunction;
+import io.stowage.model.layout.IcebergBucketHash;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
@@ -88,7 +90,10 @@ public record VerifiedFileLayout(
       keys.add("$" + spread.keys().get(k) + " " + routing.keyTypes().get(k) + direction);
     }
     return switch (routing) {
-      case Routing.Hash hash -> "hash v" + hash.version() + " " + keys;
+      case Routing.Hash(HashFunction.Native(int version), List<DataType> _) ->
+          "hash v" + version + " " + keys;
+      case Routing.Hash(IcebergBucketHash(int modulus), List<DataType> _) ->
+          "iceberg bucket mod " + modulus + " " + keys;
       case Routing.Range _ -> "range " + keys;
     };
   }

@@ -27,7 +27,7 @@ import java.util.stream.Stream;
 public final class RollingUpgradeDriver {
   /** A statement whose command the newest cluster version added. */
   private static final String NEWEST_STATEMENT =
-      "ALTER TABLE upgraded ADD LAYOUT by_b PARTITIONED BY HASH (b)";
+      "ALTER TABLE upgraded SET PARTITIONED BY BUCKET (b) PARTITIONS 2";
 
   private static final String NOT_FINALIZED = "0A000";
   private static final String REFUSAL = "start it with a newer release";

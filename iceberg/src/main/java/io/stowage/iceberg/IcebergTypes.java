@@ -1,0 +1,90 @@
+package io.stowage.iceberg;
+
+import io.stowage.model.type.DataType;
+import io.stowage.model.type.Value;
+import java.math.BigDecimal;
+import java.util.Optional;
+import java.util.UUID;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
+
+/** Converts types and values between Iceberg and Stowage. */
+final class IcebergTypes {
+  private static final int NANOS_PER_MICRO = 1000;
+
+  private IcebergTypes() {}
+
+  /** The type as which a column is read, if there is one. Instants are read as times in UTC. */
+  static Optional<DataType> toSql(Type type) {
+    return Optional.ofNullable(
+        switch (type.typeId()) {
+          case BOOLEAN -> DataType.BOOLEAN;
+          case INTEGER -> DataType.INTEGER;
+          case LONG -> DataType.BIGINT;
+          case FLOAT, DOUBLE -> DataType.DOUBLE;
+          case DECIMAL -> {
+            Types.DecimalType decimal = (Types.DecimalType) type;
+            yield DataType.decimal(decimal.precision(), decimal.scale());
+          }
+          case DATE -> DataType.DATE;
+          case TIMESTAMP, TIMESTAMP_NANO -> DataType.TIMESTAMP;
+          case STRING, UUID, UNKNOWN -> DataType.TEXT;
+          case TIME, FIXED, BINARY, GEOMETRY, GEOGRAPHY, STRUCT, LIST, MAP, VARIANT -> null;
+        });
+  }
+
+  static Type toIceberg(DataType type) {
+    return switch (type.kind()) {
+      case BOOLEAN -> Types.BooleanType.get();
+      case SMALLINT, INTEGER -> Types.IntegerType.get();
+      case BIGINT -> Types.LongType.get();
+      case DOUBLE -> Types.DoubleType.get();
+      case DECIMAL -> Types.DecimalType.of(type.precision(), type.scale());
+      case TEXT -> Types.StringType.get();
+      case DATE -> Types.DateType.get();
+      case TIMESTAMP -> Types.TimestampType.withoutZone();
+      case BYTES -> Types.BinaryType.get();
+    };
+  }
+
+  /**
+   * Whether a column's values are read unchanged, and are written the same way. The others are
+   * widened, rounded or turned into text.
+   */
+  static boolean isExact(Type type) {
+    return switch (type.typeId()) {
+      case BOOLEAN, INTEGER, LONG, DOUBLE, DECIMAL, DATE, TIMESTAMP, STRING -> true;
+      default -> false;
+    };
+  }
+
+  /** Converts a value from the form that Iceberg's metadata holds it in. */
+  static Value toSql(Type type, @Nullable Object value) {
+    return switch (value) {
+      case null -> Value.NULL;
+      case Boolean truth -> Value.of(truth);
+      case BigDecimal exact -> new Value.Exact(exact);
+      case Float real -> new Value.Real(real);
+      case Double real -> new Value.Real(real);
+      case Long nanos when type.typeId() == Type.TypeID.TIMESTAMP_NANO ->
+          new Value.Whole(Math.floorDiv(nanos, NANOS_PER_MICRO));
+      case Number whole -> new Value.Whole(whole.longValue());
+      default -> new Value.Text(value.toString());
+    };
+  }
+
+  /** Converts a value of an {@linkplain #isExact exact} type to the form of Iceberg's metadata. */
+  static @Nullable Object toIceberg(Type type, Value value) {
+    return switch (value) {
+      case Value.Null _ -> null;
+      case Value.Whole(long whole) when type.typeId() == Type.TypeID.BOOLEAN -> whole != 0;
+      case Value.Whole(long whole) when type.typeId().javaClass() == Integer.class ->
+          Math.toIntExact(whole);
+      case Value.Whole(long whole) -> whole;
+      case Value.Real(double real) -> real;
+      case Value.Exact(BigDecimal exact) -> exact;
+      case Value.Text(String text) -> text;
+    };
+  }
+}

@@ -1,0 +1,27 @@
+package io.stowage.model.layout;
+
+import io.stowage.model.type.Value;
+import java.util.List;
+
+/** Maps a row's keys into the space of signed 64-bit numbers. */
+public sealed interface HashFunction permits HashFunction.Native, IcebergBucketHash {
+  HashFunction NATIVE = new Native(KeyHash.VERSION);
+
+  long hash(List<Value> keys);
+
+  /** The word for it in plans and in PARTITIONED BY. */
+  String name();
+
+  /** Our own {@link KeyHash}, which every new exchange uses. */
+  record Native(int version) implements HashFunction {
+    @Override
+    public long hash(List<Value> keys) {
+      return KeyHash.of(keys);
+    }
+
+    @Override
+    public String name() {
+      return "hash";
+    }
+  }
+}

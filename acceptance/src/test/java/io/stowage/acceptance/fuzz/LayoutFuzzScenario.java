@@ -15,6 +15,7 @@ import io.stowage.bench.reference.DuckDbDatabase;
 import io.stowage.catalog.job.TableChange;
 import io.stowage.model.notation.PlanPrinter;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.Value;
@@ -98,7 +99,7 @@ final class LayoutFuzzScenario {
     for (String csv : table.loads()) {
       if (!csv.isEmpty()) {
         loader.copy(name, csv, random.among(testbed.workers()));
-        oracle.copy(name, csv);
+        oracle.copy(name, table.fields().stream().map(Field::name).collect(joining(", ")), csv);
       }
     }
     loader.declareUnique(name, table.uniqueKeys());

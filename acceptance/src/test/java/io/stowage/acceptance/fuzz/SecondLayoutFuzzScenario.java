@@ -27,6 +27,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -36,8 +37,8 @@ import java.util.Objects;
 /**
  * Runs one seed of random jobs over tables whose second layouts and files keep changing. Before
  * each job, random statements add rows, add, refresh and drop second layouts, compact files, split
- * partitions and replace tables. All of them go through the real coordinator and catalog, and every
- * file of the table and of its layouts is checked after each.
+ * partitions, rename, drop and add columns, and replace tables. All of them go through the real
+ * coordinator and catalog, and every file of the table and of its layouts is checked after each.
  */
 final class SecondLayoutFuzzScenario {
   private static final List<String> TABLES = List.of("t0", "t1", "t2");
@@ -52,6 +53,9 @@ final class SecondLayoutFuzzScenario {
 
   /** For each table, an endless supply of its lines of CSV, or none. */
   private final Map<String, Iterator<String>> lines = new HashMap<>();
+
+  /** For each table, the present names of the columns in those lines. */
+  private final Map<String, List<String>> lineColumns = new HashMap<>();
 
   private final List<String> statements = new ArrayList<>();
 
@@ -115,6 +119,7 @@ final class SecondLayoutFuzzScenario {
             .formatted(name, columns, RandomLayoutClauses.forTable(random, table.fields())));
     List<String> csv = String.join("", table.loads()).lines().toList();
     lines.put(name, Iterators.cycle(csv));
+    lineColumns.put(name, new ArrayList<>(table.fields().stream().map(Field::name).toList()));
     for (int load = random.between(1, 3); load > 0; load--) {
       load(name, csv.size() / 4);
     }
@@ -124,7 +129,7 @@ final class SecondLayoutFuzzScenario {
     List<SecondLayout> layouts = table(name).secondLayouts();
     String layout = layouts.isEmpty() ? "" : " LAYOUT " + random.among(layouts).name();
     String alter = "ALTER TABLE " + name;
-    switch (random.between(0, 19)) {
+    switch (random.between(0, 22)) {
       case 0, 1, 2, 3, 4, 5 -> load(name, random.oneOf(1, 1, 2, 5, 30));
       case 6, 7, 8 -> addLayout(name);
       case 9, 10, 11 -> writeIf(!layouts.isEmpty(), name, alter + " REFRESH" + layout);
@@ -137,6 +142,8 @@ final class SecondLayoutFuzzScenario {
         }
         compact(name, layout);
       }
+      case 20, 21 -> dropAndAddColumn(name);
+      case 22 -> renameColumn(name);
       case 17 -> split(name);
       case 18 ->
           write(name, alter + " SET " + RandomLayoutClauses.forTable(random, table(name).fields()));
@@ -151,10 +158,38 @@ final class SecondLayoutFuzzScenario {
             .collect(joining());
     if (!csv.isEmpty()) {
       statements.add("COPY %s FROM STDIN  -- %d rows".formatted(name, csv.lines().count()));
-      oracle.copy(name, csv);
-      tables.copy(name, csv);
+      String columns = String.join(", ", Objects.requireNonNull(lineColumns.get(name)));
+      oracle.copy(name, columns, csv);
+      tables.copy(name, columns, csv);
       verify(name);
     }
+  }
+
+  /** The column comes back under its old name, but in the last place and without its values. */
+  private void dropAndAddColumn(String name) {
+    Field field = anyButId(name);
+    String fallback =
+        random.percent(30)
+            ? "NULL"
+            : "'" + TypeFamily.of(field.type()).text(random.between(0, 5)) + "'";
+    String drop = "DROP COLUMN " + field.name();
+    String add = "ADD COLUMN %s %s DEFAULT %s".formatted(field.name(), field.type(), fallback);
+    oracle.alter(name, drop);
+    oracle.alter(name, add);
+    write(name, "ALTER TABLE %s %s, %s".formatted(name, drop, add));
+  }
+
+  private void renameColumn(String name) {
+    String from = anyButId(name).name();
+    String to = "renamed" + statements.size();
+    String action = "RENAME COLUMN %s TO %s".formatted(from, to);
+    Collections.replaceAll(Objects.requireNonNull(lineColumns.get(name)), from, to);
+    oracle.alter(name, action);
+    write(name, "ALTER TABLE %s %s".formatted(name, action));
+  }
+
+  private Field anyButId(String name) {
+    return random.among(table(name).fields().stream().skip(1).toList());
   }
 
   private void addLayout(String name) {
@@ -192,7 +227,7 @@ final class SecondLayoutFuzzScenario {
   /** Replaces a table by other rows, which must end its layouts. The result has a unique key. */
   private void replace(String name) {
     String query =
-        "SELECT DISTINCT ON (id) * FROM %s WHERE id %% 7 <> 3 ORDER BY id, a, b, c, d"
+        "SELECT DISTINCT ON (id) * FROM %s WHERE id %% 7 <> 3 ORDER BY 1, 2, 3, 4, 5"
             .formatted(name);
     oracle.replace(name, query);
     write(

@@ -42,7 +42,7 @@ public sealed interface TableChange {
               old.automatic(),
               old.contents().withFiles(files));
       case ExtendLayout old -> new ExtendLayout(old.name(), (Append) old.rows().withFiles(files));
-      case Drop _, DropLayout _ -> this;
+      case Drop _, DropLayout _, AlterFields _ -> this;
     };
   }
 
@@ -53,7 +53,8 @@ public sealed interface TableChange {
       case Replace(TableContents contents) -> Optional.of(contents.layout());
       case Append append -> Optional.of(append.layout());
       case Rewrite rewrite -> Optional.of(rewrite.layout());
-      case Drop _, Compact _, BuildLayout _, ExtendLayout _, DropLayout _ -> Optional.empty();
+      case Drop _, Compact _, BuildLayout _, ExtendLayout _, DropLayout _, AlterFields _ ->
+          Optional.empty();
     };
   }
 
@@ -121,6 +122,19 @@ public sealed interface TableChange {
   record Rewrite(
       long layoutVersion, long dataVersion, Layout layout, List<FileId> kept, List<DataFile> files)
       implements TableChange {}
+
+  /**
+   * Adds, drops or renames fields of a target that still has this layout version. It keeps its
+   * files.
+   *
+   * @param fields all of the target's fields from now on, each with its identity
+   */
+  record AlterFields(long layoutVersion, List<Field> fields) implements TableChange {
+    @Override
+    public List<DataFile> files() {
+      return List.of();
+    }
+  }
 
   /** Drops the target, which must exist. */
   record Drop() implements TableChange {

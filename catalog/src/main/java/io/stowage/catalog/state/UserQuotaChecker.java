@@ -60,6 +60,7 @@ record UserQuotaChecker(
           case TableChange.BuildLayout build ->
               build.automatic() || build.replaces().isPresent() ? 0 : written;
           case TableChange.Rewrite _,
+              TableChange.AlterFields _,
               TableChange.Drop _,
               TableChange.Compact _,
               TableChange.ExtendLayout _,

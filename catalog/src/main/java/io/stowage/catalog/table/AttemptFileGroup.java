@@ -1,5 +1,6 @@
 package io.stowage.catalog.table;
 
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
@@ -7,6 +8,7 @@ import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -28,18 +30,26 @@ public final class AttemptFileGroup {
    * @param names task and sequence, as one number
    * @param first the first partition of the edges that a file covers; without edges, its partition
    * @param last the last such partition
+   * @param subpartitions empty if the files have none
    */
   @SuppressWarnings("ArrayRecordComponent") // Never compared, and never leaves the package.
   record FileAttributeArrays(
-      long[] names, int[] first, int[] last, long[] rows, long[] sizes, int[] checksums) {
-    FileAttributeArrays(int files) {
+      long[] names,
+      int[] first,
+      int[] last,
+      long[] rows,
+      long[] sizes,
+      int[] checksums,
+      List<Value> subpartitions) {
+    FileAttributeArrays(int files, List<Value> subpartitions) {
       this(
           new long[files],
           new int[files],
           new int[files],
           new long[files],
           new long[files],
-          new int[files]);
+          new int[files],
+          subpartitions.stream().map(MetadataInterner::subpartition).toList());
     }
   }
 
@@ -71,7 +81,9 @@ public final class AttemptFileGroup {
                         .cuts()
                         .cutAt(files.stream().flatMap(AttemptFileGroup::ends).toList())))
             : Optional.empty();
-    FileAttributeArrays columns = new FileAttributeArrays(files.size());
+    FileAttributeArrays columns =
+        new FileAttributeArrays(
+            files.size(), files.stream().flatMap(file -> file.subpartition().stream()).toList());
     for (int i = 0; i < files.size(); i++) {
       DataFile file = files.get(i);
       columns.names[i] = name(file.id());
@@ -123,13 +135,34 @@ public final class AttemptFileGroup {
             .orElse(RoutingInterval.ALL);
     int partition = edges.isPresent() ? 0 : columns.first[index];
     return new DataFile(
-        id(index),
-        interval,
-        partition,
-        columns.rows[index],
-        columns.sizes[index],
-        columns.checksums[index],
-        holders(index));
+            id(index),
+            interval,
+            partition,
+            columns.rows[index],
+            columns.sizes[index],
+            columns.checksums[index],
+            holders(index))
+        .inSubpartition(
+            columns.subpartitions.isEmpty()
+                ? Optional.empty()
+                : Optional.of(columns.subpartitions.get(index)));
+  }
+
+  /**
+   * A file as a part of a table with this layout. If the layout has lost its partition key or its
+   * subpartitioning to a DROP COLUMN since the file was written, so has the file.
+   */
+  DataFile file(int index, Layout layout) {
+    DataFile file = file(index);
+    if (edges.isPresent()
+        && layout.partitioning() instanceof TablePartitioning.Unpartitioned(int partitions)) {
+      file =
+          file.unrouted(
+              (int) ((long) columns.first[index] * partitions / edges.get().partitions()));
+    }
+    return layout.subpartitioning().isEmpty() && file.subpartition().isPresent()
+        ? file.inSubpartition(Optional.empty())
+        : file;
   }
 
   /** The same files, with new holders at some positions. */

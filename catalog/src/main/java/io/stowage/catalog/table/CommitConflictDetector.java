@@ -54,6 +54,7 @@ public final class CommitConflictDetector {
           table.layoutVersion() == rewrite.layoutVersion()
               && table.dataVersion() == rewrite.dataVersion()
               && (!attempt.readsTarget() || stillHas(TablePart.WHOLE));
+      case TableChange.AlterFields alter -> table.layoutVersion() == alter.layoutVersion();
       case TableChange.Drop _ -> true;
       case TableChange.Compact compact -> hasSameLayout(table) && canCompact(table, compact);
       case TableChange.BuildLayout build ->

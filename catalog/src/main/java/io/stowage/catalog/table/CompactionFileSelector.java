@@ -22,8 +22,9 @@ import java.util.stream.Collectors;
 
 /**
  * Selects the files that one compaction job merges. Files are merged only with others of the same
- * partition and slice, and only by a worker that holds them all, so no row is shuffled and the
- * table stays co-located with others. Among such files, a {@link CompactionPolicy} decides.
+ * partition, slice and subpartition, and only by a worker that holds them all, so no row is
+ * shuffled and the table stays co-located with others. Among such files, a {@link CompactionPolicy}
+ * decides.
  */
 public final class CompactionFileSelector {
   /** Bounds the size of a job's commit. The next job takes the files that are left. */
@@ -91,7 +92,8 @@ public final class CompactionFileSelector {
                 .orElse(file.partition());
     List<FileMerge> merges = new ArrayList<>();
     int room = MAX_FILES_PER_JOB;
-    for (List<DataFile> own : groups(files, partitionOf)) {
+    for (List<DataFile> own :
+        groups(files, file -> List.of(partitionOf.apply(file), file.subpartition()))) {
       if (room > 0) {
         List<FileMerge> more = selectInPartition(partitionOf.apply(own.getFirst()), own, room);
         merges.addAll(more);

@@ -6,16 +6,24 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.WorkerId;
+import io.stowage.model.type.Value;
 import java.util.List;
 
 /**
- * Interns schemes and lists of holders, so that each is in memory once however many tables use it.
+ * Interns schemes, lists of holders and the values of subpartitions, so that each is in memory once
+ * however many tables use it.
  */
 final class MetadataInterner {
   private static final Interner<Scheme> SCHEMES = Interners.newWeakInterner();
   private static final Interner<List<WorkerId>> HOLDERS = Interners.newWeakInterner();
 
+  private static final Interner<Value> SUBPARTITIONS = Interners.newWeakInterner();
+
   private MetadataInterner() {}
+
+  static Value subpartition(Value value) {
+    return SUBPARTITIONS.intern(value);
+  }
 
   static Scheme scheme(Scheme scheme) {
     return SCHEMES.intern(scheme);
@@ -29,8 +37,8 @@ final class MetadataInterner {
     return layout.partitioning()
             instanceof
             TablePartitioning.Partitioned(Scheme scheme, List<Integer> keys, Scheme slices)
-        ? new Layout(
-            new TablePartitioning.Partitioned(scheme(scheme), keys, scheme(slices)), layout.order())
+        ? layout.withPartitioning(
+            new TablePartitioning.Partitioned(scheme(scheme), keys, scheme(slices)))
         : layout;
   }
 }

@@ -6,6 +6,7 @@ import io.stowage.catalog.job.TableChange;
 import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.Table;
@@ -118,7 +119,8 @@ final class SecondLayoutChanges {
             build.omittedKeys(),
             0,
             0,
-            build.automatic());
+            build.automatic(),
+            Field.idsOf(build.contents().fields()));
     requireRowsOf(read, build.files(), layout);
     return put(
         current, layout, stored.files(), Sets.difference(ids(current.files()), ids(read.files())));
@@ -163,7 +165,8 @@ final class SecondLayoutChanges {
             layout.omittedKeys(),
             0,
             0,
-            layout.automatic());
+            layout.automatic(),
+            layout.storedIds());
     return put(manifest, empty, List.of(), ids(manifest.files()));
   }
 
@@ -195,7 +198,8 @@ final class SecondLayoutChanges {
             layout.omittedKeys(),
             rows(uncovered),
             uncovered.size(),
-            layout.automatic());
+            layout.automatic(),
+            layout.storedIds());
     TableManifest others = dropped(manifest, layout.name());
     Map<String, LayoutFiles> layoutFiles = new HashMap<>(others.layouts());
     layoutFiles.put(layout.name(), new LayoutFiles(files, ids(uncovered)));
@@ -217,7 +221,8 @@ final class SecondLayoutChanges {
         layout.omittedKeys(),
         layout.remainderRows(),
         layout.remainderFiles(),
-        layout.automatic());
+        layout.automatic(),
+        layout.storedIds());
   }
 
   /** Checks that a job wrote as many rows as it read, or fewer if the layout omits some keys. */

@@ -37,6 +37,8 @@ public final class TableChangeApplier {
                   current.get(),
                   TableManifestBuilder.rewritten(current.get(), rewrite, version),
                   version);
+          case TableChange.AlterFields alter ->
+              new FieldAlteration(current.get(), alter.fields(), version).apply();
           case TableChange.Compact compact when compact.secondLayout().isPresent() ->
               SecondLayoutChanges.compacted(current.get(), compact.secondLayout().get(), compact);
           case TableChange.Compact compact ->

@@ -67,7 +67,7 @@ final class TableManifestBuilder {
         && written.partitioning() instanceof TablePartitioning.Partitioned closed
         && closed.keys().equals(open.keys())
         && closed.scheme().routing().equals(open.scheme().routing())
-        && written.order().equals(declared.order());
+        && written.equals(declared.withPartitioning(closed));
   }
 
   static TableManifest rewritten(TableManifest current, TableChange.Rewrite rewrite, long version) {
@@ -100,7 +100,7 @@ final class TableManifestBuilder {
     return next;
   }
 
-  /** Replaces files by others that have the same rows in each partition and slice. */
+  /** Replaces files by others that have the same rows in each partition, slice and subpartition. */
   static TableManifest compacted(TableManifest current, TableChange.Compact compact) {
     Table table = current.table();
     Set<FileId> replaced = Set.copyOf(compact.replaced());
@@ -127,7 +127,7 @@ final class TableManifestBuilder {
     return next;
   }
 
-  private static Map<Integer, Long> rowsByPartitionAndSlice(TableManifest manifest) {
+  private static Map<List<?>, Long> rowsByPartitionAndSlice(TableManifest manifest) {
     Optional<Scheme> cuts =
         manifest.table().layout().partitioning()
                 instanceof TablePartitioning.Partitioned partitioned
@@ -137,8 +137,10 @@ final class TableManifestBuilder {
         .collect(
             Collectors.groupingBy(
                 file ->
-                    cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
-                        .orElse(file.partition()),
+                    List.of(
+                        cuts.flatMap(scheme -> file.interval().from().map(scheme::partitionOf))
+                            .orElse(file.partition()),
+                        file.subpartition()),
                 Collectors.summingLong(DataFile::rows)));
   }
 
@@ -158,6 +160,10 @@ final class TableManifestBuilder {
     for (DataFile file : files) {
       require(
           fits(file, partitioning), name, "a file does not lie within one partition and one slice");
+      require(
+          file.subpartition().isPresent() == contents.layout().subpartitioning().isPresent(),
+          name,
+          "a file was not written with its subpartitioning");
       int slice =
           partitioning instanceof TablePartitioning.Partitioned partitioned
               ? file.interval().from().map(partitioned.slices()::partitionOf).orElse(0)

@@ -125,7 +125,10 @@ public final class TableVersionSet {
                 file -> file.interval().from().orElse(null),
                 Comparator.nullsFirst(partitioned.scheme().routing()::compare))
             : Comparator.comparingInt(DataFile::partition);
-    return files(files).sorted(order).toList();
+    return files
+        .map(this::group, (group, index) -> group.file(index, layout))
+        .sorted(order)
+        .toList();
   }
 
   AttemptFileGroup group(long attempt) {

@@ -8,6 +8,7 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.WorkerId;
 import io.stowage.protocol.wire.LayoutMessageCodec;
 import io.stowage.protocol.wire.TableMessageCodec;
+import io.stowage.protocol.wire.ValueMessageCodec;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashMap;
@@ -81,6 +82,9 @@ public final class TableVersionSetFormat {
           ImageProto.TableVersionSet.AttemptFileGroup.newBuilder().setAttempt(group.attempt);
       group.edges.ifPresent(edges -> message.setEdges(number(schemes, edges, addScheme)));
       AttemptFileGroup.FileAttributeArrays columns = group.columns;
+      columns
+          .subpartitions()
+          .forEach(value -> message.addSubpartitions(ValueMessageCodec.encode(value)));
       for (int i = 0; i < group.size(); i++) {
         message
             .addNameSteps(columns.names()[i] - (i == 0 ? 0 : columns.names()[i - 1]))
@@ -149,7 +153,10 @@ public final class TableVersionSetFormat {
 
     private AttemptFileGroup group(ImageProto.TableVersionSet.AttemptFileGroup message) {
       int size = message.getNameStepsCount();
-      AttemptFileGroup.FileAttributeArrays columns = new AttemptFileGroup.FileAttributeArrays(size);
+      AttemptFileGroup.FileAttributeArrays columns =
+          new AttemptFileGroup.FileAttributeArrays(
+              size,
+              message.getSubpartitionsList().stream().map(ValueMessageCodec::decode).toList());
       List<List<WorkerId>> holders = new ArrayList<>(size);
       for (int i = 0; i < size; i++) {
         columns.names()[i] = message.getNameSteps(i) + (i == 0 ? 0 : columns.names()[i - 1]);

@@ -224,9 +224,8 @@ public final class AdaptivePlanRunner {
     if (layout.partitioning() instanceof TablePartitioning.Unpartitioned
         && write.write().partitioning().isEmpty()) {
       layout =
-          new Layout(
-              new TablePartitioning.Unpartitioned(Math.max(1, stage.assignments().size())),
-              layout.order());
+          layout.withPartitioning(
+              new TablePartitioning.Unpartitioned(Math.max(1, stage.assignments().size())));
     }
     List<Field> fields = write.write().fields();
     List<DataFile> files =

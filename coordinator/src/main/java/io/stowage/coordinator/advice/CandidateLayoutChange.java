@@ -63,7 +63,7 @@ sealed interface CandidateLayoutChange {
 
     @Override
     public String action(Table table) {
-      return "SET " + layout.layoutClauses(table);
+      return "SET " + layout.layoutClauses(table, table.layout().subpartitioning());
     }
 
     /** One exchange, and a transfer for each further replica. */

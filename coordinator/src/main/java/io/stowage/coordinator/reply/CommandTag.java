@@ -21,6 +21,7 @@ public record CommandTag(String command, OptionalLong rows) {
       case SqlStatement.DropTable _ -> plain("DROP TABLE");
       case SqlStatement.SetLayout _,
           SqlStatement.SplitPartition _,
+          SqlStatement.AlterColumns _,
           SqlStatement.CompactTable _,
           SqlStatement.ChangeSecondLayout _ ->
           plain("ALTER TABLE");

@@ -132,6 +132,7 @@ public final class ClientSession implements AutoCloseable {
           SqlStatement.DropTable _,
           SqlStatement.Administer _,
           SqlStatement.CompactTable _,
+          SqlStatement.AlterColumns _,
           SqlStatement.ChangeSecondLayout _,
           SqlStatement.SplitPartition _ -> {
         StatementRequest request =

@@ -108,7 +108,8 @@ record CompactStatementPlanner(
         Optional.of(layout.partitioning())
             .filter(it -> !(it instanceof TablePartitioning.Unpartitioned(int count) && count > 1));
     LogicalWrite write =
-        new LogicalWrite(table.name(), fields, columns, declared, layout.order(), List.of());
+        new LogicalWrite(table.name(), fields, columns, declared, layout.order(), List.of())
+            .withSubpartitioning(layout.subpartitioning());
     DeliveredProperties sorted = new DeliveredProperties(Distribution.SCATTERED, write.order());
     TableScan scan =
         new TableScan(

@@ -11,7 +11,6 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.Expr;
 import io.stowage.model.expr.Literal;
-import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalPlan;
 import io.stowage.model.plan.LogicalQuery;
@@ -72,8 +71,9 @@ record SecondLayoutStatementPlanner(
         new SecondLayout(
             add.name(),
             definition.fields(),
-            new Layout(
-                targets.placed(definition.layout().partitioning()), definition.layout().order()),
+            definition
+                .layout()
+                .withPartitioning(targets.placed(definition.layout().partitioning())),
             0,
             TableStatistics.empty(definition.fields().size()),
             List.of(),
@@ -183,13 +183,7 @@ record SecondLayoutStatementPlanner(
     LogicalQuery query =
         LogicalQuery.of(
             LogicalPlan.of(
-                new LogicalWrite(
-                    stored.name(),
-                    fields,
-                    columns,
-                    Optional.of(layout.layout().partitioning()),
-                    layout.layout().order(),
-                    List.of()),
+                new LogicalWrite(stored.name(), fields, columns, layout.layout()),
                 LogicalPlan.of(new Scan(table.name(), columns, layout.fields(), filter))));
     PlanWithReplanSettings plan = planOver(table, query, context);
     TableChange.TableContents written =
@@ -200,7 +194,7 @@ record SecondLayoutStatementPlanner(
         ? TableChange.TableContents.empty(fields, layout.layout())
         : new TableChange.TableContents(
             fields,
-            new Layout(written.layout().partitioning(), layout.layout().order()),
+            layout.layout().withPartitioning(written.layout().partitioning()),
             List.of(),
             written.statistics(),
             written.files());

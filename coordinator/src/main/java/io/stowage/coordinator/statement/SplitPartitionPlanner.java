@@ -192,12 +192,7 @@ record SplitPartitionPlanner(
         LogicalQuery.of(
             LogicalPlan.of(
                 new LogicalWrite(
-                    table.name(),
-                    fields,
-                    columns,
-                    Optional.of(partitioning),
-                    table.layout().order(),
-                    List.of()),
+                    table.name(), fields, columns, table.layout().withPartitioning(partitioning)),
                 LogicalPlan.of(new Scan(table.name(), columns, positions, Literal.TRUE))));
     TableManifest part = part(files);
     return ((ExecutedPlanOutput.Files)
@@ -225,7 +220,7 @@ record SplitPartitionPlanner(
             rows, rows, files.size(), TableStatistics.empty(table.fields().size()).fields());
     Layout layout =
         table.layout().partitioning() instanceof TablePartitioning.Unpartitioned
-            ? new Layout(new TablePartitioning.Unpartitioned(1), table.layout().order())
+            ? table.layout().withPartitioning(new TablePartitioning.Unpartitioned(1))
             : table.layout();
     return new TableManifest(
         new Table(
@@ -252,7 +247,7 @@ record SplitPartitionPlanner(
     return new TableChange.Rewrite(
         table.layoutVersion(),
         attemptContext.input(table.name()).table().dataVersion(),
-        new Layout(partitioning, table.layout().order()),
+        table.layout().withPartitioning(partitioning),
         kept,
         written);
   }

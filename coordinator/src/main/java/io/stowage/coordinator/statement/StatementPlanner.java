@@ -64,6 +64,8 @@ public final class StatementPlanner {
               create.writes(), AttemptResult.of(targets.createEmpty(create)));
       case SqlStatement.DropTable drop ->
           PlannedStatement.withKnownResult(drop.writes(), AttemptResult.of(targets.drop(drop)));
+      case SqlStatement.AlterColumns alter ->
+          new AlterColumnsPlanner(snapshot, alter).planStatement();
       case SqlStatement.SplitPartition split ->
           new SplitPartitionPlanner(
                   snapshot, settings, snapshot.tables().get(split.table()), split.partition())

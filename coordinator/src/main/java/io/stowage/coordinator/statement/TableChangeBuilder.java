@@ -52,7 +52,7 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     return create(
         create.ifExists(),
         TableChange.TableContents.empty(
-            create.fields(), new Layout(placed(declared.partitioning()), declared.order())));
+            create.fields(), declared.withPartitioning(placed(declared.partitioning()))));
   }
 
   TableChange drop(SqlStatement.DropTable drop) {
@@ -172,7 +172,10 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
     }
     return new TableChange.Append(
         table.layoutVersion(),
-        new Layout(written.layout().partitioning(), table.layout().order()),
+        new Layout(
+            written.layout().partitioning(),
+            table.layout().order(),
+            written.layout().subpartitioning()),
         written.uniqueKeys(),
         written.statistics(),
         written.files());
@@ -188,6 +191,6 @@ record TableChangeBuilder(Catalog catalog, PlanningSnapshot snapshot) {
       return written;
     }
     return TableChange.TableContents.empty(
-        written.fields(), new Layout(write.partitioning().get(), written.layout().order()));
+        written.fields(), written.layout().withPartitioning(write.partitioning().get()));
   }
 }

@@ -19,6 +19,7 @@ import io.stowage.model.table.TableManifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -97,9 +98,14 @@ record StageLeaf(
       PhysicalPlan node, int number, TableScan scan, DataLocations locations) {
     TableManifest manifest = locations.manifestOf(scan.scan());
     String table = manifest.table().name();
+    Predicate<DataFile> mayPass =
+        SubpartitionPruning.mayPass(locations.asStored(scan.scan()), manifest);
     List<StoredItem> items = new ArrayList<>();
     for (int position = 0; position < manifest.files().size(); position++) {
       DataFile file = manifest.files().get(position);
+      if (!mayPass.test(file)) {
+        continue;
+      }
       int group = file.partition();
       if (manifest.table().layout().partitioning()
           instanceof TablePartitioning.Partitioned spread) {

@@ -20,6 +20,7 @@ import io.stowage.execution.rowwise.ProjectOperator;
 import io.stowage.execution.rowwise.RowGeneratorOperator;
 import io.stowage.execution.sort.SortOperator;
 import io.stowage.execution.sort.SortedMergeOperator;
+import io.stowage.execution.sort.SubpartitionGroupingOperator;
 import io.stowage.execution.sort.TopNOperator;
 import io.stowage.execution.window.FirstOfGroupOperator;
 import io.stowage.execution.window.TopNPerGroupOperator;
@@ -49,6 +50,7 @@ import io.stowage.model.plan.UnionAll;
 import io.stowage.model.plan.Values;
 import io.stowage.model.plan.Window;
 import io.stowage.model.property.Distribution;
+import io.stowage.storage.write.TableWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -108,6 +110,12 @@ final class OperatorTreeBuilder {
       case TopN top -> new TopNOperator(context, top, input(node));
       case Sort sort -> SortOperator.of(context, sort, input(node));
       case UnionAll union -> combine(node, branches(node, union));
+      case TableWrite write when write.layout().subpartitioning().isPresent() ->
+          new SubpartitionGroupingOperator(
+              context,
+              write.layout(),
+              TableWriter.MOST_OPEN_SUBPARTITIONS,
+              ProjectOperator.keeping(node.columns(), coalesced(node.input())));
       case ResultSink _, TableWrite _ -> ProjectOperator.keeping(node.columns(), input(node));
     };
   }

@@ -1,13 +1,55 @@
 package io.stowage.model.layout;
 
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * How a table is partitioned, and how each of its files is sorted. A partition may consist of
  * several such files (runs), so a reader that needs the order must merge them.
  */
-public record Layout(TablePartitioning partitioning, List<SortField> order) {
+public record Layout(
+    TablePartitioning partitioning,
+    List<SortField> order,
+    Optional<Subpartitioning> subpartitioning) {
   public Layout {
     order = List.copyOf(order);
+  }
+
+  /** A layout without subpartitions. */
+  public Layout(TablePartitioning partitioning, List<SortField> order) {
+    this(partitioning, order, Optional.empty());
+  }
+
+  public Layout withPartitioning(TablePartitioning other) {
+    return new Layout(other, order, subpartitioning);
+  }
+
+  /** The positions of the fields by which rows are partitioned, sorted or subpartitioned. */
+  public Stream<Integer> keyFields() {
+    List<Integer> partitionKeys =
+        partitioning instanceof TablePartitioning.Partitioned routed ? routed.keys() : List.of();
+    return Stream.of(
+            partitionKeys.stream(),
+            order.stream().map(SortField::field),
+            subpartitioning.stream().flatMap(by -> by.fields().stream()))
+        .flatMap(Function.identity());
+  }
+
+  /** The same layout, where its key fields are at other positions. */
+  public Layout renumbered(IntUnaryOperator position) {
+    return new Layout(
+        partitioning instanceof TablePartitioning.Partitioned routed
+            ? new TablePartitioning.Partitioned(
+                routed.scheme(),
+                routed.keys().stream().map(position::applyAsInt).toList(),
+                routed.slices())
+            : partitioning,
+        order.stream()
+            .map(key -> new SortField(position.applyAsInt(key.field()), key.direction()))
+            .toList(),
+        subpartitioning.map(by -> by.renumbered(position)));
   }
 }

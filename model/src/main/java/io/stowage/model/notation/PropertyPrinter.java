@@ -53,6 +53,10 @@ final class PropertyPrinter {
           case TablePartitioning.Replicated _ -> "replicated";
         };
     return spread
+        + layout
+            .subpartitioning()
+            .map(by -> " subpartitioned(" + by.sql(field -> fields.get(field).name()) + ")")
+            .orElse("")
         + sorted(
             layout.order().stream()
                 .map(step -> fields.get(step.field()).name() + step.direction().suffix())

@@ -2,7 +2,9 @@ package io.stowage.model.plan;
 
 import io.stowage.model.expr.Column;
 import io.stowage.model.expr.SortKey;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import java.util.List;
@@ -19,6 +21,8 @@ import java.util.Optional;
  *     after another gives this order. It is present only if no layout is declared.
  * @param readerKeys what later jobs are expected to exchange the table on. It only guides the
  *     optimizer's choice of an undeclared layout, and is not sent to workers.
+ * @param subpartitioning the declared subpartitioning. Writers divide their rows by it, so it asks
+ *     nothing of the plan.
  */
 public record LogicalWrite(
     String table,
@@ -27,7 +31,8 @@ public record LogicalWrite(
     Optional<TablePartitioning> partitioning,
     List<SortField> sortedBy,
     List<SortKey> orderBy,
-    List<ReaderKeys> readerKeys)
+    List<ReaderKeys> readerKeys,
+    Optional<Subpartitioning> subpartitioning)
     implements LogicalOperator {
   public LogicalWrite {
     fields = List.copyOf(fields);
@@ -45,7 +50,20 @@ public record LogicalWrite(
       Optional<TablePartitioning> partitioning,
       List<SortField> sortedBy,
       List<SortKey> orderBy) {
-    this(table, fields, columns, partitioning, sortedBy, orderBy, List.of());
+    this(table, fields, columns, partitioning, sortedBy, orderBy, List.of(), Optional.empty());
+  }
+
+  /** A write in a layout that is declared in full. */
+  public LogicalWrite(String table, List<Field> fields, List<Column> columns, Layout layout) {
+    this(
+        table,
+        fields,
+        columns,
+        Optional.of(layout.partitioning()),
+        layout.order(),
+        List.of(),
+        List.of(),
+        layout.subpartitioning());
   }
 
   /** The positions of fields on which readers of earlier such tables exchanged so many bytes. */
@@ -70,11 +88,30 @@ public record LogicalWrite(
 
   public LogicalWrite withPartitioning(TablePartitioning other) {
     return new LogicalWrite(
-        table, fields, columns, Optional.of(other), sortedBy, orderBy, readerKeys);
+        table, fields, columns, Optional.of(other), sortedBy, orderBy, readerKeys, subpartitioning);
   }
 
   public LogicalWrite withReaderKeys(List<ReaderKeys> expected) {
-    return new LogicalWrite(table, fields, columns, partitioning, sortedBy, orderBy, expected);
+    return new LogicalWrite(
+        table, fields, columns, partitioning, sortedBy, orderBy, expected, subpartitioning);
+  }
+
+  public LogicalWrite withSubpartitioning(Optional<Subpartitioning> other) {
+    return new LogicalWrite(
+        table, fields, columns, partitioning, sortedBy, orderBy, readerKeys, other);
+  }
+
+  /** The same write, of other columns of its input. */
+  public LogicalWrite withInput(List<Column> otherColumns, List<SortKey> otherOrderBy) {
+    return new LogicalWrite(
+        table,
+        fields,
+        otherColumns,
+        partitioning,
+        sortedBy,
+        otherOrderBy,
+        readerKeys,
+        subpartitioning);
   }
 
   @Override

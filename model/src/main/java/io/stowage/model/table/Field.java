@@ -4,14 +4,50 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.type.DataType;
 import java.util.List;
+import java.util.Optional;
 
-/** A column of a table or of a result. */
-public record Field(String name, DataType type, FieldConstraints rules) {
+/**
+ * A column of a table or of a result.
+ *
+ * @param identity present in all fields of a table that ALTER TABLE has changed. In any other
+ *     table, a field's id is its position.
+ */
+public record Field(
+    String name, DataType type, FieldConstraints rules, Optional<FieldIdentity> identity) {
   /** As in PostgreSQL. */
   private static final int MOST_PER_TABLE = 1600;
 
   public Field(String name, DataType type) {
     this(name, type, FieldConstraints.NONE);
+  }
+
+  public Field(String name, DataType type, FieldConstraints rules) {
+    this(name, type, rules, Optional.empty());
+  }
+
+  public Field withName(String other) {
+    return new Field(other, type, rules, identity);
+  }
+
+  public Field withRules(FieldConstraints other) {
+    return new Field(name, type, other, identity);
+  }
+
+  public Field withIdentity(Optional<FieldIdentity> other) {
+    return new Field(name, type, rules, other);
+  }
+
+  /** Its identity, given its position in its table. */
+  public FieldIdentity identityAt(int position) {
+    return identity.orElseGet(() -> FieldIdentity.original(position));
+  }
+
+  /** The ids of a table's fields, or none if they are identified by position. */
+  public static List<Long> idsOf(List<Field> fields) {
+    return fields.stream()
+        .flatMap(field -> field.identity().stream())
+        .map(FieldIdentity::id)
+        .toList();
   }
 
   /** Throws unless one table may have all these. */

@@ -6,13 +6,13 @@ import io.stowage.model.expr.FunctionCall;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.expr.ScalarFunction;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.type.DataType;
 import io.stowage.model.type.Value;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  *     the {@link Table} that lists it
  * @param remainderFiles the number of those files
  * @param automatic whether the system chose it, and so may drop it
+ * @param storedIds for each of {@code fields}, the id of its column in the layout's files. It is
+ *     empty while the ids are the positions, which holds until one of the fields is dropped.
  */
 public record SecondLayout(
     String name,
@@ -39,13 +41,39 @@ public record SecondLayout(
     List<Value> omittedKeys,
     long remainderRows,
     int remainderFiles,
-    boolean automatic) {
+    boolean automatic,
+    List<Long> storedIds) {
   /** A key is omitted if it alone has the rows of this many average slices. */
   private static final int HOT_KEY_SLICES = 2;
 
   public SecondLayout {
     fields = List.copyOf(fields);
     omittedKeys = List.copyOf(omittedKeys);
+    storedIds = List.copyOf(storedIds);
+  }
+
+  /** A layout that has lost none of its fields. */
+  public SecondLayout(
+      String name,
+      List<Integer> fields,
+      Layout layout,
+      long version,
+      TableStatistics statistics,
+      List<Value> omittedKeys,
+      long remainderRows,
+      int remainderFiles,
+      boolean automatic) {
+    this(
+        name,
+        fields,
+        layout,
+        version,
+        statistics,
+        omittedKeys,
+        remainderRows,
+        remainderFiles,
+        automatic,
+        List.of());
   }
 
   /**
@@ -81,7 +109,16 @@ public record SecondLayout(
   /** The same layout, with these as its omitted keys. */
   public SecondLayout omitting(List<Value> keys) {
     return new SecondLayout(
-        name, fields, layout, version, statistics, keys, remainderRows, remainderFiles, automatic);
+        name,
+        fields,
+        layout,
+        version,
+        statistics,
+        keys,
+        remainderRows,
+        remainderFiles,
+        automatic,
+        storedIds);
   }
 
   /** Whether the table has files that it does not cover. */
@@ -91,16 +128,7 @@ public record SecondLayout(
 
   /** Its layout in terms of the table's fields. */
   public Layout layoutInTable() {
-    TablePartitioning partitioning =
-        layout.partitioning() instanceof TablePartitioning.Partitioned own
-            ? new TablePartitioning.Partitioned(
-                own.scheme(), own.keys().stream().map(fields::get).toList(), own.slices())
-            : layout.partitioning();
-    return new Layout(
-        partitioning,
-        layout.order().stream()
-            .map(key -> new SortField(fields.get(key.field()), key.direction()))
-            .toList());
+    return layout.renumbered(fields::get);
   }
 
   /** The position in the table of its first partition key. It must be partitioned. */
@@ -133,12 +161,22 @@ public record SecondLayout(
   public Table asTable(Table table) {
     return new Table(
         storedName(table.name(), name),
-        fields.stream().map(table.fields()::get).toList(),
+        IntStream.range(0, fields.size()).mapToObj(i -> storedField(i, table)).toList(),
         layout,
         version,
         version,
         List.of(),
         statistics);
+  }
+
+  private Field storedField(int position, Table table) {
+    return table
+        .fields()
+        .get(fields.get(position))
+        .withIdentity(
+            storedIds.isEmpty()
+                ? Optional.empty()
+                : Optional.of(new FieldIdentity(storedIds.get(position), Value.NULL)));
   }
 
   /** A test for the omitted keys other than NULL. It is NULL, and so fails, for a NULL key. */

@@ -5,6 +5,7 @@ import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.SecondLayout;
 import io.stowage.model.table.SqlIdentifiers;
@@ -74,11 +75,11 @@ public record LayoutProposal(
 
   /** What follows {@code ALTER TABLE t ADD LAYOUT name} in the statement that builds it. */
   public String sql(Table of) {
-    return "(%s) %s".formatted(names(fields, of), layoutClauses(of));
+    return "(%s) %s".formatted(names(fields, of), layoutClauses(of, Optional.empty()));
   }
 
-  /** Its partitioning and order in SQL. */
-  public String layoutClauses(Table of) {
+  /** Its partitioning and order in SQL, with this subpartitioning between them. */
+  public String layoutClauses(Table of, Optional<Subpartitioning> subpartitioning) {
     String sortKeys =
         order.stream()
             .map(key -> name(key.field(), of) + key.direction().suffix())
@@ -87,6 +88,9 @@ public record LayoutProposal(
         byRange ? "RANGE (%s)".formatted(sortKeys) : "HASH (%s)".formatted(names(keys, of));
     return "PARTITIONED BY "
         + partitioning
+        + subpartitioning
+            .map(by -> " SUBPARTITIONED BY (%s)".formatted(by.sql(field -> name(field, of))))
+            .orElse("")
         + (order.isEmpty() ? "" : " SORTED BY (%s)".formatted(sortKeys));
   }
 

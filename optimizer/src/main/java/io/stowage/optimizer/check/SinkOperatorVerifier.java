@@ -41,6 +41,9 @@ final class SinkOperatorVerifier {
     PlanRejection.require(
         write.sortedBy().isEmpty() || write.sortedBy().equals(layout.order()),
         "it records another order than the declared one");
+    PlanRejection.require(
+        write.subpartitioning().equals(layout.subpartitioning()),
+        "it records another subpartitioning than the declared one");
     input.requireSortedBy(
         layout.order().stream()
             .map(step -> new SortKey(columns.get(step.field()), step.direction()))

@@ -53,7 +53,8 @@ final class OutputLayoutDerivation {
         facts.isUnique(fields)
             ? List.of(facts.essential(fields).stream().map(fields::indexOf).toList())
             : List.of();
-    return new TableWrite(write, new Layout(partitioning, sorted), uniqueKeys);
+    return new TableWrite(
+        write, new Layout(partitioning, sorted, write.subpartitioning()), uniqueKeys);
   }
 
   private int fieldOf(ColumnOrLiteral operand) {

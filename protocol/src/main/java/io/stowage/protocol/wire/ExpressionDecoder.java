@@ -167,7 +167,8 @@ final class ExpressionDecoder {
   Layout layout(PlanProto.Layout message) {
     return new Layout(
         partitioning(message.getPartitioning()),
-        each(message.getOrderList(), LayoutMessageCodec::decode));
+        each(message.getOrderList(), LayoutMessageCodec::decode),
+        SubpartitioningMessageCodec.decode(message.getSubpartitioning()));
   }
 
   MaterializedScan materializedScan(PlanProto.MaterializedScan message) {

@@ -185,7 +185,12 @@ final class ExpressionEncoder {
   }
 
   PlanProto.Layout layout(Layout layout) {
-    return PlanProto.Layout.newBuilder()
+    var message = PlanProto.Layout.newBuilder();
+    layout
+        .subpartitioning()
+        .map(SubpartitioningMessageCodec::encode)
+        .ifPresent(message::setSubpartitioning);
+    return message
         .setPartitioning(partitioning(layout.partitioning()))
         .addAllOrder(each(layout.order(), LayoutMessageCodec::encode))
         .build();

@@ -143,7 +143,12 @@ public final class LayoutMessageCodec {
   }
 
   public static ModelProto.Layout encode(Layout layout) {
-    return ModelProto.Layout.newBuilder()
+    var message = ModelProto.Layout.newBuilder();
+    layout
+        .subpartitioning()
+        .map(SubpartitioningMessageCodec::encode)
+        .ifPresent(message::setSubpartitioning);
+    return message
         .setPartitioning(encode(layout.partitioning()))
         .addAllOrder(each(layout.order(), LayoutMessageCodec::encode))
         .build();
@@ -152,7 +157,8 @@ public final class LayoutMessageCodec {
   public static Layout decode(ModelProto.Layout message) {
     return new Layout(
         decode(message.getPartitioning()),
-        each(message.getOrderList(), LayoutMessageCodec::decode));
+        each(message.getOrderList(), LayoutMessageCodec::decode),
+        SubpartitioningMessageCodec.decode(message.getSubpartitioning()));
   }
 
   static ModelProto.SortField encode(SortField step) {

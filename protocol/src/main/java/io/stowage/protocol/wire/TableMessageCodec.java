@@ -5,6 +5,7 @@ import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.Field;
 import io.stowage.model.table.FieldConstraints;
+import io.stowage.model.table.FieldIdentity;
 import io.stowage.model.table.FieldStatistics;
 import io.stowage.model.table.FileId;
 import io.stowage.model.table.SecondLayout;
@@ -16,6 +17,7 @@ import io.stowage.model.type.Value;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 
@@ -31,6 +33,14 @@ public final class TableMessageCodec {
             .setRequired(field.rules().required())
             .setFallback(ValueMessageCodec.encode(field.rules().fallback()));
     field.rules().length().ifPresent(message::setLength);
+    field
+        .identity()
+        .ifPresent(
+            identity ->
+                message
+                    .getIdentityBuilder()
+                    .setId(identity.id())
+                    .setInitialValue(ValueMessageCodec.encode(identity.initialValue())));
     return message.build();
   }
 
@@ -40,7 +50,15 @@ public final class TableMessageCodec {
             message.getRequired(),
             message.hasLength() ? OptionalInt.of(message.getLength()) : OptionalInt.empty(),
             message.hasFallback() ? ValueMessageCodec.decode(message.getFallback()) : Value.NULL);
-    return new Field(message.getName(), ValueMessageCodec.decode(message.getType()), rules);
+    Optional<FieldIdentity> identity =
+        message.hasIdentity()
+            ? Optional.of(
+                new FieldIdentity(
+                    message.getIdentity().getId(),
+                    ValueMessageCodec.decode(message.getIdentity().getInitialValue())))
+            : Optional.empty();
+    return new Field(
+        message.getName(), ValueMessageCodec.decode(message.getType()), rules, identity);
   }
 
   public static ModelProto.FieldStatistics encode(FieldStatistics statistics) {
@@ -130,6 +148,7 @@ public final class TableMessageCodec {
         .setRemainderRows(layout.remainderRows())
         .setRemainderFiles(layout.remainderFiles())
         .setAutomatic(layout.automatic())
+        .addAllStoredIds(layout.storedIds())
         .build();
   }
 
@@ -143,7 +162,8 @@ public final class TableMessageCodec {
         each(message.getOmittedKeysList(), ValueMessageCodec::decode),
         message.getRemainderRows(),
         message.getRemainderFiles(),
-        message.getAutomatic());
+        message.getAutomatic(),
+        message.getStoredIdsList());
   }
 
   public static ModelProto.FileId encode(FileId id) {
@@ -159,7 +179,9 @@ public final class TableMessageCodec {
   }
 
   public static ModelProto.DataFile encode(DataFile file) {
-    return ModelProto.DataFile.newBuilder()
+    var message = ModelProto.DataFile.newBuilder();
+    file.subpartition().map(ValueMessageCodec::encode).ifPresent(message::setSubpartition);
+    return message
         .setId(encode(file.id()))
         .setInterval(LayoutMessageCodec.encode(file.interval()))
         .setPartition(file.partition())
@@ -178,7 +200,10 @@ public final class TableMessageCodec {
         message.getRows(),
         message.getSize(),
         message.getChecksum(),
-        each(message.getHoldersList(), WorkerId::new));
+        each(message.getHoldersList(), WorkerId::new),
+        message.hasSubpartition()
+            ? Optional.of(ValueMessageCodec.decode(message.getSubpartition()))
+            : Optional.empty());
   }
 
   public static ModelProto.TableManifest encode(TableManifest manifest) {

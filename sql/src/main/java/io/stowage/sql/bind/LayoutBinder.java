@@ -4,10 +4,12 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.IcebergBucketHash;
+import io.stowage.model.layout.Layout;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
 import io.stowage.model.layout.SortField;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Field;
 import io.stowage.model.type.DataType;
@@ -18,6 +20,7 @@ import io.stowage.sql.statement.UntypedConstant;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -33,6 +36,20 @@ record LayoutBinder(List<Field> fields, ClusterShape cluster) {
       case LayoutClauses.Bucket bucket -> bucket(bucket);
       case LayoutClauses.Range range -> range(range);
     };
+  }
+
+  /** The layout that the clauses declare. Without a partitioning clause, it has the one given. */
+  Layout layout(LayoutClauses clauses, TablePartitioning otherwise) {
+    return new Layout(
+        clauses.partitioning().map(this::spread).orElse(otherwise),
+        order(clauses.sortedBy()),
+        subpartitioning(clauses));
+  }
+
+  Optional<Subpartitioning> subpartitioning(LayoutClauses clauses) {
+    return clauses.subpartitionedBy().isEmpty()
+        ? Optional.empty()
+        : Optional.of(new SubpartitioningBinder(fields, cluster).bind(clauses.subpartitionedBy()));
   }
 
   List<SortField> order(List<OrderedColumn> sortedBy) {

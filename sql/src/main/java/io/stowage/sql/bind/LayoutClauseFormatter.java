@@ -42,6 +42,10 @@ public final class LayoutClauseFormatter {
   private static String of(Layout layout, LayoutClauseFormatter text) {
     Stream<String> order = layout.order().stream().map(s -> text.key(s.field(), s.direction()));
     return text.spread(layout.partitioning())
+        + layout
+            .subpartitioning()
+            .map(by -> " SUBPARTITIONED BY (" + by.sql(text::name) + ")")
+            .orElse("")
         + (layout.order().isEmpty() ? "" : " SORTED BY " + list(order));
   }
 

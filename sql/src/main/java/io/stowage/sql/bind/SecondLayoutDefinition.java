@@ -4,7 +4,6 @@ import io.stowage.model.error.SqlState;
 import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
-import io.stowage.model.layout.SortField;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.table.Table;
 import io.stowage.sql.statement.SqlStatement;
@@ -28,32 +27,19 @@ public record SecondLayoutDefinition(List<Integer> fields, Layout layout) {
   public static SecondLayoutDefinition bind(
       SqlStatement.AddLayout add, Table table, ClusterShape cluster) {
     LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
-    TablePartitioning partitioning =
-        add.layout().partitioning().map(binder::spread).orElse(table.layout().partitioning());
-    if (partitioning instanceof TablePartitioning.Replicated) {
+    Layout layout = binder.layout(add.layout(), table.layout().partitioning());
+    if (layout.partitioning() instanceof TablePartitioning.Replicated) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "a second layout cannot be replicated; partition it, or use ALTER TABLE ... SET REPLICATED");
     }
-    List<SortField> order = binder.order(add.layout().sortedBy());
+
     Set<Integer> stored = new LinkedHashSet<>(binder.positions(add.columns()));
     if (stored.isEmpty()) {
       IntStream.range(0, table.fields().size()).forEach(stored::add);
     }
-    if (partitioning instanceof TablePartitioning.Partitioned partitioned) {
-      stored.addAll(partitioned.keys());
-    }
-    order.forEach(key -> stored.add(key.field()));
+    layout.keyFields().forEach(stored::add);
     List<Integer> fields = List.copyOf(stored);
-    return new SecondLayoutDefinition(
-        fields,
-        new Layout(
-            partitioning instanceof TablePartitioning.Partitioned own
-                ? new TablePartitioning.Partitioned(
-                    own.scheme(), own.keys().stream().map(fields::indexOf).toList(), own.slices())
-                : partitioning,
-            order.stream()
-                .map(key -> new SortField(fields.indexOf(key.field()), key.direction()))
-                .toList()));
+    return new SecondLayoutDefinition(fields, layout.renumbered(fields::indexOf));
   }
 }

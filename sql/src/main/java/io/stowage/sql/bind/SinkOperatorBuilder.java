@@ -59,7 +59,8 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     List<SortField> sortedBy = binder.order(create.layout().sortedBy());
     Field.requireFewEnough(fields);
     LogicalWrite declared =
-        new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of());
+        new LogicalWrite(create.table(), fields, columns, spread, sortedBy, List.of())
+            .withSubpartitioning(binder.subpartitioning(create.layout()));
     return query.rootedIn(query.order().isEmpty() ? declared : ordered(declared, query.order()));
   }
 
@@ -70,7 +71,7 @@ record SinkOperatorBuilder(ClusterShape cluster) {
   private static LogicalWrite ordered(LogicalWrite write, List<SortKey> orderBy) {
     List<SortKey> order = startsWith(write.order(), orderBy) ? write.order() : orderBy;
     List<Column> columns = write.columns();
-    boolean agrees = startsWith(order, write.order());
+    boolean agrees = startsWith(order, write.order()) && write.subpartitioning().isEmpty();
     if (agrees && write.partitioning().isEmpty()) {
       return new LogicalWrite(
           write.table(), write.fields(), columns, write.partitioning(), List.of(), order);
@@ -113,26 +114,22 @@ record SinkOperatorBuilder(ClusterShape cluster) {
     return write(table, table.layout(), columns, query);
   }
 
-  /** Plans ALTER TABLE ... SET. Without a partitioning clause, the table keeps its partitioning. */
+  /**
+   * Plans ALTER TABLE ... SET. Without a partitioning clause, the table keeps its partitioning, and
+   * also its subpartitioning unless another is given.
+   */
   LogicalQuery rewrite(Table table, LayoutClauses clauses, AnalyzedQuery scan) {
-    LayoutBinder binder = new LayoutBinder(table.fields(), cluster);
-    TablePartitioning partitioning =
-        clauses.partitioning().map(binder::spread).orElse(table.layout().partitioning());
-
-    return write(
-        table, new Layout(partitioning, binder.order(clauses.sortedBy())), columns(scan), scan);
+    Layout layout =
+        new LayoutBinder(table.fields(), cluster).layout(clauses, table.layout().partitioning());
+    if (clauses.partitioning().isEmpty() && layout.subpartitioning().isEmpty()) {
+      layout = new Layout(layout.partitioning(), layout.order(), table.layout().subpartitioning());
+    }
+    return write(table, layout, columns(scan), scan);
   }
 
   private static LogicalQuery write(
       Table table, Layout layout, List<Column> columns, AnalyzedQuery query) {
-    return query.rootedIn(
-        new LogicalWrite(
-            table.name(),
-            table.fields(),
-            columns,
-            Optional.of(layout.partitioning()),
-            layout.order(),
-            List.of()));
+    return query.rootedIn(new LogicalWrite(table.name(), table.fields(), columns, layout));
   }
 
   /**

@@ -6,6 +6,7 @@ import io.stowage.model.error.StowageException;
 import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.ClusterShape;
 import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalOperator;
 import io.stowage.model.plan.LogicalQuery;
 import io.stowage.model.plan.ResultSink;
@@ -30,7 +31,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 
@@ -110,11 +110,8 @@ public record StatementBinder(TableLookup tables, ClusterShape cluster, Instant 
 
   /** The layout of a table that starts empty; without a clause for it, it is unpartitioned. */
   public Layout layout(LayoutClauses clauses, List<Field> fields) {
-    LayoutBinder binder = new LayoutBinder(fields, cluster);
-    return new Layout(
-        binder.spread(
-            clauses.partitioning().orElse(new LayoutClauses.Unpartitioned(OptionalInt.empty()))),
-        binder.order(clauses.sortedBy()));
+    return new LayoutBinder(fields, cluster)
+        .layout(clauses, new TablePartitioning.Unpartitioned(cluster.slices()));
   }
 
   /** For each value in a line of a COPY, the position of its field in the table. */

@@ -9,7 +9,10 @@ import io.stowage.sql.lexer.TokenCursor;
 import java.util.Set;
 import java.util.function.Supplier;
 
-/** Reads one column of CREATE TABLE. A constraint is either enforced or refused, never ignored. */
+/**
+ * Reads one column of CREATE TABLE or ADD COLUMN. A constraint is either enforced or refused, never
+ * ignored.
+ */
 final class ColumnDefinitionParser {
   private static final Set<String> ACROSS_ROWS =
       SqlToken.words("primary unique foreign references");
@@ -55,13 +58,15 @@ final class ColumnDefinitionParser {
     }
   }
 
-  private static UntypedConstant fallback(TokenCursor tokens) {
+  static UntypedConstant fallback(TokenCursor tokens) {
     SqlToken first = tokens.peek();
     boolean isCall =
         first.is("(") || tokens.peek(1).is("(") || first.value().startsWith("current_");
     if (first.kind() == SqlToken.Kind.STRING || !isCall) {
       UntypedConstant constant = UntypedConstant.parse(tokens);
-      if (tokens.peek().isOneOf(AFTER_CONSTANT) || tokens.peek().isOneOf(ACROSS_ROWS)) {
+      if (tokens.atEnd()
+          || tokens.peek().isOneOf(AFTER_CONSTANT)
+          || tokens.peek().isOneOf(ACROSS_ROWS)) {
         return constant;
       }
     }

@@ -8,6 +8,7 @@ import io.stowage.sql.statement.LayoutClauses.Partitioning;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /** Reads the layout clauses at a cursor, if there are any. */
 final class LayoutClauseParser {
@@ -23,7 +24,22 @@ final class LayoutClauseParser {
   LayoutClauses clauses() {
     Optional<Partitioning> spreading = partitioning();
     return new LayoutClauses(
-        spreading, tokens.accept("sorted", "by") ? tokens.list(this::ordered) : List.of());
+        spreading,
+        subpartitioning(),
+        tokens.accept("sorted", "by") ? tokens.list(this::ordered) : List.of());
+  }
+
+  private List<SqlToken> subpartitioning() {
+    if (!tokens.accept("subpartitioned", "by")) {
+      return List.of();
+    }
+    tokens.expect("(");
+    if (tokens.peek().is(")")) {
+      throw tokens.peek().syntaxError("an expression");
+    }
+    List<SqlToken> expression = tokens.takeBalancedUntil(Set.of(","));
+    tokens.expect(")");
+    return List.copyOf(expression);
   }
 
   private Optional<Partitioning> partitioning() {

@@ -7,9 +7,17 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
 
-/** A layout as it was written; either part may be missing. */
-public record LayoutClauses(Optional<Partitioning> partitioning, List<OrderedColumn> sortedBy) {
-  public static final LayoutClauses NONE = new LayoutClauses(Optional.empty(), List.of());
+/**
+ * A layout as it was written; any part may be missing.
+ *
+ * @param subpartitionedBy the tokens of the expression, the last of which only marks its end
+ */
+public record LayoutClauses(
+    Optional<Partitioning> partitioning,
+    List<SqlToken> subpartitionedBy,
+    List<OrderedColumn> sortedBy) {
+  public static final LayoutClauses NONE =
+      new LayoutClauses(Optional.empty(), List.of(), List.of());
 
   /** The clause that says how rows are spread. */
   public sealed interface Partitioning {}

@@ -12,7 +12,8 @@ public final class LazilyParsedQuery {
   private final List<SqlToken> tokens;
   private volatile @Nullable ParsedQuery parsed;
 
-  LazilyParsedQuery(List<SqlToken> tokens) {
+  /** The last token only marks the end. */
+  public LazilyParsedQuery(List<SqlToken> tokens) {
     this.tokens = List.copyOf(tokens);
   }
 

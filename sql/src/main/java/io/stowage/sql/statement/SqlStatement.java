@@ -73,6 +73,10 @@ public sealed interface SqlStatement {
   /** ALTER TABLE ... SET, which binds to a Write of all the table's rows that replaces them. */
   record SetLayout(String text, String table, LayoutClauses layout) implements Planned {}
 
+  /** ALTER TABLE [IF EXISTS] with actions on columns. */
+  record AlterColumns(String text, String table, boolean ifExists, List<ColumnAction> actions)
+      implements SqlStatement {}
+
   /** ALTER TABLE ... SPLIT PARTITION, counting from 0. */
   record SplitPartition(String text, String table, int partition) implements SqlStatement {}
 
@@ -144,6 +148,7 @@ public sealed interface SqlStatement {
       case CopyIn copy -> Optional.of(copy.table());
       case DropTable drop -> Optional.of(drop.table());
       case SetLayout alter -> Optional.of(alter.table());
+      case AlterColumns alter -> Optional.of(alter.table());
       case SplitPartition alter -> Optional.of(alter.table());
       case CompactTable alter -> Optional.of(alter.table());
       case ChangeSecondLayout alter -> Optional.of(alter.table());
@@ -161,6 +166,7 @@ public sealed interface SqlStatement {
       case Insert insert -> insert.query().tables();
       case CopyOut copy -> copy.query().tables();
       case SetLayout alter -> Set.of(alter.table());
+      case AlterColumns _ -> Set.of();
       case SplitPartition alter -> Set.of(alter.table());
       case CompactTable alter -> Set.of(alter.table());
       case ChangeSecondLayout alter -> Set.of(alter.table());

@@ -194,6 +194,8 @@ public final class StatementParser {
 
   private SqlStatement alter() {
     expectTable("ALTER");
+    boolean tableIfExists = tokens.accept("if", "exists");
+    tokens.accept("only");
     String table = target();
     if (tokens.accept("split", "partition")) {
       return new SqlStatement.SplitPartition(
@@ -219,11 +221,14 @@ public final class StatementParser {
       return new SqlStatement.Administer(
           text, new AccessCommand.SetOwner(table, tokens.name().value()), Optional.empty());
     }
+    ColumnActionParser columnActions = new ColumnActionParser(tokens);
+    if (columnActions.isAtAction()) {
+      return new SqlStatement.AlterColumns(text, table, tableIfExists, columnActions.actions());
+    }
     if (!tokens.accept("set")) {
       throw tokens
           .peek()
-          .syntaxError(
-              "SET, SPLIT PARTITION, COMPACT, ADD LAYOUT, REFRESH LAYOUT, DROP LAYOUT or OWNER TO");
+          .syntaxError("ADD, DROP, RENAME, ALTER, SET, SPLIT, COMPACT, REFRESH LAYOUT or OWNER TO");
     }
     return new SqlStatement.SetLayout(text, table, requiredLayout());
   }

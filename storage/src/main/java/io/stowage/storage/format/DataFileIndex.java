@@ -42,6 +42,9 @@ public record DataFileIndex(
   /** Adds a byte for each column. A file without narrow columns is written in the first version. */
   private static final int VERSION_WITH_NARROW_COLUMNS = 2;
 
+  /** Adds an id for each column. Only tables whose fields were altered have such files. */
+  private static final int VERSION_WITH_FIELD_IDS = 3;
+
   public long rows() {
     return groups.stream().mapToLong(RowGroupDescriptor::rows).sum();
   }
@@ -50,9 +53,11 @@ public record DataFileIndex(
   public byte[] tail(byte[] footer) {
     ByteSink out = new ByteSink();
     boolean anyNarrow = columns.stream().anyMatch(ColumnStorageType::narrow);
-    out.putByte(anyNarrow ? VERSION_WITH_NARROW_COLUMNS : FIRST_VERSION);
+    int withoutIds = anyNarrow ? VERSION_WITH_NARROW_COLUMNS : FIRST_VERSION;
+    int version = stamp.fieldIds().isEmpty() ? withoutIds : VERSION_WITH_FIELD_IDS;
+    out.putByte(version);
     stamp.write(out);
-    if (anyNarrow) {
+    if (version != FIRST_VERSION) {
       columns.forEach(column -> out.putByte(column.narrow() ? 1 : 0));
     }
     out.putVarint(groups.size());
@@ -80,12 +85,12 @@ public record DataFileIndex(
 
   public static DataFileIndex read(FileId file, ByteSource in) {
     int version = in.takeByte();
-    if (version != FIRST_VERSION && version != VERSION_WITH_NARROW_COLUMNS) {
+    if (version < FIRST_VERSION || version > VERSION_WITH_FIELD_IDS) {
       throw new StowageException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "file %s has format version %d; upgrade this worker to read it".formatted(file, version));
     }
-    VerifiedFileLayout stamp = VerifiedFileLayout.read(in);
+    VerifiedFileLayout stamp = VerifiedFileLayout.read(in, version >= VERSION_WITH_FIELD_IDS);
     List<ColumnStorageType> columns = new ArrayList<>();
     for (DataType type : stamp.types()) {
       columns.add(new ColumnStorageType(type, version != FIRST_VERSION && in.takeByte() == 1));

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The layout that a file's writer verified for every row. It is stored in the file, also as
@@ -27,12 +29,19 @@ import java.util.stream.Collectors;
  * the partition count nor the layout version, because files are kept when a partition is split.
  *
  * @param file the file's id, so that one file cannot be mistaken for another
+ * @param fieldIds the id of each column, or none if the ids are the positions. The routing and the
+ *     order name their keys by id.
  * @param routing the routing function, its version and its key fields; empty if rows were not
  *     routed
  * @param order the sort keys, each followed by a semicolon, so that a weaker order is a prefix
  */
 public record VerifiedFileLayout(
-    String file, List<DataType> types, String routing, String interval, String order) {
+    String file,
+    List<DataType> types,
+    List<Long> fieldIds,
+    String routing,
+    String interval,
+    String order) {
   /** Files hold positions in this list, so it may only grow at its end. */
   private static final List<DataType.Kind> KINDS =
       List.of(
@@ -55,19 +64,24 @@ public record VerifiedFileLayout(
     List<DataType> types = shape.fields().stream().map(Field::type).toList();
     String order =
         shape.layout().order().stream()
-            .map(step -> "$" + step.field() + step.direction().suffix() + ";")
+            .map(step -> "$" + idOf(step.field(), shape) + step.direction().suffix() + ";")
             .collect(Collectors.joining());
     String routing =
         shape.layout().partitioning() instanceof TablePartitioning.Partitioned spread
-            ? describe(spread)
+            ? describe(spread, shape)
             : "";
-    return new VerifiedFileLayout("", types, routing, "", order);
+    return new VerifiedFileLayout("", types, Field.idsOf(shape.fields()), routing, "", order);
+  }
+
+  private static long idOf(int field, Stage.FieldsAndLayout shape) {
+    return shape.fields().get(field).identityAt(field).id();
   }
 
   public VerifiedFileLayout forFile(FileId id, RoutingInterval cover) {
     return new VerifiedFileLayout(
         id.toString(),
         types,
+        fieldIds,
         routing,
         "[" + describe(cover.from()) + " .. " + describe(cover.to()) + ")",
         order);
@@ -78,16 +92,39 @@ public record VerifiedFileLayout(
     boolean routed =
         expected.routing.isEmpty()
             || (routing.equals(expected.routing) && interval.equals(expected.interval));
-    return routed && types.equals(expected.types) && order.startsWith(expected.order);
+    return routed && hasTypesOf(expected) && order.startsWith(expected.order);
   }
 
-  private static String describe(TablePartitioning.Partitioned spread) {
+  /** The position in the file of the column with this id, or -1 if it has none. */
+  public int columnOf(long fieldId) {
+    if (fieldIds.isEmpty()) {
+      return fieldId < types.size() ? (int) fieldId : -1;
+    }
+    return fieldIds.indexOf(fieldId);
+  }
+
+  /** Only the files of a table whose fields have ids may have more or fewer columns than it. */
+  private boolean hasTypesOf(VerifiedFileLayout expected) {
+    if (expected.fieldIds.isEmpty()) {
+      return fieldIds.isEmpty() && types.equals(expected.types);
+    }
+    return IntStream.range(0, expected.types.size())
+        .allMatch(
+            field -> {
+              int column = columnOf(expected.fieldIds.get(field));
+              return column < 0 || types.get(column).equals(expected.types.get(field));
+            });
+  }
+
+  private static String describe(
+      TablePartitioning.Partitioned spread, Stage.FieldsAndLayout shape) {
     Routing routing = spread.scheme().routing();
     StringJoiner keys = new StringJoiner(", ", "(", ")");
     for (int k = 0; k < spread.keys().size(); k++) {
       String direction =
           routing instanceof Routing.Range range ? range.directions().get(k).suffix() : "";
-      keys.add("$" + spread.keys().get(k) + " " + routing.keyTypes().get(k) + direction);
+      keys.add(
+          "$" + idOf(spread.keys().get(k), shape) + " " + routing.keyTypes().get(k) + direction);
     }
     return switch (routing) {
       case Routing.Hash(HashFunction.Native(int version), List<DataType> _) ->
@@ -126,12 +163,19 @@ public record VerifiedFileLayout(
     for (String text : List.of(file, routing, interval, order)) {
       out.putSized(text.getBytes(StandardCharsets.UTF_8));
     }
+    fieldIds.forEach(out::putVarint);
   }
 
-  static VerifiedFileLayout read(ByteSource in) {
+  static VerifiedFileLayout read(ByteSource in, boolean hasFieldIds) {
     DataType[] types = new DataType[in.takeCount()];
     Arrays.setAll(types, _ -> new DataType(KINDS.get(in.takeByte()), in.takeByte(), in.takeByte()));
-    return new VerifiedFileLayout(text(in), List.of(types), text(in), text(in), text(in));
+    String file = text(in);
+    String routing = text(in);
+    String interval = text(in);
+    String order = text(in);
+    List<Long> fieldIds =
+        Stream.generate(in::takeVarint).limit(hasFieldIds ? types.length : 0).toList();
+    return new VerifiedFileLayout(file, List.of(types), fieldIds, routing, interval, order);
   }
 
   private static String text(ByteSource in) {
@@ -141,6 +185,10 @@ public record VerifiedFileLayout(
   @Override
   public String toString() {
     String routed = routing.isEmpty() ? "" : " routed by " + routing + " to " + interval;
-    return "types " + types + routed + (order.isEmpty() ? "" : " sorted by " + order);
+    return "types "
+        + types
+        + (fieldIds.isEmpty() ? "" : " with ids " + fieldIds)
+        + routed
+        + (order.isEmpty() ? "" : " sorted by " + order);
   }
 }

@@ -6,15 +6,15 @@ import io.stowage.storage.encoding.Lz4PageCompression;
 import io.stowage.storage.encoding.RleBitPackingHybrid;
 import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
+import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.PageDescriptor;
 import io.stowage.storage.format.ParquetPhysicalType;
 import java.util.Arrays;
-import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads one field's pages of one row group, in any order and only on demand. */
-final class ColumnChunkReader {
+final class ColumnChunkReader implements ColumnPages {
   /** The approximate heap size of one page's descriptor. */
   private static final int PAGE_ENTRY_BYTES = 192;
 
@@ -37,11 +37,18 @@ final class ColumnChunkReader {
     this.buffers = buffers;
   }
 
-  List<PageDescriptor> pages() {
-    return chunk.pages();
+  @Override
+  public MinMaxStatistics bounds(int page) {
+    return chunk.pages().get(page).bounds();
   }
 
-  Vector read(int index) {
+  @Override
+  public void recycle(Vector values) {
+    buffers.recycle(values);
+  }
+
+  @Override
+  public Vector read(int index) {
     PageDescriptor page = chunk.pages().get(index);
     if (page.encoding() == PageDescriptor.ValueEncoding.CODES && dictionary == null) {
       dictionary = decode(chunk.dictionary().orElseThrow());
@@ -49,7 +56,8 @@ final class ColumnChunkReader {
     return storage.fromStored(decode(page));
   }
 
-  long retainedBytes() {
+  @Override
+  public long retainedBytes() {
     return (long) PAGE_ENTRY_BYTES * chunk.pages().size()
         + (dictionary == null ? 0 : dictionary.retainedBytes());
   }

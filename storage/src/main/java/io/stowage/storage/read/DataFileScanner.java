@@ -1,10 +1,11 @@
 package io.stowage.storage.read;
 
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.TaskInput;
 import io.stowage.model.type.DataType;
+import io.stowage.storage.format.ColumnChunkIndex;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
@@ -14,7 +15,7 @@ import io.stowage.storage.store.LocalFileReader;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,10 @@ public final class DataFileScanner implements AutoCloseable {
   private final LocalFileReader file;
   private final List<DataType> types;
   private final List<ColumnStorageType> storageTypes;
+
+  /** For each of the scan's columns, its position in the file, or -1 if it was added since. */
+  private final int[] storedColumns;
+
   private final Iterator<RowGroupDescriptor> groups;
   private final FileReadBuffer metadata;
   private final List<FileReadBuffer> columnBuffers;
@@ -57,6 +62,10 @@ public final class DataFileScanner implements AutoCloseable {
     spec.check(file.file(), index);
     this.types = index.stamp().types();
     this.storageTypes = index.columns();
+    this.storedColumns =
+        IntStream.range(0, spec.scan().fields().size())
+            .map(c -> index.stamp().columnOf(spec.identityOf(c).id()))
+            .toArray();
     this.groups = portion.of(index.groups()).iterator();
     int readAhead =
         Math.min(READ_AHEAD_BYTES, Batch.TARGET_BYTES / Math.max(1, spec.scan().fields().size()));
@@ -91,29 +100,41 @@ public final class DataFileScanner implements AutoCloseable {
 
   private void enter(RowGroupDescriptor group) {
     current = null;
-    List<Integer> fields = spec.scan().fields();
-    Function<Column, MinMaxStatistics> bounds =
-        column -> group.fields().get(fields.get(spec.positionOf(column)));
-    if (!spec.mayPass(bounds)) {
+    if (!spec.mayPass(column -> bounds(group, spec.positionOf(column)))) {
       return;
     }
-    if (fields.isEmpty()) {
+    if (storedColumns.length == 0) {
       remainingRowsToCount = group.rows();
       return;
     }
     RowGroupDirectory directory =
         new RowGroupDirectory(types, metadata.verified(group.directory(), 0));
-    List<ColumnChunkReader> chunks = new ArrayList<>();
-    for (int c = 0; c < fields.size(); c++) {
-      int field = fields.get(c);
+    int paging = Math.max(0, storedColumns[0]);
+    ColumnChunkIndex pagingChunk = directory.chunk(paging);
+    List<ColumnPages> chunks = new ArrayList<>();
+    for (int c = 0; c < storedColumns.length; c++) {
+      int stored = storedColumns[c];
       chunks.add(
-          new ColumnChunkReader(
-              storageTypes.get(field),
-              directory.chunk(field),
-              columnBuffers.get(c),
-              spec.buffers()));
+          stored < 0
+              ? new ColumnPages.Added(initialValue(c), pagingChunk.pages())
+              : new ColumnChunkReader(
+                  storageTypes.get(stored),
+                  stored == paging ? pagingChunk : directory.chunk(stored),
+                  columnBuffers.get(c),
+                  spec.buffers()));
     }
-    current = new RowGroupScanner(spec, chunks);
+    current = new RowGroupScanner(spec, pagingChunk.pages(), chunks);
+  }
+
+  private MinMaxStatistics bounds(RowGroupDescriptor group, int position) {
+    return storedColumns[position] < 0
+        ? MinMaxStatistics.of(initialValue(position).value())
+        : group.fields().get(storedColumns[position]);
+  }
+
+  private Literal initialValue(int position) {
+    return new Literal(
+        spec.identityOf(position).initialValue(), spec.scan().columns().get(position).type());
   }
 
   /** A filter over no columns lets all rows pass, or none. */

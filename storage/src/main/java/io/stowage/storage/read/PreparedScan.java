@@ -6,6 +6,8 @@ import io.stowage.model.expr.Column;
 import io.stowage.model.plan.Scan;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.table.DataFile;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.FieldIdentity;
 import io.stowage.storage.format.DataFileIndex;
 import io.stowage.storage.format.MinMaxStatistics;
 import io.stowage.storage.format.VerifiedFileLayout;
@@ -22,6 +24,7 @@ import java.util.stream.Stream;
  */
 public final class PreparedScan {
   private final Scan scan;
+  private final List<Field> tableFields;
   private final VerifiedFileLayout stamp;
   private final Map<Column, Integer> positions = new HashMap<>();
   private final List<PushdownPredicate> predicates;
@@ -34,6 +37,7 @@ public final class PreparedScan {
   /** Rows that pass the scan's filter must then pass each of {@code further}, in turn. */
   public PreparedScan(Stage.FieldsAndLayout shape, Scan scan, List<PushdownPredicate> further) {
     this.scan = scan;
+    this.tableFields = shape.fields();
     this.stamp = VerifiedFileLayout.of(shape);
     scan.columns().forEach(column -> positions.put(column, positions.size()));
     this.predicates =
@@ -49,6 +53,12 @@ public final class PreparedScan {
 
   Scan scan() {
     return scan;
+  }
+
+  /** The identity of the field that the scan's column at this position reads. */
+  FieldIdentity identityOf(int position) {
+    int field = scan.fields().get(position);
+    return tableFields.get(field).identityAt(field);
   }
 
   /** The predicates, in the order in which they must be evaluated. */

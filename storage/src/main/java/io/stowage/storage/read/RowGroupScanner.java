@@ -4,6 +4,7 @@ import io.stowage.columns.vector.Batch;
 import io.stowage.columns.vector.Vector;
 import io.stowage.model.expr.Column;
 import io.stowage.storage.format.MinMaxStatistics;
+import io.stowage.storage.format.PageDescriptor;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +22,14 @@ final class RowGroupScanner {
   private static final int SPARSE = 2;
 
   private final PreparedScan spec;
-  private final List<ColumnChunkReader> chunks;
+  private final List<PageDescriptor> pages;
+  private final List<ColumnPages> chunks;
   private int page = -1;
   private final @Nullable Vector[] decoded;
 
-  /** There must be a chunk for each of the scan's columns, and at least one. */
-  RowGroupScanner(PreparedScan spec, List<ColumnChunkReader> chunks) {
+  /** There must be a chunk for each of the scan's columns. The pages may be those of any column. */
+  RowGroupScanner(PreparedScan spec, List<PageDescriptor> pages, List<ColumnPages> chunks) {
+    this.pages = pages;
     this.spec = spec;
     this.chunks = chunks;
     this.decoded = new Vector[chunks.size()];
@@ -34,7 +37,7 @@ final class RowGroupScanner {
 
   /** Moves to the next page that may have rows for the filter; false if there is none. */
   boolean nextPage() {
-    while (++page < chunks.getFirst().pages().size()) {
+    while (++page < pages.size()) {
       if (spec.mayPass(this::bounds)) {
         return true;
       }
@@ -43,7 +46,7 @@ final class RowGroupScanner {
   }
 
   int pageRows() {
-    return chunks.getFirst().pages().get(page).rows();
+    return pages.get(page).rows();
   }
 
   /** The page's rows that pass the filter, or null if none does. */
@@ -72,7 +75,7 @@ final class RowGroupScanner {
     if (count <= rows / SPARSE) {
       for (int position = 0; position < columns.length; position++) {
         columns[position] = column(position).gather(survivors, count);
-        spec.buffers().recycle(column(position));
+        chunks.get(position).recycle(column(position));
       }
       return Batch.of(count, columns);
     }
@@ -92,9 +95,10 @@ final class RowGroupScanner {
   }
 
   private void recycle() {
-    for (Vector vector : decoded) {
+    for (int position = 0; position < decoded.length; position++) {
+      Vector vector = decoded[position];
       if (vector != null) {
-        spec.buffers().recycle(vector);
+        chunks.get(position).recycle(vector);
       }
     }
   }
@@ -109,12 +113,12 @@ final class RowGroupScanner {
   }
 
   private MinMaxStatistics bounds(Column column) {
-    return chunks.get(spec.positionOf(column)).pages().get(page).bounds();
+    return chunks.get(spec.positionOf(column)).bounds(page);
   }
 
   long retainedBytes() {
     long bytes = 0;
-    for (ColumnChunkReader chunk : chunks) {
+    for (ColumnPages chunk : chunks) {
       bytes += chunk.retainedBytes();
     }
     return bytes;

@@ -8,9 +8,11 @@ import io.stowage.model.layout.SortField;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.DataFile;
 import io.stowage.model.table.FileId;
+import io.stowage.model.type.Value;
 import io.stowage.storage.store.LocalFileWriter;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -19,6 +21,7 @@ import java.util.stream.IntStream;
 final class SortedRunWriter implements AutoCloseable {
   private final FileId id;
   private final WriteDestination destination;
+  private final Optional<Value> subpartition;
   private final LocalFileWriter file;
   private final ParquetWriter writer;
   private final int[] sortFields;
@@ -28,11 +31,13 @@ final class SortedRunWriter implements AutoCloseable {
   SortedRunWriter(
       FileId id,
       WriteDestination destination,
+      Optional<Value> subpartition,
       List<SortField> order,
       LocalFileWriter file,
       ParquetWriter writer) {
     this.id = id;
     this.destination = destination;
+    this.subpartition = subpartition;
     this.file = file;
     this.writer = writer;
     this.sortFields = order.stream().mapToInt(SortField::field).toArray();
@@ -73,13 +78,14 @@ final class SortedRunWriter implements AutoCloseable {
     file.complete();
     return new WrittenFile(
         new DataFile(
-            id,
-            destination.interval(),
-            destination.partition(),
-            rows,
-            file.size(),
-            file.checksum(),
-            List.of()),
+                id,
+                destination.interval(),
+                destination.partition(),
+                rows,
+                file.size(),
+                file.checksum(),
+                List.of())
+            .inSubpartition(subpartition),
         destination);
   }
 

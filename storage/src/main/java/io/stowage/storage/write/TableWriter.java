@@ -1,13 +1,13 @@
 package io.stowage.storage.write;
 
+import io.stowage.columns.route.SubpartitionRouter;
 import io.stowage.columns.vector.Batch;
-import io.stowage.model.error.SqlState;
-import io.stowage.model.error.StowageException;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.limit.RowSizeAndCancellationGuard;
 import io.stowage.model.stage.Stage;
 import io.stowage.model.stage.WriteDestination;
 import io.stowage.model.table.FileId;
+import io.stowage.model.type.Value;
 import io.stowage.storage.format.ColumnStorageType;
 import io.stowage.storage.format.VerifiedFileLayout;
 import io.stowage.storage.statistics.ColumnStatisticsCollector;
@@ -16,23 +16,30 @@ import io.stowage.storage.store.LocalFileWriter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
 /**
  * Writes one task's share of a table, and checks every row against the layout. A destination gets
- * no file until it has a row. It gets more than one only if its footer would outgrow the memory
- * limit, or a column outgrows its {@linkplain ColumnStorageType narrow form}. For one thread.
+ * no file until it has a row. It gets more than one for a subpartition only if its footer would
+ * outgrow the memory limit, or a column outgrows its {@linkplain ColumnStorageType narrow form}.
+ * For one thread.
  */
 public final class TableWriter implements AutoCloseable {
   /** The memory that all open files may hold together, between batches. */
   public static final long MEMORY_LIMIT = 32 << 20;
 
-  /** A table may have more partitions than this, but one job cannot fill many more. */
-  private static final int MOST_FILLED_PARTITIONS = 50_000;
+  /**
+   * The subpartitions that may have open files together. A row of one more ends all files, so rows
+   * with many values should come grouped by value.
+   */
+  public static final int MOST_OPEN_SUBPARTITIONS = 32;
 
   private final LocalDataFileStore store;
   private final Stage.FieldsAndLayout shape;
@@ -43,8 +50,10 @@ public final class TableWriter implements AutoCloseable {
   private final OutputRowDistributor distributor;
   private final List<ColumnStatisticsCollector> collectors;
   private final EncodeBuffers buffers = new EncodeBuffers();
-  private final SortedMap<Integer, SortedRunWriter> open = new TreeMap<>();
-  private final SortedMap<Integer, List<WrittenFile>> complete = new TreeMap<>();
+  private final Optional<SubpartitionRouter> subpartitions;
+  private final Set<Value> openSubpartitions = new HashSet<>();
+  private final SortedMap<RunKey, SortedRunWriter> open = new TreeMap<>(RunKey.ORDER);
+  private final SortedMap<RunKey, List<WrittenFile>> complete = new TreeMap<>(RunKey.ORDER);
 
   /** How all open files store their columns. */
   private List<ColumnStorageType> columns;
@@ -53,6 +62,13 @@ public final class TableWriter implements AutoCloseable {
   private long retainedBytes;
   private int sequence;
   private State state = State.WRITING;
+
+  /** What all rows of a file have in common. */
+  private record RunKey(int destination, Optional<Value> subpartition) {
+    static final Comparator<RunKey> ORDER =
+        Comparator.comparingInt(RunKey::destination)
+            .thenComparing(key -> key.subpartition().orElse(Value.NULL), Value::compare);
+  }
 
   private enum State {
     WRITING,
@@ -89,6 +105,8 @@ public final class TableWriter implements AutoCloseable {
     this.task = task;
     this.stamp = VerifiedFileLayout.of(shape);
     this.distributor = OutputRowDistributor.of(partitioning, this.destinations);
+    this.subpartitions =
+        shape.layout().subpartitioning().map(by -> new SubpartitionRouter(by, stamp.types()));
     this.collectors = ColumnStatisticsCollector.of(stamp.types());
     boolean mayNarrow = clusterVersion >= ColumnStorageType.NARROW_SINCE_CLUSTER_VERSION;
     this.columns =
@@ -110,7 +128,7 @@ public final class TableWriter implements AutoCloseable {
     if (batch.rows() > 0) {
       runOrMarkFailed(() -> ColumnConstraintChecker.check(batch, shape.fields()));
       runOrMarkFailed(() -> widenColumnsFor(batch));
-      runOrMarkFailed(() -> distributor.distribute(batch, this::append));
+      runOrMarkFailed(() -> distribute(batch));
     }
   }
 
@@ -170,11 +188,34 @@ public final class TableWriter implements AutoCloseable {
 
   private void finishOpenRuns() {
     List.copyOf(open.keySet()).forEach(this::finishRun);
+    openSubpartitions.clear();
   }
 
-  private void append(Batch rows, int destination) {
+  private void distribute(Batch batch) {
+    if (subpartitions.isEmpty()) {
+      distribute(batch, Optional.empty());
+      return;
+    }
+    SubpartitionRouter.RoutedRows routed = subpartitions.get().route(batch);
+    for (int i = 0; i < routed.distinct().size(); i++) {
+      Value value = routed.distinct().get(i);
+      if (openSubpartitions.size() == MOST_OPEN_SUBPARTITIONS
+          && !openSubpartitions.contains(value)) {
+        finishOpenRuns();
+      }
+      openSubpartitions.add(value);
+      distribute(routed.rows().select(batch, i), Optional.of(value));
+    }
+  }
+
+  private void distribute(Batch batch, Optional<Value> subpartition) {
+    distributor.distribute(
+        batch, (rows, destination) -> append(rows, new RunKey(destination, subpartition)));
+  }
+
+  private void append(Batch rows, RunKey key) {
     RowSizeAndCancellationGuard.checkCancelled();
-    SortedRunWriter run = open.computeIfAbsent(destination, this::startRun);
+    SortedRunWriter run = open.computeIfAbsent(key, this::startRun);
     retainedBytes -= run.retainedBytes();
     run.write(rows);
     retainedBytes += run.retainedBytes();
@@ -183,7 +224,7 @@ public final class TableWriter implements AutoCloseable {
 
   private void enforceMemoryLimit() {
     while (retainedBytes > memoryLimit) {
-      Map.Entry<Integer, SortedRunWriter> largest =
+      Map.Entry<RunKey, SortedRunWriter> largest =
           Collections.max(
               open.entrySet(), Comparator.comparingLong(entry -> entry.getValue().retainedBytes()));
       SortedRunWriter run = largest.getValue();
@@ -196,28 +237,11 @@ public final class TableWriter implements AutoCloseable {
     }
   }
 
-  /**
-   * The tasks of a job do not communicate, so each enforces its share of the limit, with a margin
-   * for random variation.
-   */
-  private void requireFewPartitions() {
-    long share =
-        (long) MOST_FILLED_PARTITIONS
-            * destinations.size()
-            / shape.layout().partitioning().partitions();
-    if (shape.layout().partitioning().partitions() > MOST_FILLED_PARTITIONS
-        && open.size() + complete.size() > share + share / 8 + 64) {
-      throw new StowageException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "one job may put rows into about %d partitions, each with a file of its own; use fewer partitions"
-              .formatted(MOST_FILLED_PARTITIONS));
-    }
-  }
-
-  private SortedRunWriter startRun(int position) {
-    requireFewPartitions();
+  private SortedRunWriter startRun(RunKey key) {
+    new OutputFileLimits(shape.layout().partitioning(), destinations.size())
+        .requireRoomFor(key.subpartition(), open.size() + complete.size());
     FileId id = new FileId(attempt, task, sequence++);
-    WriteDestination destination = destinations.get(position);
+    WriteDestination destination = destinations.get(key.destination());
     LocalFileWriter file = store.create(id);
     ParquetWriter writer =
         new ParquetWriter(
@@ -227,17 +251,18 @@ public final class TableWriter implements AutoCloseable {
             collectors,
             buffers,
             file::write);
-    return new SortedRunWriter(id, destination, shape.layout().order(), file, writer);
+    return new SortedRunWriter(
+        id, destination, key.subpartition(), shape.layout().order(), file, writer);
   }
 
-  private void finishRun(int destination) {
+  private void finishRun(RunKey key) {
     RowSizeAndCancellationGuard.checkCancelled();
-    SortedRunWriter run = Objects.requireNonNull(open.get(destination));
+    SortedRunWriter run = Objects.requireNonNull(open.get(key));
     retainedBytes -= run.retainedBytes();
     WrittenFile written = run.finish();
     run.tiedFields().forEach(field -> collectors.get(field).tied());
-    complete.computeIfAbsent(destination, _ -> new ArrayList<>()).add(written);
-    open.remove(destination);
+    complete.computeIfAbsent(key, _ -> new ArrayList<>()).add(written);
+    open.remove(key);
   }
 
   private List<WrittenFile> completeFiles() {

@@ -49,13 +49,17 @@ public final class DuckDbTestOracle implements AutoCloseable {
                     .collect(joining(", "))));
   }
 
-  public void copy(String table, String csv) throws IOException {
+  public void alter(String table, String action) {
+    execute("ALTER TABLE %s %s".formatted(table, action));
+  }
+
+  public void copy(String table, String columns, String csv) throws IOException {
     Path file = Files.writeString(folder.resolve(table + ".csv"), csv);
     execute(
         """
-        COPY %s FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false, QUOTE '"', ESCAPE '"',
+        COPY %s (%s) FROM %s (FORMAT csv, HEADER false, AUTO_DETECT false, QUOTE '"', ESCAPE '"',
           ALLOW_QUOTED_NULLS false, MAX_LINE_SIZE 1000, BUFFER_SIZE 100000)"""
-            .formatted(table, DuckDbDatabase.literal(file)));
+            .formatted(table, columns, DuckDbDatabase.literal(file)));
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.stowage.acceptance.fuzz.testbed.FuzzClusterTestbed;
 import io.stowage.catalog.placement.Copyset;
+import io.stowage.model.expr.Literal;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingInterval;
 import io.stowage.model.layout.SortField;
@@ -14,10 +15,12 @@ import io.stowage.model.table.Table;
 import io.stowage.model.table.TableManifest;
 import io.stowage.model.type.SortDirection;
 import io.stowage.model.type.Value;
+import io.stowage.sql.rewrite.scalar.ConstantFolder;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 
@@ -40,6 +43,7 @@ public final class TableManifestVerifier {
       assertThat((long) rows.size()).as("the rows of %s", file).isEqualTo(file.rows());
       verifyOrder(table, rows);
       verifyRouting(table, file, rows);
+      verifySubpartition(table, file, rows);
       all.addAll(rows);
     }
     table.uniqueKeys().forEach(key -> verifyUnique(key, all));
@@ -65,6 +69,21 @@ public final class TableManifestVerifier {
               point ->
                   interval.from().stream().allMatch(from -> routing.compare(from, point) <= 0)
                       && interval.to().stream().allMatch(to -> routing.compare(point, to) < 0));
+    }
+  }
+
+  private static void verifySubpartition(Table table, DataFile file, List<List<Value>> rows) {
+    for (List<Value> row : rows) {
+      Optional<Value> own =
+          table
+              .layout()
+              .subpartitioning()
+              .map(
+                  by ->
+                      by.over(
+                          field -> new Literal(row.get(field), table.fields().get(field).type())))
+              .map(constant -> ConstantFolder.compute(constant).value());
+      assertThat(own).as("the subpartition of a row").isEqualTo(file.subpartition());
     }
   }
 

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** Generates random PARTITIONED BY and SORTED BY clauses. */
+/** Generates random PARTITIONED BY, SUBPARTITIONED BY and SORTED BY clauses. */
 public final class RandomLayoutClauses {
   private RandomLayoutClauses() {}
 
@@ -24,7 +24,8 @@ public final class RandomLayoutClauses {
    */
   public static String forTable(SeededRandom random, List<Field> fields) {
     List<GeneratedColumn> columns = columnsOf(fields);
-    return clauses(random, usualKeys(random, columns), columns);
+    return perhapsSubpartitioned(
+        random, clauses(random, usualKeys(random, columns), columns), columns);
   }
 
   /** Generates the column list and the clauses of an ADD LAYOUT on a {@link RandomTable}. */
@@ -38,8 +39,30 @@ public final class RandomLayoutClauses {
         Stream.generate(() -> clauses(random, keys, stored))
             .filter(drawn -> drawn.startsWith("PARTITIONED"))
             .findFirst()
+            .map(drawn -> perhapsSubpartitioned(random, drawn, stored))
             .orElseThrow();
     return storesAll ? clauses : "(%s) %s".formatted(list(stored), clauses);
+  }
+
+  /** The expressions have few values or many, and follow their column's order or not. */
+  private static String perhapsSubpartitioned(
+      SeededRandom random, String clauses, List<GeneratedColumn> columns) {
+    if (!random.percent(25)) {
+      return clauses;
+    }
+    GeneratedColumn column = random.among(columns);
+    String expression =
+        switch (column.family()) {
+          case WHOLE ->
+              random.oneOf("%s %% 3", "%s %% 3", "%s %% 40", "%s / 8 / 8", "least(%s, 5)");
+          case DATE, TIMESTAMP -> random.oneOf("date_trunc('year', %s)", "extract(dow FROM %s)");
+          case TEXT -> "left(%s, 1)";
+          case BOOLEAN -> "%s";
+          default -> "%s IS NULL";
+        };
+    return clauses.replaceFirst(
+        "(?= SORTED BY)|$",
+        " SUBPARTITIONED BY (%s)".formatted(expression.formatted(column.name())));
   }
 
   private static List<GeneratedColumn> columnsOf(List<Field> fields) {

@@ -32,7 +32,7 @@ public enum TypeFamily {
     this.types = List.of(types);
   }
 
-  static TypeFamily of(DataType type) {
+  public static TypeFamily of(DataType type) {
     return Stream.of(values())
         .filter(family -> family.types.stream().anyMatch(own -> own.kind() == type.kind()))
         .findFirst()
@@ -56,7 +56,7 @@ public enum TypeFamily {
   }
 
   /** The n-th value, as COPY reads it. Reals are halves, whose sums are exact in any order. */
-  String text(int n) {
+  public String text(int n) {
     return switch (this) {
       case WHOLE -> Integer.toString(n - 2);
       case DECIMAL -> Double.toString((n - 2) / 2.0);

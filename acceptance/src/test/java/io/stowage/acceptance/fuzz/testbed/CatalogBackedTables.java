@@ -35,8 +35,9 @@ public final class CatalogBackedTables implements AutoCloseable {
     publish(table);
   }
 
-  public void copy(String table, String csv) {
-    StatementReply reply = coordinator.execute("COPY %s FROM STDIN (FORMAT csv)".formatted(table));
+  public void copy(String table, String columns, String csv) {
+    StatementReply reply =
+        coordinator.execute("COPY %s (%s) FROM STDIN (FORMAT csv)".formatted(table, columns));
     try (CopyInSink sink = ((StatementReply.CopyIn) reply).sink()) {
       sink.write(StandardCharsets.UTF_8.encode(csv));
       sink.finish();

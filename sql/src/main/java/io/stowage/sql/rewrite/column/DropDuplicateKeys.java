@@ -38,14 +38,7 @@ public final class DropDuplicateKeys {
           node.with(
               new ResultSink(result.fields(), result.columns(), after(List.of(), result.order())));
       case LogicalWrite write ->
-          node.with(
-              new LogicalWrite(
-                  write.table(),
-                  write.fields(),
-                  write.columns(),
-                  write.partitioning(),
-                  write.sortedBy(),
-                  after(List.of(), write.orderBy())));
+          node.with(write.withInput(write.columns(), after(List.of(), write.orderBy())));
       case Scan _,
           MaterializedScan _,
           Values _,

@@ -86,14 +86,7 @@ public final class ColumnRenaming {
       case UnionAll union -> new UnionAll(union.columns(), map(union.sources(), this::columns));
       case ResultSink result ->
           new ResultSink(result.fields(), columns(result.columns()), order(result.order()));
-      case LogicalWrite write ->
-          new LogicalWrite(
-              write.table(),
-              write.fields(),
-              columns(write.columns()),
-              write.partitioning(),
-              write.sortedBy(),
-              order(write.orderBy()));
+      case LogicalWrite write -> write.withInput(columns(write.columns()), order(write.orderBy()));
     };
   }
 

@@ -1,0 +1,147 @@
+package io.stowage.sql.bind;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.expr.Column;
+import io.stowage.model.expr.Expr;
+import io.stowage.model.layout.ClusterShape;
+import io.stowage.model.layout.Layout;
+import io.stowage.model.layout.Subpartitioning;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.plan.LogicalPlan;
+import io.stowage.model.plan.LogicalQuery;
+import io.stowage.model.plan.Project;
+import io.stowage.model.plan.ResultSink;
+import io.stowage.model.plan.Scan;
+import io.stowage.model.table.Field;
+import io.stowage.model.table.Table;
+import io.stowage.model.table.TableLookup;
+import io.stowage.model.table.TableStatistics;
+import io.stowage.model.type.DataType;
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.statement.LazilyParsedQuery;
+import io.stowage.sql.statement.SqlStatement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Resolves the expression of SUBPARTITIONED BY. It is bound and normalized as the query {@code
+ * SELECT expression FROM table}, so it takes the same form as it does in a query's filter.
+ */
+record SubpartitioningBinder(List<Field> fields, ClusterShape cluster) {
+  private static final String TABLE = "subpartitioned";
+  private static final int MOST_TOKENS = 200;
+  private static final Set<String> SESSION_VALUES =
+      SqlToken.words("now current_date current_timestamp localtimestamp current_user session_user");
+  private static final Set<String> BEFORE_TYPE_NAME = SqlToken.words(":: as");
+
+  /** The last token only marks the end of the expression. */
+  Subpartitioning bind(List<SqlToken> written) {
+    SqlToken first = written.getFirst();
+    List<SqlToken> tokens = written.subList(0, written.size() - 1);
+    if (tokens.size() > MOST_TOKENS) {
+      throw invalid(first, "is too long");
+    }
+    for (SqlToken token : tokens) {
+      if (token.isOneOf(SESSION_VALUES) || token.kind() == SqlToken.Kind.PARAMETER) {
+        throw invalid(token, "must depend on nothing but the row");
+      }
+    }
+    LogicalPlan root = query(tokens, written.getLast()).root();
+    List<Column> results = ((ResultSink) root.operator()).columns();
+    Expr expression = results.getFirst();
+    LogicalPlan input = root.inputs().getFirst();
+    while (input.operator() instanceof Project project) {
+      expression = expression.substitute(column -> valueOf(column, project));
+      input = input.inputs().getFirst();
+    }
+    if (results.size() > 1
+        || !(input.operator() instanceof Scan scan)
+        || expression.columns().findAny().isEmpty()) {
+      throw invalid(
+          first,
+          "must compute one value from the row's columns, without aggregates, windows or subqueries");
+    }
+    if (expression.type().keyType().equals(DataType.DOUBLE)) {
+      throw invalid(first, "cannot be a floating-point number; cast it to an integer");
+    }
+    List<Column> read = expression.columns().distinct().toList();
+    List<Integer> positions =
+        read.stream().map(column -> scan.fields().get(scan.columns().indexOf(column))).toList();
+    return new Subpartitioning(
+        positions,
+        expression.substitute(
+            column -> Subpartitioning.placeholder(read.indexOf(column) + 1, column.type())),
+        withPlaceholders(
+            tokens, positions.stream().map(field -> fields.get(field).name()).toList()));
+  }
+
+  private LogicalQuery query(List<SqlToken> expression, SqlToken end) {
+    List<SqlToken> tokens = new ArrayList<>(expression);
+    tokens.addFirst(expression.getFirst().synthetic(SqlToken.Kind.WORD, "select"));
+    tokens.addAll(
+        List.of(
+            end.synthetic(SqlToken.Kind.WORD, "from"),
+            end.synthetic(SqlToken.Kind.WORD, TABLE),
+            end));
+    Table table =
+        new Table(
+            TABLE,
+            fields,
+            new Layout(new TablePartitioning.Unpartitioned(1), List.of()),
+            0,
+            0,
+            List.of(),
+            TableStatistics.empty(fields.size()));
+    return new StatementBinder(TableLookup.of(List.of(table)), cluster, Instant.EPOCH)
+        .bind(new SqlStatement.Select("", new LazilyParsedQuery(tokens)));
+  }
+
+  private static Expr valueOf(Column column, Project project) {
+    return project.assignments().stream()
+        .filter(assignment -> assignment.column().equals(column))
+        .map(Project.Assignment::value)
+        .findFirst()
+        .orElse(column);
+  }
+
+  /**
+   * The expression's text, with {@code $n} for the n-th of these columns, so that they can be
+   * renamed.
+   */
+  private static String withPlaceholders(List<SqlToken> tokens, List<String> columns) {
+    StringBuilder text = new StringBuilder();
+    for (int i = 0; i < tokens.size(); i++) {
+      SqlToken token = tokens.get(i);
+      text.append(i > 0 && tokens.get(i - 1).end() < token.start() ? " " : "");
+      if (token.kind() == SqlToken.Kind.STRING) {
+        text.append('\'').append(token.value().replace("'", "''")).append('\'');
+      } else if (token.isName() && columns.contains(token.value()) && isColumn(tokens, i)) {
+        text.append('$').append(columns.indexOf(token.value()) + 1);
+      } else {
+        text.append(token.kind() == SqlToken.Kind.QUOTED_NAME ? token.value() : token.toString());
+      }
+    }
+    return text.toString();
+  }
+
+  /**
+   * A column may have the name of a function, a type or a field of EXTRACT, as {@code date} does.
+   */
+  private static boolean isColumn(List<SqlToken> tokens, int index) {
+    boolean startsCallOrLiteral =
+        index + 1 < tokens.size()
+            && (tokens.get(index + 1).is("(")
+                || tokens.get(index + 1).kind() == SqlToken.Kind.STRING);
+    boolean isType = index > 0 && tokens.get(index - 1).isOneOf(BEFORE_TYPE_NAME);
+    boolean isExtractedField = index > 1 && tokens.get(index - 2).is("extract");
+    return !startsCallOrLiteral && !isType && !isExtractedField;
+  }
+
+  private static StowageException invalid(SqlToken where, String problem) {
+    return where.error(
+        SqlState.INVALID_TABLE_DEFINITION, "the expression of SUBPARTITIONED BY " + problem);
+  }
+}

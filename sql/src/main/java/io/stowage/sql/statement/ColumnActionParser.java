@@ -1,0 +1,81 @@
+package io.stowage.sql.statement;
+
+import io.stowage.sql.lexer.SqlToken;
+import io.stowage.sql.lexer.TokenCursor;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** Reads the actions of an ALTER TABLE that changes columns. */
+record ColumnActionParser(TokenCursor tokens) {
+  private static final Set<String> VERBS = SqlToken.words("add drop alter rename");
+
+  boolean isAtAction() {
+    return tokens.peek().isOneOf(VERBS);
+  }
+
+  /** As in PostgreSQL, a RENAME cannot be combined with other actions. */
+  List<ColumnAction> actions() {
+    if (tokens.accept("rename")) {
+      tokens.accept("column");
+      SqlToken column = tokens.name();
+      tokens.expect("to");
+      return List.of(new ColumnAction.RenameColumn(column, tokens.name()));
+    }
+    List<ColumnAction> actions = new ArrayList<>();
+    do {
+      actions.add(action());
+    } while (tokens.accept(","));
+    return List.copyOf(actions);
+  }
+
+  private ColumnAction action() {
+    SqlToken verb = tokens.take(SqlToken.Kind.WORD, "ADD, DROP or ALTER");
+    tokens.accept("column");
+    return switch (verb.value()) {
+      case "add" -> add();
+      case "drop" -> drop();
+      case "alter" -> alter();
+      default -> throw verb.syntaxError("ADD, DROP or ALTER");
+    };
+  }
+
+  private ColumnAction add() {
+    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    SqlToken column = tokens.peek();
+    return new ColumnAction.AddColumn(
+        column, ColumnDefinitionParser.parse(tokens, tokens::name), ifNotExists);
+  }
+
+  private ColumnAction drop() {
+    if (tokens.peek().is("constraint")) {
+      throw tokens.peek().unsupported("DROP CONSTRAINT", "use ALTER COLUMN ... DROP NOT NULL");
+    }
+    boolean ifExists = tokens.accept("if", "exists");
+    SqlToken column = tokens.name();
+    if (!tokens.accept("cascade")) {
+      tokens.accept("restrict");
+    }
+    return new ColumnAction.DropColumn(column, ifExists);
+  }
+
+  private ColumnAction alter() {
+    SqlToken column = tokens.name();
+    if (tokens.accept("set", "default")) {
+      return new ColumnAction.SetDefault(
+          column, Optional.of(ColumnDefinitionParser.fallback(tokens)));
+    }
+    if (tokens.accept("drop", "default")) {
+      return new ColumnAction.SetDefault(column, Optional.empty());
+    }
+    if (tokens.accept("drop", "not", "null")) {
+      return new ColumnAction.DropNotNull(column);
+    }
+    throw tokens
+        .peek()
+        .unsupported(
+            "an ALTER COLUMN that would have to read or rewrite the rows",
+            "add a new column, fill it, and drop the old one");
+  }
+}

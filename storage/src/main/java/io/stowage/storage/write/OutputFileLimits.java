@@ -1,0 +1,62 @@
+package io.stowage.storage.write;
+
+import io.stowage.model.error.SqlState;
+import io.stowage.model.error.StowageException;
+import io.stowage.model.layout.TablePartitioning;
+import io.stowage.model.type.Value;
+import java.util.Optional;
+
+/**
+ * Stops a write that would make more files than the catalog should hold for one job. The tasks of a
+ * job do not communicate, so each enforces its share of a limit, with a margin for random
+ * variation.
+ *
+ * @param destinations how many of the table's partitions the task writes
+ */
+record OutputFileLimits(TablePartitioning partitioning, int destinations) {
+  /** A table may have more partitions than this, but one job cannot fill many more. */
+  private static final int MOST_FILLED_PARTITIONS = 50_000;
+
+  /** Each combination of a partition and a subpartition is a file. */
+  private static final int MOST_FILLED_SUBPARTITIONS = 100_000;
+
+  /** The catalog keeps each value in memory. */
+  private static final int LONGEST_SUBPARTITION_TEXT = 256;
+
+  /** Throws unless a task that has started so many files may start one more. */
+  void requireRoomFor(Optional<Value> subpartition, int started) {
+    if (partitioning.partitions() > MOST_FILLED_PARTITIONS
+        && exceedsShare(started, MOST_FILLED_PARTITIONS, partitioning.partitions())) {
+      throw exceeded(
+          "one job may put rows into about %d partitions, each with a file of its own; use fewer partitions"
+              .formatted(MOST_FILLED_PARTITIONS));
+    }
+    if (subpartition.isEmpty()) {
+      return;
+    }
+    int filesPerValue =
+        partitioning instanceof TablePartitioning.Partitioned routed
+            ? Math.max(routed.partitions(), routed.slices().partitions())
+            : partitioning.partitions();
+    if (exceedsShare(started, MOST_FILLED_SUBPARTITIONS, Math.max(filesPerValue, destinations))) {
+      throw exceeded(
+          "one job may write about %d files, one for each subpartition in each partition; write fewer values at a time, or subpartition by a coarser expression"
+              .formatted(MOST_FILLED_SUBPARTITIONS));
+    }
+    if (subpartition.get() instanceof Value.Text(String text)
+        && text.length() > LONGEST_SUBPARTITION_TEXT) {
+      throw exceeded(
+          "the value of a subpartition may have %d characters at most; subpartition by a prefix of it"
+              .formatted(LONGEST_SUBPARTITION_TEXT));
+    }
+  }
+
+  private boolean exceedsShare(int started, int limit, int allDestinations) {
+    long share = (long) limit * destinations / allDestinations;
+    return started > share + share / 8 + 64;
+  }
+
+  private static StowageException exceeded(String message) {
+    return new StowageException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
+  }
+}

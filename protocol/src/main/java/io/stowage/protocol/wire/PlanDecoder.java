@@ -4,7 +4,6 @@ import static io.stowage.protocol.wire.ExpressionDecoder.given;
 import static io.stowage.protocol.wire.ValueMessageCodec.each;
 import static io.stowage.protocol.wire.ValueMessageCodec.missing;
 
-import io.stowage.model.layout.Layout;
 import io.stowage.model.plan.Aggregate;
 import io.stowage.model.plan.Exchange;
 import io.stowage.model.plan.ExchangeKind;
@@ -212,10 +211,9 @@ final class PlanDecoder {
             given(message.hasPartitioning(), message.getPartitioning()).map(terms::partitioning),
             each(message.getSortedByList(), LayoutMessageCodec::decode),
             terms.order(message.getOrderByList()));
-    Layout layout = terms.layout(message.getLayout());
     return new TableWrite(
-        write.withSubpartitioning(layout.subpartitioning()),
-        layout,
+        write.withSubpartitioning(SubpartitioningMessageCodec.decode(message.getSubpartitioning())),
+        terms.layout(message.getLayout()),
         each(message.getUniqueKeysList(), key -> List.copyOf(key.getFieldsList())));
   }
 }

@@ -249,6 +249,10 @@ final class PlanEncoder {
             .addAllSortedBy(each(write.sortedBy(), LayoutMessageCodec::encode))
             .addAllOrderBy(terms.order(write.orderBy()))
             .setLayout(terms.layout(operator.layout()));
+    write
+        .subpartitioning()
+        .map(SubpartitioningMessageCodec::encode)
+        .ifPresent(message::setSubpartitioning);
     write.partitioning().map(terms::partitioning).ifPresent(message::setPartitioning);
     operator.uniqueKeys().forEach(key -> message.addUniqueKeysBuilder().addAllFields(key));
     return message;

@@ -1,8 +1,10 @@
 package io.stowage.protocol.wire;
 
+import io.stowage.model.expr.Expr;
 import io.stowage.model.layout.Routing;
 import io.stowage.model.layout.RoutingPoint;
 import io.stowage.model.layout.Scheme;
+import io.stowage.model.layout.Subpartitioning;
 import io.stowage.model.layout.TablePartitioning;
 import io.stowage.model.plan.LogicalWrite;
 import io.stowage.model.stage.ImmutableBytes;
@@ -85,6 +87,7 @@ final class RandomRecordGenerator {
           // The coordinator resolves parts before it sends a scan.
           case "TablePart" -> TablePart.WHOLE;
           case "Scheme" -> scheme();
+          case "Subpartitioning" -> subpartitioning();
           case "Partitioned" -> type == TablePartitioning.Partitioned.class ? spread() : null;
           default -> null;
         });
@@ -97,6 +100,13 @@ final class RandomRecordGenerator {
             Scheme.hash(List.of(DataType.BIGINT), 1 + random.nextInt(3)),
             Scheme.open(range, 4),
             Scheme.of(range, List.of(RoutingPoint.of(new Value.Text("m"))))));
+  }
+
+  private Subpartitioning subpartitioning() {
+    Expr expression =
+        ((Expr) of(Expr.class, DEEPEST - 2))
+            .substitute(column -> Subpartitioning.placeholder(1, column.type()));
+    return new Subpartitioning(List.of(random.nextInt(9)), expression, of(String.class));
   }
 
   private TablePartitioning spread() {
